@@ -3,6 +3,7 @@
 
 import argparse
 import csv
+import io
 import json
 import math
 import re
@@ -12,7 +13,7 @@ from collections import defaultdict
 from html import escape
 from pathlib import Path
 
-SYSTEMS = ("lockstep", "peer", "limit")
+SYSTEMS = ("lockstep", "peer", "limit", "baseline")
 # A system holds a load if no request fails and neither p99 shows a growing backlog.
 MAX_HELD_P99_MS = 5000
 LATENCY_ROWS = (
@@ -20,12 +21,14 @@ LATENCY_ROWS = (
     ("query", "p50_ms"),
     ("query.hottest_dataset", "p99_ms"),
     ("historical_query", "p99_ms"),
+    ("historical_query.cache_miss", "p99_ms"),
     ("commit", "p50_ms"),
     ("commit", "p99_ms"),
     ("commit.without_conflict", "p99_ms"),
     ("commit_to_dashboard", "p99_ms"),
 )
 FIGURE_ROWS = (
+    "acknowledged_commits_per_s",
     "failed_requests",
     "client_retries",
     "false_conflicts_percent",
@@ -34,7 +37,8 @@ FIGURE_ROWS = (
     "puts_per_commit",
     "metadata_kib_per_commit",
     "write_amplification",
-    "cores",
+    "store_requests_per_s{GET}",
+    "cores{node}",
 )
 DEFAULT_PANELS = (
     r"(query|commit)\.p99_ms",
@@ -56,7 +60,7 @@ Lines = dict[str, list[tuple[float, float]]]
 def load_results(directory: Path) -> Results:
     """Returns the runs in SYSTEM-LOAD-RUN.json files, by ascending load and by system."""
     results = defaultdict(lambda: defaultdict(list))
-    for path in directory.glob("*-*-*.json"):
+    for path in sorted(directory.glob("*-*-*.json")):
         if path.stat().st_size > 0:
             system, load, _ = path.stem.split("-")
             results[float(load)][system].append(json.loads(path.read_text()))
@@ -75,14 +79,19 @@ def find_held_load(results: Results) -> float | None:
     return max(held, default=None)
 
 
-def extract_measures(run: dict) -> dict[str, float | None]:
+def extract_measures(run: dict) -> dict[str, float]:
     figures = run["figures"]
     core_count = sum(value for name, value in figures.items() if name.startswith("cores{"))
     measures = {
         f"{series} {field}": run["latencies"].get(series, {}).get(field)
         for series, field in LATENCY_ROWS
     }
-    return measures | {name: figures.get(name) for name in FIGURE_ROWS} | {"cores": core_count}
+    for series in ("query", "historical_query"):
+        if misses := run["latencies"].get(f"{series}.cache_miss"):
+            share = misses["count"] / run["latencies"][series]["count"]
+            measures[f"{series} cache_miss_percent"] = 100 * share
+    measures |= {name: figures.get(name) for name in FIGURE_ROWS} | {"cores": core_count}
+    return {name: value for name, value in measures.items() if value is not None}
 
 
 def format_ratio(numerators: list[float], denominators: list[float], pick_worst) -> str:
@@ -94,33 +103,55 @@ def format_ratio(numerators: list[float], denominators: list[float], pick_worst)
 
 
 def format_comparison(load: float, runs: dict[str, list[dict]]) -> str:
-    measures = {system: [extract_measures(run) for run in runs[system]] for system in SYSTEMS}
+    systems = [system for system in SYSTEMS if runs[system]]
+    other_systems = [system for system in systems if system != "lockstep"]
     lines = [f"### Load {load:g}x", ""]
-    for system in SYSTEMS:
-        if runs[system]:
-            held_count = sum(map(holds_load, runs[system]))
-            correct_count = sum(run["correct"] for run in runs[system])
-            lines.append(
-                f"- {system}: {len(runs[system])} runs, {correct_count} with every answer right,"
-                f" {held_count} held the load"
-            )
-    lines += [
-        "",
-        "| Median (worst) | Lockstep | Peer | Limit | Peer / Lockstep | Lockstep / limit |",
-        "|---|--:|--:|--:|--:|--:|",
-    ]
-    for name in next(rows[0] for rows in measures.values() if rows):
-        ours, peer, limit = (
-            [row[name] for row in measures[system] if row[name] is not None] for system in SYSTEMS
+    values = defaultdict(lambda: defaultdict(list))
+    for system in systems:
+        held_count = sum(map(holds_load, runs[system]))
+        correct_count = sum(run["correct"] for run in runs[system])
+        lines.append(
+            f"- {system}: {len(runs[system])} runs, {correct_count} with every answer right,"
+            f" {held_count} held the load"
         )
+        for run in runs[system]:
+            for name, value in extract_measures(run).items():
+                values[name][system].append(value)
+    headings = systems + [
+        "lockstep / limit" if system == "limit" else f"{system} / lockstep" for system in other_systems
+    ]
+    lines += ["", f"| Median (worst) | {' | '.join(headings)} |", "|---|" + "--:|" * len(headings)]
+    for name, row in values.items():
+        pick_worst = min if name == "acknowledged_commits_per_s" else max
         cells = [
-            f"{statistics.median(values):,.1f} ({max(values):,.1f})" if values else ""
-            for values in (ours, peer, limit)
+            f"{statistics.median(row[system]):,.1f} ({pick_worst(row[system]):,.1f})" if row[system] else ""
+            for system in systems
         ]
-        cells.append("" if name.endswith("percent") else format_ratio(peer, ours, min))
-        cells.append(format_ratio(ours, limit, max) if name.startswith("query") else "")
+        for system in other_systems:
+            if name.endswith("percent") or pick_worst is min:
+                cells.append("")
+            elif system == "limit":
+                cells.append(format_ratio(row["lockstep"], row[system], max) if "query" in name else "")
+            else:
+                cells.append(format_ratio(row[system], row["lockstep"], min))
         lines.append(f"| {name} | {' | '.join(cells)} |")
     return "\n".join(lines) + "\n"
+
+
+def format_runs(results: Results) -> str:
+    """Returns a CSV with one line per run."""
+    rows = [
+        {"system": system, "load": load, "correct": int(run["correct"])}
+        | {name: f"{value:.4g}" if value < 1000 else round(value) for name, value in extract_measures(run).items()}
+        for load, by_system in results.items()
+        for system, runs in by_system.items()
+        for run in runs
+    ]
+    text = io.StringIO()
+    writer = csv.DictWriter(text, list(dict.fromkeys(name for row in rows for name in row)), lineterminator="\n")
+    writer.writeheader()
+    writer.writerows(rows)
+    return text.getvalue()
 
 
 def format_tick(value: float) -> str:
@@ -224,6 +255,7 @@ def main() -> None:
     commands = parser.add_subparsers(dest="command", required=True)
     for name, description in (
         ("compare", "print a table per load; exit with 1 if any answer was wrong"),
+        ("runs", "print a CSV with one line per run"),
         ("held-load", "print the highest load that the peer held"),
         ("plot-load", "plot latency against load"),
         ("plot-series", "plot a time series, with one panel per pattern of series names"),
@@ -242,6 +274,8 @@ def main() -> None:
         parser.error(f"{arguments.input} has no results")
     if arguments.command == "plot-load":
         plot_load(results, arguments.svg)
+    elif arguments.command == "runs":
+        print(format_runs(results), end="")
     elif arguments.command == "held-load":
         held_load = find_held_load(results)
         print("" if held_load is None else f"{held_load:g}")

@@ -165,6 +165,7 @@ final class IcebergTarget implements Target {
         WritableTable.parseVersion(requireNonNull(locations.get(dataset.getFactTable()))),
         results,
         fileCount.sum(),
+        0,
         0);
   }
 

@@ -4,6 +4,7 @@ import dev.lockstep.benchmark.data.ResultTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** What the checkers of a run have found. Thread-safe. */
@@ -15,11 +16,20 @@ public final class Findings {
   private final LongAdder falseConflictCount = new LongAdder();
   private final List<String> messages = new ArrayList<>();
   private long violationCount;
+  private final Consumer<String> violationListener;
+
+  /**
+   * Creates findings that pass each of the first violations to {@code violationListener} at once.
+   */
+  public Findings(Consumer<String> violationListener) {
+    this.violationListener = violationListener;
+  }
 
   /** Records a broken promise, which voids the run. */
   public synchronized void addViolation(String message) {
     if (violationCount++ < MAX_MESSAGE_COUNT) {
       messages.add(message);
+      violationListener.accept(message);
     }
   }
 

@@ -24,7 +24,8 @@ public final class HistoryChecker {
 
   private record Write(long version, Commit commit) implements Event {}
 
-  private record Read(long version, Consumer<DatasetModel> inspection) implements Event {}
+  private record Read(long version, Consumer<DatasetModel> inspection, Runnable onSkip)
+      implements Event {}
 
   /** The commit that caused a refusal was sent before ticket {@code nextTicketId}. */
   private record Refusal(Commit commit, long nextTicketId) {}
@@ -48,6 +49,7 @@ public final class HistoryChecker {
   private long acknowledgedVersion;
   private long observedVersion;
   private long appliedVersion;
+  private boolean hasUnresolvedCommit;
 
   public HistoryChecker(Dataset dataset, Findings findings) {
     this.dataset = dataset;
@@ -85,6 +87,18 @@ public final class HistoryChecker {
     endRequest(ticket);
   }
 
+  /**
+   * Fails the run and stops the replay: the commit may take effect at any later version, so the
+   * model can no longer tell a right answer from a wrong one.
+   */
+  public synchronized void abandonCommit(Ticket ticket, Commit commit, String reason) {
+    findings.addViolation(
+        "unresolved commit: the outcome of key %s stayed unknown, so later answers of %s are not checked: %s"
+            .formatted(commit.key(), dataset.name(), reason));
+    hasUnresolvedCommit = true;
+    endRequest(ticket);
+  }
+
   /** Call before a read of the latest version is first sent. */
   public synchronized Ticket beginRead() {
     Ticket ticket = new Ticket(nextTicketId++, acknowledgedVersion);
@@ -93,20 +107,25 @@ public final class HistoryChecker {
   }
 
   /**
-   * Calls {@code inspection}, possibly later, with the model at {@code version}, unless it is
-   * stale.
+   * Calls {@code inspection}, possibly later, with the model at {@code version}. Calls {@code
+   * onSkip} instead if the read is stale or the dataset has an unresolved commit.
    */
   public synchronized void finishRead(
-      Ticket ticket, long version, Consumer<DatasetModel> inspection) {
+      Ticket ticket, long version, Consumer<DatasetModel> inspection, Runnable onSkip) {
     if (version < ticket.floorVersion()) {
       findings.addViolation(
           "stale read: %s was read at version %d after version %d was acknowledged"
               .formatted(dataset.name(), version, ticket.floorVersion()));
+      onSkip.run();
     } else {
       observedVersion = Math.max(observedVersion, version);
-      events.add(new Read(version, inspection));
+      events.add(new Read(version, inspection, onSkip));
     }
     endRequest(ticket);
+  }
+
+  public void finishRead(Ticket ticket, long version, Consumer<DatasetModel> inspection) {
+    finishRead(ticket, version, inspection, () -> {});
   }
 
   /** Ends a request. Call it directly for a request that failed without any effect. */
@@ -120,7 +139,13 @@ public final class HistoryChecker {
       events.add(
           new Read(
               acknowledgedVersion,
-              state -> findings.addConflict(state.findConflict(commit).isPresent())));
+              state -> findings.addConflict(state.findConflict(commit).isPresent()),
+              () -> {}));
+    }
+    while (hasUnresolvedCommit && !events.isEmpty()) {
+      if (events.remove() instanceof Read read) {
+        read.onSkip().run();
+      }
     }
     while (!events.isEmpty() && isReplayable(events.element())) {
       switch (events.remove()) {

@@ -13,6 +13,9 @@ public final class Measurements {
   public static final String COMMIT = "commit";
   public static final String HOTTEST_DATASET = ".hottest_dataset";
 
+  /** The time between consecutive successes of a series. Only samples have it. */
+  public static final String GAP = "_gap";
+
   public static final String FAILURES = "failures";
 
   /** Commits acknowledged in the measured time, whenever they were scheduled. */

@@ -30,6 +30,7 @@ public record Sample(
       values.put(series + ".per_s", measurements.getRequestCount(series) / lengthSeconds);
       values.put(series + ".p50_ms", measurements.getPercentileMs(series, 50));
       values.put(series + ".p99_ms", measurements.getPercentileMs(series, 99));
+      values.put(series + ".max_ms", measurements.getPercentileMs(series, 100));
     }
     values.put(Measurements.FAILURES, measurements.getCount(Measurements.FAILURES));
     values.put(

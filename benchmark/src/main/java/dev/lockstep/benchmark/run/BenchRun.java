@@ -32,6 +32,9 @@ public final class BenchRun {
 
     /** Called at the end of each sample interval, with the checker's findings so far. */
     void onSample(Sample sample, Findings findings);
+
+    /** Called as soon as one of the first violations is found. */
+    default void onViolation(String message) {}
   }
 
   private static final int CONCURRENT_AUDIT_COUNT = 8;
@@ -40,13 +43,14 @@ public final class BenchRun {
   private final RunSettings settings;
   private final Target target;
   private final Listener listener;
-  private final Findings findings = new Findings();
+  private final Findings findings;
   private final List<DatasetDriver> drivers;
 
   public BenchRun(RunSettings settings, Target target, Listener listener) {
     this.settings = settings;
     this.target = target;
     this.listener = listener;
+    this.findings = new Findings(listener::onViolation);
     this.drivers =
         DatasetLayout.createDatasets(settings.workload()).stream()
             .filter(dataset -> dataset.index() % settings.shardCount() == settings.shardIndex())

@@ -101,6 +101,9 @@ final class Dashboards implements AutoCloseable {
           try {
             Target.QueryResult result = driver.sendQuery(query, excludedNode);
             recorder.recordSuccess(scheduledOffset, series);
+            if (result.fetchedBytes() > 0) {
+              recorder.recordSuccess(scheduledOffset, List.of(series.getFirst() + ".cache_miss"));
+            }
             if (series.contains(Measurements.QUERY)) {
               recorder.addCount(scheduledOffset, Measurements.STATEMENTS, result.results().size());
               recorder.addCount(

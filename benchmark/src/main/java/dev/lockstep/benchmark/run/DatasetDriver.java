@@ -78,12 +78,7 @@ final class DatasetDriver {
           checker.acknowledgeCommit(ticket, commit, version);
       case CommitOutcome.Conflict _ -> checker.refuseCommit(ticket, commit);
       case CommitOutcome.Failed _ -> checker.endRequest(ticket);
-      case CommitOutcome.Unknown(String reason) -> {
-        findings.addViolation(
-            "unresolved commit: the outcome of key %s stayed unknown: %s"
-                .formatted(commit.key(), reason));
-        checker.endRequest(ticket);
-      }
+      case CommitOutcome.Unknown(String reason) -> checker.abandonCommit(ticket, commit, reason);
     }
     return outcome;
   }

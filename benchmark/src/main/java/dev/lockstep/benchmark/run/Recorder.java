@@ -113,6 +113,7 @@ final class Recorder {
     Long previousOffset = lastSuccessOffsets.get(name);
     if (previousOffset != null && offset > previousOffset) {
       longestGapsMs.merge(name, (offset - previousOffset) / 1e6, Math::max);
+      interval.recordLatency(name + Measurements.GAP, offset - previousOffset);
       lastSuccessOffsets.put(name, offset);
     }
   }

@@ -154,14 +154,16 @@ final class RetentionChecker {
 
   private <T> Future<T> inspectModel(
       HistoryChecker.Ticket ticket, long version, Function<DatasetModel, T> inspection) {
-    if (version < ticket.floorVersion()) {
-      throw new IllegalStateException(
-          "version %d precedes acknowledged version %d".formatted(version, ticket.floorVersion()));
-    }
     CompletableFuture<T> result = new CompletableFuture<>();
     driver
         .getChecker()
-        .finishRead(ticket, version, model -> result.complete(inspection.apply(model)));
+        .finishRead(
+            ticket,
+            version,
+            model -> result.complete(inspection.apply(model)),
+            () ->
+                result.completeExceptionally(
+                    new IllegalStateException("the model has no state for version " + version)));
     return result;
   }
 }

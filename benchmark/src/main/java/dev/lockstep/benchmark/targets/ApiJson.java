@@ -96,6 +96,7 @@ final class ApiJson {
     List<ResultTable> results = new ArrayList<>();
     long fileCount = 0;
     int cacheHitCount = 0;
+    long fetchedBytes = 0;
     for (JsonNode result : response.required("results")) {
       results.add(
           new ResultTable(
@@ -109,10 +110,11 @@ final class ApiJson {
                               .toList())
                   .toList()));
       fileCount += result.path("stats").path("file_count").asLong();
+      fetchedBytes += result.path("stats").path("fetched_bytes").asLong();
       cacheHitCount += result.path("stats").path("result_cache_hit").asBoolean() ? 1 : 0;
     }
     return new Target.QueryResult(
-        response.required("version").asLong(), results, fileCount, cacheHitCount);
+        response.required("version").asLong(), results, fileCount, cacheHitCount, fetchedBytes);
   }
 
   private static String formatCreateTable(TableSpec table) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,7 +37,8 @@ import org.apache.arrow.vector.ipc.ArrowStreamReader;
 
 /**
  * A Lockstep cluster, reached through the public HTTP API alone. A request that fails in transit,
- * or with status 429 or 503, is sent again to another node; a commit keeps its key.
+ * or with status 429 or 503, is sent again to another node; a commit keeps its key, and the key is
+ * looked up if no response is final.
  */
 public final class LockstepTarget implements Target {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -77,6 +79,7 @@ public final class LockstepTarget implements Target {
           .build();
   private final String token;
   private final boolean followsPreferredNodes;
+  private final Duration commitRetryTimeout;
   private final NodePool nodes;
   private final List<Integer> queryNodes;
   private final List<Integer> commitNodes;
@@ -91,8 +94,18 @@ public final class LockstepTarget implements Target {
    */
   public LockstepTarget(
       List<URI> queryUrls, List<URI> commitUrls, String token, boolean followsPreferredNodes) {
+    this(queryUrls, commitUrls, token, followsPreferredNodes, COMMIT_RETRY_TIMEOUT);
+  }
+
+  LockstepTarget(
+      List<URI> queryUrls,
+      List<URI> commitUrls,
+      String token,
+      boolean followsPreferredNodes,
+      Duration commitRetryTimeout) {
     checkArgument(!queryUrls.isEmpty() && !commitUrls.isEmpty(), "no node URL was given");
     this.token = token;
+    this.commitRetryTimeout = commitRetryTimeout;
     this.followsPreferredNodes = followsPreferredNodes;
     this.nodes =
         new NodePool(Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList());
@@ -107,19 +120,25 @@ public final class LockstepTarget implements Target {
 
   @Override
   public void createDataset(Dataset dataset) {
-    sendCommit(UUID.randomUUID().toString(), ApiJson.encodeDataset(dataset)).getSuccessBody();
+    sendCommit(UUID.randomUUID().toString(), ApiJson.encodeDataset(dataset), _ -> {})
+        .getSuccessBody();
   }
 
   @Override
   public CommitOutcome commit(Commit commit) {
-    Response response = sendCommit(commit.key(), ApiJson.encodeCommit(commit));
+    AtomicBoolean isAnswered = new AtomicBoolean(true);
+    Response response =
+        sendCommit(
+            commit.key(),
+            ApiJson.encodeCommit(commit),
+            attempt -> isAnswered.compareAndSet(true, attempt.status() != 0));
     return switch (response.status()) {
       case 200 ->
           new CommitOutcome.Committed(
               ApiJson.decodeObject(response.body()).required("version").asLong(), response.node());
       case 409 -> new CommitOutcome.Conflict();
       case 400, 401, 403, 404, 410, 413 -> new CommitOutcome.Failed(response.describe());
-      default -> new CommitOutcome.Unknown(response.describe());
+      default -> resolveOutcome(commit.key(), response, isAnswered.get());
     };
   }
 
@@ -131,7 +150,8 @@ public final class LockstepTarget implements Target {
             createRequest(ApiJson.encodeQuery(statements, Map.of())),
             QUERY_PATH,
             QUERY_RETRY_TIMEOUT,
-            () -> nodes.chooseNode(preferredNodes, queryNodes, excludedNode));
+            () -> nodes.chooseNode(preferredNodes, queryNodes, excludedNode),
+            _ -> {});
     if (followsPreferredNodes && !response.preferredUrls().isEmpty()) {
       preferredNodesByDataset.put(
           dataset.name(),
@@ -209,12 +229,30 @@ public final class LockstepTarget implements Target {
     http.shutdownNow();
   }
 
-  private Response sendCommit(String key, byte[] body) {
+  /**
+   * Looks up {@code key}. Its absence is final only if {@code isAnswered}, which means that every
+   * attempt got a response, because a paused node may still execute one that did not.
+   */
+  private CommitOutcome resolveOutcome(String key, Response lastResponse, boolean isAnswered) {
+    JsonNode outcome =
+        ApiJson.decodeObject(sendRead(COMMITS_PATH + "/" + key, createRequest(new byte[0]).GET()));
+    String state = outcome.required("state").asText();
+    String reason = "state %s after %s".formatted(state, lastResponse.describe());
+    if (state.equals("committed")) {
+      return new CommitOutcome.Committed(outcome.required("version").asLong(), ANY_NODE);
+    }
+    return state.equals("refused") || (state.equals("absent") && isAnswered)
+        ? new CommitOutcome.Failed(reason)
+        : new CommitOutcome.Unknown(reason);
+  }
+
+  private Response sendCommit(String key, byte[] body, Consumer<Response> attemptListener) {
     return sendWithRetries(
         createRequest(body).header("Idempotency-Key", key),
         COMMITS_PATH,
-        COMMIT_RETRY_TIMEOUT,
-        () -> nodes.chooseNode(List.of(), commitNodes, ANY_NODE));
+        commitRetryTimeout,
+        () -> nodes.chooseNode(List.of(), commitNodes, ANY_NODE),
+        attemptListener);
   }
 
   private String sendRead(String path, HttpRequest.Builder request) {
@@ -222,7 +260,8 @@ public final class LockstepTarget implements Target {
             request,
             path,
             QUERY_RETRY_TIMEOUT,
-            () -> nodes.chooseNode(List.of(), queryNodes, ANY_NODE))
+            () -> nodes.chooseNode(List.of(), queryNodes, ANY_NODE),
+            _ -> {})
         .getSuccessBody();
   }
 
@@ -238,11 +277,13 @@ public final class LockstepTarget implements Target {
       HttpRequest.Builder request,
       String path,
       Duration retryTimeout,
-      Supplier<Integer> nodeChooser) {
+      Supplier<Integer> nodeChooser,
+      Consumer<Response> attemptListener) {
     long startNanos = System.nanoTime();
     for (int attempt = 0; ; attempt++) {
       int node = nodeChooser.get();
       Response response = sendOnce(request.uri(nodes.getUrl(node).resolve(path)).build(), node);
+      attemptListener.accept(response);
       if (!response.isRetryable() || System.nanoTime() - startNanos > retryTimeout.toNanos()) {
         return response;
       }

@@ -19,8 +19,15 @@ public interface Target extends AutoCloseable {
    *
    * @param fileCount the files that remained after pruning, over all statements
    * @param cacheHitCount the statements that were answered from a result cache
+   * @param fetchedBytes the bytes of data files that were not cached; zero if the target does not
+   *     say
    */
-  record QueryResult(long version, List<ResultTable> results, long fileCount, int cacheHitCount) {}
+  record QueryResult(
+      long version,
+      List<ResultTable> results,
+      long fileCount,
+      int cacheHitCount,
+      long fetchedBytes) {}
 
   String getName();
 

@@ -16,13 +16,14 @@ import dev.lockstep.benchmark.workload.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class HistoryCheckerTest {
   private final Dataset dataset =
       DatasetLayout.createDatasets(TestSettings.createWorkload(new FleetWorkload(), false))
           .getFirst();
-  private final Findings findings = new Findings();
+  private final Findings findings = new Findings(_ -> {});
   private final HistoryChecker checker = new HistoryChecker(dataset, findings);
   private final List<Long> amountsRead = new ArrayList<>();
 
@@ -35,6 +36,24 @@ class HistoryCheckerTest {
     checker.acknowledgeCommit(commit, createAppend(Timeline.RUN_START, 10), 5);
 
     assertThat(amountsRead).containsExactly(10L);
+  }
+
+  @Test
+  void skipsReadsAfterUnresolvedCommit() {
+    HistoryChecker.Ticket commit = checker.beginCommit();
+    AtomicInteger skipCount = new AtomicInteger();
+    checker.finishRead(
+        checker.beginRead(), 5, _ -> amountsRead.add(0L), skipCount::incrementAndGet);
+
+    checker.abandonCommit(commit, createAppend(Timeline.RUN_START, 10), "timeout");
+    finishRead(checker.beginRead(), 6);
+
+    assertThat(amountsRead).isEmpty();
+    assertThat(skipCount).hasValue(1);
+    assertThat(findings.listViolations())
+        .singleElement()
+        .asString()
+        .startsWith("unresolved commit");
   }
 
   @Test

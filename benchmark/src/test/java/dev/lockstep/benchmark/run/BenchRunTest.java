@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,15 @@ class BenchRunTest {
   }
 
   @Test
+  void reportsNoWrongAnswerAfterUnresolvedCommit() {
+    BenchResult result = runBench(FLEET, new FaultyTarget(Fault.UNKNOWN_OUTCOME), 0, 1);
+
+    assertThat(result.violations())
+        .isNotEmpty()
+        .allMatch(violation -> violation.startsWith("unresolved commit"));
+  }
+
+  @Test
   void countsFailedCommitAsMissAtRequestTimeout() {
     AtomicBoolean hasFailed = new AtomicBoolean();
     Target target =
@@ -143,18 +153,27 @@ class BenchRunTest {
             shardIndex,
             shardCount,
             null);
+    List<String> reportedViolations = new CopyOnWriteArrayList<>();
     try (target) {
-      return new BenchRun(
-              settings,
-              target,
-              new BenchRun.Listener() {
-                @Override
-                public void onPhase(String description) {}
+      BenchResult result =
+          new BenchRun(
+                  settings,
+                  target,
+                  new BenchRun.Listener() {
+                    @Override
+                    public void onPhase(String description) {}
 
-                @Override
-                public void onSample(Sample sample, Findings findings) {}
-              })
-          .execute(List.of(), RetentionChecks.NONE);
+                    @Override
+                    public void onSample(Sample sample, Findings findings) {}
+
+                    @Override
+                    public void onViolation(String message) {
+                      reportedViolations.add(message);
+                    }
+                  })
+              .execute(List.of(), RetentionChecks.NONE);
+      assertThat(reportedViolations).isEqualTo(result.violations());
+      return result;
     }
   }
 
@@ -219,7 +238,7 @@ class BenchRunTest {
                     .filter(operation -> operation.table().getKind() != TableKind.SESSION)
                     .toList());
         case IGNORED_BASE_VERSION -> commitOperations(commit, OptionalLong.empty(), operations);
-        case UNKNOWN_OUTCOME -> new CommitOutcome.Unknown("injected");
+        case UNKNOWN_OUTCOME -> new CommitOutcome.Unknown("lost response: " + super.commit(commit));
         case STALE_READ -> super.commit(commit);
       };
     }
@@ -228,7 +247,7 @@ class BenchRunTest {
     public QueryResult query(Dataset dataset, List<Statement> statements, int excludedNode) {
       QueryResult result = super.query(dataset, statements, excludedNode);
       return fault == Fault.STALE_READ
-          ? new QueryResult(result.version() - 1, result.results(), 0, 0)
+          ? new QueryResult(result.version() - 1, result.results(), 0, 0, 0)
           : result;
     }
 

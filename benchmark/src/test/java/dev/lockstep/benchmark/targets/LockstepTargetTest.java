@@ -16,12 +16,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LockstepTargetTest {
   private final Dataset dataset =
@@ -58,6 +61,31 @@ class LockstepTargetTest {
     assertThat(requests).containsExactly(expected, expected);
   }
 
+  /** Status zero closes the connection without a response. */
+  @ParameterizedTest
+  @CsvSource({
+    "429, absent, Failed",
+    "429, committed, Committed",
+    "503, pending, Unknown",
+    "500, refused, Failed",
+    "0, absent, Unknown",
+    "0, committed, Committed"
+  })
+  void looksUpKeyAfterRetryTimeout(int status, String state, String expectedOutcome)
+      throws IOException {
+    List<URI> queryUrls =
+        List.of(startNode(200, "{\"state\": \"%s\", \"version\": 9}".formatted(state)));
+    List<URI> commitUrls = List.of(startNode(status, "{}"));
+
+    try (LockstepTarget target =
+        new LockstepTarget(queryUrls, commitUrls, "token", true, Duration.ZERO)) {
+      CommitOutcome outcome =
+          target.commit(new Commit("key-1", dataset, OptionalLong.empty(), List.of(), List.of()));
+
+      assertThat(outcome.getClass().getSimpleName()).isEqualTo(expectedOutcome);
+    }
+  }
+
   @Test
   void sendsQueryToNodeOtherThanExcludedOne() throws IOException {
     List<URI> urls =
@@ -71,7 +99,7 @@ class LockstepTargetTest {
       assertThat(target.query(dataset, List.of(), 0))
           .isEqualTo(
               new Target.QueryResult(
-                  7, List.of(ResultTable.ofRow("12345678901234567890", "1.50")), 3, 0));
+                  7, List.of(ResultTable.ofRow("12345678901234567890", "1.50")), 3, 0, 0));
     }
   }
 
@@ -86,6 +114,9 @@ class LockstepTargetTest {
                 exchange.getRequestHeaders().getFirst("Idempotency-Key")
                     + " "
                     + new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+            if (status == 0) {
+              return;
+            }
             exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write(responseBody.getBytes(StandardCharsets.UTF_8));
           }

@@ -9,6 +9,8 @@ import dev.lockstep.benchmark.targets.LockstepTarget;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
 import dev.lockstep.benchmark.targets.Target;
+import dev.lockstep.catalogserver.MemberAddress;
+import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConnectionOptions;
 import java.io.IOException;
 import java.net.URI;
@@ -57,6 +59,22 @@ public final class BenchCommand implements Callable<Integer> {
   private List<URI> storeUrls = List.of();
 
   @Option(
+      names = "--catalog",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description =
+          "Catalog members without TLS to read the entry count from. --dir finds its own.")
+  private List<String> catalogMembers = List.of();
+
+  @Option(
+      names = "--faults",
+      paramLabel = "FAULT",
+      split = ",",
+      description =
+          "With --dir: one for each sample interval after the warm-up, injected at its start: ${COMPLETION-CANDIDATES}.")
+  private List<FaultSchedule.Fault> faults = List.of();
+
+  @Option(
       names = "--no-affinity",
       description = "Spread queries over all nodes, instead of those that responses recommend.")
   private boolean ignoresPreferredNodes;
@@ -97,6 +115,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     RunSettings settings = run.createSettings();
+    checkArgument(
+        faults.isEmpty() || connection.getDirectory().isPresent(), "--faults needs --dir");
+    checkArgument(faults.isEmpty() || settings.warmUp().isPositive(), "--faults needs a --warm-up");
     if (isLimit) {
       checkArgument(!connection.isPresent(), "--limit cannot be combined with --dir or --url");
       try (Target target = new DuckDbTarget()) {
@@ -117,6 +138,12 @@ public final class BenchCommand implements Callable<Integer> {
         new ArrayList<>(
             connection.getDirectory().map(ClusterProbes::createProbes).orElse(List.of()));
     storeUrls.forEach(url -> probes.add(Probes.createStoreProbe(url)));
+    if (!catalogMembers.isEmpty()) {
+      checkArgument(connection.getDirectory().isEmpty(), "--catalog cannot be combined with --dir");
+      probes.add(
+          ClusterProbes.createCatalogProbe(
+              catalogMembers.stream().map(MemberAddress::parse).toList()));
+    }
     for (URI url : Stream.concat(urls.stream(), commitUrls.stream()).distinct().toList()) {
       String role = commitUrls.contains(url) ? "commit_node" : "node";
       probes.add(
@@ -126,10 +153,17 @@ public final class BenchCommand implements Callable<Integer> {
     List<URI> queryUrls = urls.stream().filter(url -> !commitUrls.contains(url)).toList();
     checkArgument(
         !queryUrls.isEmpty(), "--commit-url names all nodes, which leaves none for queries");
-    try (Target target =
+    try (LockstepTarget target =
         new LockstepTarget(
             queryUrls, commitUrls.isEmpty() ? urls : commitUrls, token, !ignoresPreferredNodes)) {
-      return report.runBench(settings, target, probes, checks);
+      if (faults.isEmpty()) {
+        return report.runBench(settings, target, probes, checks);
+      }
+      LocalCluster cluster = LocalCluster.open(connection.getDirectory().orElseThrow());
+      try (FaultSchedule schedule =
+          new FaultSchedule(cluster, target::fetchSequencerName, faults)) {
+        return report.runBench(settings, target, probes, checks, schedule::injectNextFault);
+      }
     }
   }
 }

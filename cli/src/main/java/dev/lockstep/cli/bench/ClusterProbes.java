@@ -10,6 +10,7 @@ import dev.lockstep.catalogserver.MemberRole;
 import dev.lockstep.cli.cluster.ClusterFile;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.cluster.Role;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,9 @@ public final class ClusterProbes {
    */
   public static List<Probe> createProbes(Path directory) {
     ClusterFile cluster = ClusterFile.read(directory);
-    List<Probe> probes = new ArrayList<>(List.of(createCatalogProbe(LocalCluster.open(directory))));
+    List<Probe> probes =
+        new ArrayList<>(
+            List.of(createCatalogProbe(listCatalogMembers(LocalCluster.open(directory)))));
     Stream.concat(
             cluster.getUrls(Role.STORE).stream().map(Probes::createStoreProbe),
             cluster.processes().stream()
@@ -43,19 +46,30 @@ public final class ClusterProbes {
     return probes;
   }
 
-  private static Probe createCatalogProbe(LocalCluster cluster) {
+  /** Reads the catalog's size from the first of {@code members} that answers. */
+  static Probe createCatalogProbe(List<MemberAddress> members) {
+    return () -> {
+      for (MemberAddress member : members) {
+        try {
+          Matcher count = ZNODE_COUNT.matcher(MemberRole.fetchStatus(member));
+          if (count.find()) {
+            return Map.of("catalog_entry_count", Double.valueOf(requireNonNull(count.group(1))));
+          }
+        } catch (IOException _) {
+          // The next member has the same entries.
+        }
+      }
+      throw new IOException("no catalog member of %s reported its size".formatted(members));
+    };
+  }
+
+  private static List<MemberAddress> listCatalogMembers(LocalCluster cluster) {
     String members =
         requireNonNull(
             cluster
                 .getProcessConfig(cluster.getProcessNames(Role.CATALOG).getFirst())
                 .get("members"));
-    MemberAddress member = MemberAddress.parse(Splitter.on(',').splitToList(members).getFirst());
-    return () -> {
-      Matcher count = ZNODE_COUNT.matcher(MemberRole.fetchStatus(member));
-      return count.find()
-          ? Map.of("catalog_entry_count", Double.valueOf(requireNonNull(count.group(1))))
-          : Map.of();
-    };
+    return Splitter.on(',').splitToStream(members).map(MemberAddress::parse).toList();
   }
 
   /** Reads the pid each time, because a restart changes it. */

@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,17 @@ public final class ReportOptions {
   public int runBench(
       RunSettings settings, Target target, List<Probe> probes, RetentionChecks checks)
       throws IOException {
+    return runBench(settings, target, probes, checks, Optional::empty);
+  }
+
+  /** Also runs {@code intervalAction} before each measured interval, and prints what it returns. */
+  int runBench(
+      RunSettings settings,
+      Target target,
+      List<Probe> probes,
+      RetentionChecks checks,
+      Supplier<Optional<String>> intervalAction)
+      throws IOException {
     // An unwritable file must fail before the run, not after it.
     if (jsonFile != null) {
       Files.writeString(jsonFile, "");
@@ -69,6 +82,14 @@ public final class ReportOptions {
           public void onSample(Sample sample, Findings findings) {
             progress.println(formatProgress(sample, findings));
             appendCsv(sample);
+            if (sample.elapsedSeconds() >= 0) {
+              intervalAction.get().ifPresent(progress::println);
+            }
+          }
+
+          @Override
+          public void onViolation(String message) {
+            progress.println("VIOLATION: " + message);
           }
         };
     return reportResult(new BenchRun(settings, target, listener).execute(probes, checks));
@@ -98,12 +119,13 @@ public final class ReportOptions {
         Stream.of(Measurements.QUERY, Measurements.COMMIT)
             .map(
                 series ->
-                    "%s %6.1f/s p50 %7.1f p99 %7.1f ms"
+                    "%s %6.1f/s p50 %7.1f p99 %7.1f gap %5.0f ms"
                         .formatted(
                             series,
                             measurements.getRequestCount(series) / sample.lengthSeconds(),
                             measurements.getPercentileMs(series, 50),
-                            measurements.getPercentileMs(series, 99)))
+                            measurements.getPercentileMs(series, 99),
+                            measurements.getPercentileMs(series + Measurements.GAP, 100)))
             .collect(Collectors.joining(" | "));
     return "%6.0f s | %s | failures %.0f | violations %d"
         .formatted(

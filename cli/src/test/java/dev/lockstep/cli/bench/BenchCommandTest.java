@@ -84,6 +84,7 @@ class BenchCommandTest {
       textBlock =
           """
       bench | give either --dir or --url
+      bench --limit --faults kill_node | --faults needs --dir
       bench --limit --shard 1 | is not of the form I/N
       bench --limit --shard 1/2 | needs --start-at
       bench --limit --writers 10 | each dataset needs a writer

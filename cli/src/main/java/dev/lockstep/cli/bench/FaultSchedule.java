@@ -1,0 +1,109 @@
+package dev.lockstep.cli.bench;
+
+import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.cluster.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Supplier;
+
+/** Injects a list of faults into a local cluster, one for each call. Not thread-safe. */
+final class FaultSchedule implements AutoCloseable {
+  enum Fault {
+    NONE,
+    /** Kills a node other than the sequencer. */
+    KILL_NODE,
+    KILL_SEQUENCER,
+    KILL_CATALOG_LEADER,
+    FREEZE_CATALOG_LEADER,
+    /** Restarts the killed processes, and resumes the frozen ones. */
+    RECOVER
+  }
+
+  private final LocalCluster cluster;
+  private final Supplier<String> sequencerName;
+  private final Queue<Fault> faults;
+  private final List<String> killedNames = new ArrayList<>();
+  private final List<String> frozenNames = new ArrayList<>();
+
+  FaultSchedule(LocalCluster cluster, Supplier<String> sequencerName, List<Fault> faults) {
+    this.cluster = cluster;
+    this.sequencerName = sequencerName;
+    this.faults = new ArrayDeque<>(faults);
+  }
+
+  /** Returns a description of the injected fault, or nothing after the last one. */
+  Optional<String> injectNextFault() {
+    Fault fault = faults.poll();
+    try {
+      return fault == null ? Optional.empty() : Optional.of(fault + " " + injectFault(fault));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while injecting " + fault, e);
+    }
+  }
+
+  /** Leaves no process killed or frozen. */
+  @Override
+  public void close() {
+    faults.clear();
+    faults.add(Fault.RECOVER);
+    injectNextFault();
+  }
+
+  /** Returns the names of the affected processes. */
+  private List<String> injectFault(Fault fault) throws IOException, InterruptedException {
+    return switch (fault) {
+      case NONE -> List.of();
+      case KILL_NODE -> killProcess(findOtherNode(sequencerName.get()));
+      case KILL_SEQUENCER -> killProcess(sequencerName.get());
+      case KILL_CATALOG_LEADER -> killProcess(findCatalogLeader());
+      case FREEZE_CATALOG_LEADER -> freezeProcess(findCatalogLeader());
+      case RECOVER -> recoverProcesses();
+    };
+  }
+
+  private List<String> killProcess(String name) throws InterruptedException {
+    cluster.killProcess(name);
+    killedNames.add(name);
+    return List.of(name);
+  }
+
+  private List<String> freezeProcess(String name) throws IOException, InterruptedException {
+    cluster.pauseProcess(name);
+    frozenNames.add(name);
+    return List.of(name);
+  }
+
+  private List<String> recoverProcesses() throws IOException, InterruptedException {
+    List<String> names = new ArrayList<>();
+    while (!frozenNames.isEmpty()) {
+      names.add(frozenNames.removeFirst());
+      cluster.resumeProcess(names.getLast());
+    }
+    while (!killedNames.isEmpty()) {
+      names.add(killedNames.removeFirst());
+      cluster.startProcess(names.getLast());
+    }
+    return names;
+  }
+
+  private String findOtherNode(String excludedName) {
+    return cluster.getProcessNames(Role.NODE).stream()
+        .filter(name -> !name.equals(excludedName) && !killedNames.contains(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no node runs except " + excludedName));
+  }
+
+  private String findCatalogLeader() {
+    return cluster
+        .findCatalogLeader()
+        .orElseThrow(() -> new IllegalStateException("the catalog has no leader"));
+  }
+}
