@@ -7,7 +7,7 @@ import dev.lockstep.commit.HeadTracker;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.SnapshotResolver;
-import dev.lockstep.commit.runtime.ScheduledRangeReader;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.ConflictChecker;
 import dev.lockstep.format.change.Change;
@@ -43,7 +43,7 @@ public record MaintenanceContext(
 
   /** Returns a reader of the store, for bulk reads that bypass the node cache. */
   public RangeReader createRangeReader() {
-    return new ScheduledRangeReader(store::getRange, scheduler);
+    return new ConcurrentRangeReader(store::getRange, scheduler);
   }
 
   /** Commits a change that stages no file, and returns false if it was refused. */

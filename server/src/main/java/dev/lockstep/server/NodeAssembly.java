@@ -26,13 +26,13 @@ import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.ConflictChecker;
 import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.format.pack.ConcurrentRangeReader;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.maintenance.BacklogThrottle;
 import dev.lockstep.maintenance.Maintenance;
@@ -120,7 +120,7 @@ final class NodeAssembly {
     nodeCache =
         new NodeCache(
             new ConcurrentRangeReader(
-                new SequencerRangeReader(recentPacks, rpcClient, this::findFeedSource)),
+                new SequencerRangeReader(recentPacks, rpcClient, this::findFeedSource), SCHEDULER),
             NODE_CACHE_BYTES);
     engine = shutdown.add(new DuckDbQueryEngine(createQueryConfig(), store));
   }

@@ -11,10 +11,10 @@ import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.pack.ConcurrentRangeReader;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
@@ -72,7 +72,8 @@ public final class TestWarehouse implements AutoCloseable {
   }
 
   public static NodeCache createNodeCache(ObjectStore store) {
-    return new NodeCache(new ConcurrentRangeReader(store::getRange), NODE_CACHE_BYTES);
+    return new NodeCache(
+        new ConcurrentRangeReader(store::getRange, SystemScheduler.INSTANCE), NODE_CACHE_BYTES);
   }
 
   public SnapshotResolver startResolver(NodeCache nodeCache) {

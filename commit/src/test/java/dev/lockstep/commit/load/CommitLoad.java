@@ -5,10 +5,11 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.CommitConfig;
 import dev.lockstep.commit.CommitService;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
+import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
-import dev.lockstep.format.pack.ConcurrentRangeReader;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.storage.CountingObjectStore;
@@ -46,7 +47,9 @@ public final class CommitLoad {
     int rate = Integer.parseInt(arguments[0]);
     int seconds = Integer.parseInt(arguments[1]);
     CommitLoad load = new CommitLoad();
-    NodeCache cache = new NodeCache(new ConcurrentRangeReader(load.store::getRange), 1L << 30);
+    NodeCache cache =
+        new NodeCache(
+            new ConcurrentRangeReader(load.store::getRange, SystemScheduler.INSTANCE), 1L << 30);
     try (CommitService node =
         CommitService.start(CommitConfig.forSingleNode(), load.catalog, load.store, cache)) {
       load.commits.commitChanges(node, "schema", TestCommits.createTables(TABLE_COUNT));

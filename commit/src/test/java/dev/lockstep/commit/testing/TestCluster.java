@@ -4,9 +4,10 @@ import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.CommitConfig;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.election.NodeIdentity;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
+import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.commit.warehouse.RootEntry;
-import dev.lockstep.format.pack.ConcurrentRangeReader;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.root.Snapshot;
@@ -53,7 +54,8 @@ public final class TestCluster implements AutoCloseable {
             config.withHooks(hooks),
             catalog.openSession(),
             store,
-            new NodeCache(new ConcurrentRangeReader(store::getRange), CACHE_BYTES));
+            new NodeCache(
+                new ConcurrentRangeReader(store::getRange, SystemScheduler.INSTANCE), CACHE_BYTES));
     nodes.put(name, node);
     return node;
   }

@@ -1,11 +1,8 @@
 package dev.lockstep.format.pack;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.primitives.Longs;
 import java.util.HexFormat;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * The name of a metadata object. Sequences increase across epochs; the epoch tells a published pack
@@ -17,8 +14,9 @@ public record PackId(boolean checkpoint, long epoch, long sequence) {
   /** The directory of all metadata objects. Its keys sort by sequence. */
   public static final String ROOT = "metadata/";
 
-  private static final Pattern OBJECT_KEY =
-      Pattern.compile(ROOT + "([0-7][0-9a-f]{15})-([0-7][0-9a-f]{15})\\.(pack|checkpoint)");
+  private static final int SEQUENCE_START = ROOT.length();
+  private static final int EPOCH_START = SEQUENCE_START + 17;
+  private static final int SUFFIX_START = EPOCH_START + 16;
 
   public String getObjectKey() {
     HexFormat hex = HexFormat.of();
@@ -31,14 +29,16 @@ public record PackId(boolean checkpoint, long epoch, long sequence) {
 
   /** Returns the id in {@code objectKey}, or empty if it is not the key of a metadata object. */
   public static Optional<PackId> parse(String objectKey) {
-    Matcher matcher = OBJECT_KEY.matcher(objectKey);
-    if (!matcher.matches()) {
+    if (!objectKey.startsWith(ROOT) || objectKey.length() <= SUFFIX_START) {
       return Optional.empty();
     }
-    return Optional.of(
-        new PackId(
-            objectKey.endsWith(".checkpoint"),
-            HexFormat.fromHexDigitsToLong(requireNonNull(matcher.group(2))),
-            HexFormat.fromHexDigitsToLong(requireNonNull(matcher.group(1)))));
+    Long sequence = Longs.tryParse(objectKey.substring(SEQUENCE_START, EPOCH_START - 1), 16);
+    Long epoch = Longs.tryParse(objectKey.substring(EPOCH_START, SUFFIX_START), 16);
+    if (sequence == null || epoch == null) {
+      return Optional.empty();
+    }
+    // The comparison rejects signs, upper case and unknown suffixes.
+    return Optional.of(new PackId(objectKey.endsWith(".checkpoint"), epoch, sequence))
+        .filter(id -> id.getObjectKey().equals(objectKey));
   }
 }

@@ -10,7 +10,7 @@ public interface RangeReader {
 
   byte[] readRange(String objectKey, long offset, int length);
 
-  /** Reads the ranges one after another; {@link ConcurrentRangeReader} overlaps them. */
+  /** Reads the ranges one after another; {@code ConcurrentRangeReader} overlaps them. */
   default List<byte[]> readRanges(List<ByteRange> ranges) {
     return ranges.stream()
         .map(range -> readRange(range.objectKey, range.offset, range.length))

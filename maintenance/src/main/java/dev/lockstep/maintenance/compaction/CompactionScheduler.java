@@ -1,8 +1,11 @@
 package dev.lockstep.maintenance.compaction;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
@@ -15,10 +18,9 @@ import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.PointerTimeline;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,10 @@ public final class CompactionScheduler {
   private static final int MAX_CONCURRENT_ROUNDS = 16;
   private static final Duration MAX_FULL_ROUND_INTERVAL = Duration.ofMinutes(1);
   private static final Duration MIN_PACK_AGE = Duration.ofMinutes(1);
+  private static final Duration MAX_POINTER_AGE = Duration.ofSeconds(1);
+
+  /** The longest time for which a new or reassigned dataset has no compactor. */
+  private static final Duration MAX_LISTING_INTERVAL = Duration.ofSeconds(5);
 
   /** The fields are confined to the dataset's one running task. */
   private static final class DatasetState {
@@ -60,11 +66,15 @@ public final class CompactionScheduler {
   private final MaintenanceDuties duties;
   private final MaintenanceMetrics metrics;
   private final Duration fullRoundInterval;
+  private final Duration listingInterval;
   private final Duration idleAge;
   private final Duration packAge;
   private final PointerTimeline timeline;
   private final Map<String, DatasetState> states = new HashMap<>();
   private final Semaphore roundPermits = new Semaphore(MAX_CONCURRENT_ROUNDS, true);
+  private long listedAtNanos;
+  private long refreshedAtNanos;
+  private long lastSequence;
 
   public CompactionScheduler(
       MaintenanceContext context,
@@ -77,6 +87,8 @@ public final class CompactionScheduler {
     this.metrics = metrics;
     Duration period = context.getRetentionPeriod();
     this.fullRoundInterval = Comparators.min(MAX_FULL_ROUND_INTERVAL, period.dividedBy(4));
+    this.listingInterval = Comparators.min(MAX_LISTING_INTERVAL, fullRoundInterval);
+    this.listedAtNanos = context.scheduler().getNanos() - listingInterval.toNanos();
     this.idleAge = period.dividedBy(4);
     this.packAge = Comparators.max(MIN_PACK_AGE, period.dividedBy(12));
     this.timeline = new PointerTimeline(context.scheduler(), Comparators.max(idleAge, packAge));
@@ -86,21 +98,55 @@ public final class CompactionScheduler {
    * Starts a background check of each owned dataset that has none running. Call it from one thread.
    */
   public void startDueRounds() {
-    RootPointer pointer = context.heads().readLatest();
+    Scheduler scheduler = context.scheduler();
+    boolean isListingDue = scheduler.hasElapsed(listedAtNanos, listingInterval);
+    if (states.isEmpty() && !isListingDue) {
+      return;
+    }
+    RootPointer pointer = getRecentPointer();
     timeline.record(pointer);
-    Set<String> owned = new HashSet<>();
-    for (Dataset dataset : Snapshot.open(context.nodes(), pointer).listDatasets()) {
-      String name = Identifiers.normalize(dataset.name());
-      if (duties.ownsDataset(name)) {
-        owned.add(name);
-        DatasetState state = states.computeIfAbsent(name, _ -> createState());
-        if (state.running.compareAndSet(false, true)) {
-          startCheck(dataset, state);
-        }
+    Snapshot snapshot = Snapshot.open(context.nodes(), pointer);
+    if (isListingDue) {
+      addOwnedDatasets(snapshot);
+      listedAtNanos = scheduler.getNanos();
+    }
+    for (String name : List.copyOf(states.keySet())) {
+      Optional<Dataset> dataset =
+          duties.ownsDataset(name) ? snapshot.findDataset(name) : Optional.empty();
+      DatasetState state = requireNonNull(states.get(name));
+      if (dataset.isEmpty()) {
+        states.remove(name);
+      } else if (state.running.compareAndSet(false, true)) {
+        startCheck(dataset.get(), state);
       }
     }
-    states.keySet().retainAll(owned);
     metrics.backlog.set(states.values().stream().mapToLong(state -> state.backlog).sum());
+  }
+
+  /**
+   * Returns the pointer that the change feed or a query has cached. It reads the catalog only while
+   * that pointer does not advance, as on a node that follows no dataset.
+   */
+  private RootPointer getRecentPointer() {
+    RootPointer pointer = context.heads().readAtLeast(0);
+    if (pointer.getSequence() == lastSequence) {
+      if (!context.scheduler().hasElapsed(refreshedAtNanos, MAX_POINTER_AGE)) {
+        return pointer;
+      }
+      pointer = context.heads().readLatest();
+    }
+    lastSequence = pointer.getSequence();
+    refreshedAtNanos = context.scheduler().getNanos();
+    return pointer;
+  }
+
+  private void addOwnedDatasets(Snapshot snapshot) {
+    for (Dataset dataset : snapshot.listDatasets()) {
+      String name = Identifiers.normalize(dataset.name());
+      if (duties.ownsDataset(name)) {
+        states.computeIfAbsent(name, _ -> createState());
+      }
+    }
   }
 
   private DatasetState createState() {

@@ -8,7 +8,7 @@ import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.SnapshotResolver;
-import dev.lockstep.commit.runtime.ScheduledRangeReader;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.ConflictChecker;
 import dev.lockstep.commit.sequencer.SequencerHooks;
@@ -41,7 +41,7 @@ public record Node(
     boolean hasSmallCache = scheduler.getRandom().nextInt(4) == 0;
     NodeCache cache =
         new NodeCache(
-            new ScheduledRangeReader(store::getRange, scheduler),
+            new ConcurrentRangeReader(store::getRange, scheduler),
             hasSmallCache ? SMALL_CACHE_BYTES : LARGE_CACHE_BYTES);
     SequencerHooks hooks = SequencerHooks.DEFAULT.withRecoveryChecker(checker);
     CommitService commits = CommitService.start(config.withHooks(hooks), catalog, store, cache);

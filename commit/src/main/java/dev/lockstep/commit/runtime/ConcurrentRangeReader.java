@@ -1,6 +1,6 @@
-package dev.lockstep.format.pack;
+package dev.lockstep.commit.runtime;
 
-import dev.lockstep.common.Futures;
+import dev.lockstep.format.pack.RangeReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,31 +9,33 @@ import java.util.concurrent.Semaphore;
 
 /** Reads ranges concurrently, with one request for all threads that need the same range. */
 public final class ConcurrentRangeReader implements RangeReader {
+  /** A simulated warehouse stays far below it, so the semaphore never blocks a simulated task. */
   private static final int MAX_CONCURRENT_READS = 256;
 
   private final RangeReader delegate;
+  private final Scheduler scheduler;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_READS);
   private final ConcurrentMap<ByteRange, CompletableFuture<byte[]>> activeReads =
       new ConcurrentHashMap<>();
 
-  public ConcurrentRangeReader(RangeReader delegate) {
+  public ConcurrentRangeReader(RangeReader delegate, Scheduler scheduler) {
     this.delegate = delegate;
+    this.scheduler = scheduler;
   }
 
   @Override
   public byte[] readRange(String objectKey, long offset, int length) {
-    return Futures.await(startRead(new ByteRange(objectKey, offset, length)));
+    return scheduler.getResult(startRead(new ByteRange(objectKey, offset, length)));
   }
 
   @Override
   public List<byte[]> readRanges(List<ByteRange> ranges) {
     List<CompletableFuture<byte[]>> reads = ranges.stream().map(this::startRead).toList();
-    return reads.stream().map(read -> Futures.await(read)).toList();
+    return reads.stream().map(scheduler::getResult).toList();
   }
 
   private CompletableFuture<byte[]> startRead(ByteRange range) {
-    return activeReads.computeIfAbsent(
-        range, _ -> CompletableFuture.supplyAsync(() -> read(range), Futures.VIRTUAL_THREADS));
+    return activeReads.computeIfAbsent(range, _ -> scheduler.startTask(() -> read(range)));
   }
 
   private byte[] read(ByteRange range) {
