@@ -74,6 +74,9 @@ public final class CatalogServer implements AutoCloseable {
       closeResources(resources);
       throw new LockstepException(
           ErrorCode.UNAVAILABLE, "cannot start the catalog member: " + e.getMessage(), e);
+    } catch (RuntimeException e) {
+      closeResources(resources);
+      throw e;
     }
   }
 
