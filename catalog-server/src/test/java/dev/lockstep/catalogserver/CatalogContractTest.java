@@ -13,7 +13,6 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Operation.Check;
-import dev.lockstep.catalog.Operation.CheckAbsent;
 import dev.lockstep.catalog.Operation.Create;
 import dev.lockstep.catalog.Operation.CreateEphemeral;
 import dev.lockstep.catalog.Operation.Delete;
@@ -74,7 +73,6 @@ abstract class CatalogContractTest {
 
     assertRejected(new Create("/root", toBytes("x")), Reason.ALREADY_EXISTS);
     assertRejected(new CreateEphemeral("/root", toBytes("x")), Reason.ALREADY_EXISTS);
-    assertRejected(new CheckAbsent("/root"), Reason.ALREADY_EXISTS);
     assertRejected(new Update("/root", stale, toBytes("x")), Reason.REVISION_MISMATCH);
     assertRejected(new Delete("/root", stale), Reason.REVISION_MISMATCH);
     assertRejected(new Check("/root", stale), Reason.REVISION_MISMATCH);
@@ -95,7 +93,6 @@ abstract class CatalogContractTest {
         (Applied)
             catalog.transact(
                 new Check("/epoch", epoch),
-                new CheckAbsent("/locks/none"),
                 new Update("/root", root, toBytes("2")),
                 new Delete("/intents/k", intent));
 
@@ -103,7 +100,6 @@ abstract class CatalogContractTest {
     assertThat(otherClient.read("/root"))
         .contains(new Entry("/root", toBytes("2"), applied.getRevision("/root")));
     assertThat(otherClient.list("/intents")).isEmpty();
-    assertThat(otherClient.list("/locks")).isEmpty();
   }
 
   @Test
@@ -146,7 +142,8 @@ abstract class CatalogContractTest {
 
   @Test
   void acceptsTransactionsUpToTheLimitAndRefusesLargerOnes() {
-    int valueBytes = Catalog.MAX_TRANSACTION_BYTES - new CheckAbsent("/big").getSizeBytes();
+    int valueBytes =
+        Catalog.MAX_TRANSACTION_BYTES - new Create("/big", ByteString.EMPTY).getSizeBytes();
     ByteString tooLarge = ByteString.copyFrom(new byte[valueBytes + 1]);
 
     assertThatThrownBy(() -> catalog.transact(new Create("/big", tooLarge)))

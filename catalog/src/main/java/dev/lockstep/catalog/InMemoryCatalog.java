@@ -2,7 +2,6 @@ package dev.lockstep.catalog;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Operation.Check;
-import dev.lockstep.catalog.Operation.CheckAbsent;
 import dev.lockstep.catalog.Operation.Create;
 import dev.lockstep.catalog.Operation.CreateEphemeral;
 import dev.lockstep.catalog.Operation.Delete;
@@ -151,7 +150,7 @@ public final class InMemoryCatalog implements Catalog {
   private static Optional<Reason> findViolation(
       Operation operation, Optional<StoredEntry> current) {
     return switch (operation) {
-      case Create _, CreateEphemeral _, CheckAbsent _ -> current.map(_ -> Reason.ALREADY_EXISTS);
+      case Create _, CreateEphemeral _ -> current.map(_ -> Reason.ALREADY_EXISTS);
       case Update update -> compareRevision(update.expectedRevision(), current);
       case Delete delete -> compareRevision(delete.expectedRevision(), current);
       case Check check -> compareRevision(check.expectedRevision(), current);
@@ -182,7 +181,7 @@ public final class InMemoryCatalog implements Catalog {
         changes.put(path, createEntry(path, value, ephemeral ? this : null));
       }
       case Delete delete -> changes.put(delete.path(), Optional.empty());
-      case Check _, CheckAbsent _ -> {}
+      case Check _ -> {}
     }
   }
 

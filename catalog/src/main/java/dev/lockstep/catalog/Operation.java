@@ -30,9 +30,6 @@ public sealed interface Operation {
   /** Changes nothing, but rejects the transaction unless the entry has {@code expectedRevision}. */
   record Check(String path, Revision expectedRevision) implements Operation {}
 
-  /** Changes nothing, but rejects the transaction if {@code path} exists. */
-  record CheckAbsent(String path) implements Operation {}
-
   /** Returns what this operation counts toward {@link Catalog#MAX_TRANSACTION_BYTES}. */
   default int getSizeBytes() {
     int valueBytes =
@@ -40,7 +37,7 @@ public sealed interface Operation {
           case Create create -> create.value().size();
           case CreateEphemeral create -> create.value().size();
           case Update update -> update.value().size();
-          case Delete _, Check _, CheckAbsent _ -> 0;
+          case Delete _, Check _ -> 0;
         };
     return OVERHEAD_BYTES + Utf8.encodedLength(path()) + valueBytes;
   }

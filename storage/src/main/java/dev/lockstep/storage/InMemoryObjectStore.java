@@ -5,8 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -22,27 +20,22 @@ public final class InMemoryObjectStore implements ObjectStore {
   private static final Comparator<String> UTF8_ORDER =
       Comparator.comparing(key -> key.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
 
-  @SuppressWarnings("ArrayRecordComponent") // Private, and never compared.
-  private record StoredObject(byte[] content, Instant lastModified) {}
-
   private final StoreLocation location = StoreLocation.parse("s3://memory/lockstep");
-  private final ConcurrentNavigableMap<String, StoredObject> objectsByAbsoluteKey =
+  private final ConcurrentNavigableMap<String, byte[]> objectsByAbsoluteKey =
       new ConcurrentSkipListMap<>(UTF8_ORDER);
-  private final InstantSource clock;
   private final int pageSize;
 
   public InMemoryObjectStore() {
-    this(InstantSource.system(), DEFAULT_PAGE_SIZE);
+    this(DEFAULT_PAGE_SIZE);
   }
 
-  public InMemoryObjectStore(InstantSource clock, int pageSize) {
-    this.clock = clock;
+  public InMemoryObjectStore(int pageSize) {
     this.pageSize = pageSize;
   }
 
   /** Creates or replaces any object, to set up foreign files or to inject corruption. */
   public void overwriteObject(String key, byte[] content) {
-    objectsByAbsoluteKey.put(location.toAbsoluteKey(key), createObject(content));
+    objectsByAbsoluteKey.put(location.toAbsoluteKey(key), content.clone());
   }
 
   @Override
@@ -53,9 +46,9 @@ public final class InMemoryObjectStore implements ObjectStore {
   @Override
   public void putIfAbsent(String key, byte[] content) {
     location.resolveOwnedKey(key);
-    StoredObject existing =
-        objectsByAbsoluteKey.putIfAbsent(location.toAbsoluteKey(key), createObject(content));
-    if (existing != null && !Arrays.equals(existing.content(), content)) {
+    byte[] existing =
+        objectsByAbsoluteKey.putIfAbsent(location.toAbsoluteKey(key), content.clone());
+    if (existing != null && !Arrays.equals(existing, content)) {
       throw new ObjectAlreadyExistsException(key);
     }
   }
@@ -104,8 +97,8 @@ public final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public OptionalLong findSize(String key) {
-    StoredObject object = objectsByAbsoluteKey.get(location.toAbsoluteKey(key));
-    return object == null ? OptionalLong.empty() : OptionalLong.of(object.content().length);
+    byte[] content = objectsByAbsoluteKey.get(location.toAbsoluteKey(key));
+    return content == null ? OptionalLong.empty() : OptionalLong.of(content.length);
   }
 
   @Override
@@ -124,8 +117,7 @@ public final class InMemoryObjectStore implements ObjectStore {
                 entry ->
                     new ObjectSummary(
                         prefix + entry.getKey().substring(absolutePrefix.length()),
-                        entry.getValue().content().length,
-                        entry.getValue().lastModified()))
+                        entry.getValue().length))
             .toList();
     boolean truncated = objects.size() > pageSize;
     return new ObjectPage(truncated ? objects.subList(0, pageSize) : objects, truncated);
@@ -153,15 +145,11 @@ public final class InMemoryObjectStore implements ObjectStore {
   @Override
   public void close() {}
 
-  private StoredObject createObject(byte[] content) {
-    return new StoredObject(content.clone(), clock.instant());
-  }
-
   private byte[] getContent(String key) {
-    StoredObject object = objectsByAbsoluteKey.get(location.toAbsoluteKey(key));
-    if (object == null) {
+    byte[] content = objectsByAbsoluteKey.get(location.toAbsoluteKey(key));
+    if (content == null) {
       throw new ObjectNotFoundException(key);
     }
-    return object.content();
+    return content;
   }
 }

@@ -1,6 +1,4 @@
 package dev.lockstep.storage;
 
-import java.time.Instant;
-
-/** A listed object. {@code lastModified} is by the store's wall clock, which can jump. */
-public record ObjectSummary(String key, long size, Instant lastModified) {}
+/** A listed object. It has no modification time, because no decision may depend on a wall clock. */
+public record ObjectSummary(String key, long size) {}

@@ -3,7 +3,6 @@ package dev.lockstep.catalog.zookeeper;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Operation.Check;
-import dev.lockstep.catalog.Operation.CheckAbsent;
 import dev.lockstep.catalog.Operation.Create;
 import dev.lockstep.catalog.Operation.CreateEphemeral;
 import dev.lockstep.catalog.Operation.Delete;
@@ -111,23 +110,15 @@ final class MultiRequest {
         addStep(
             Op.check(layout.getMarkerZnode(path, revision), ANY_VERSION), Reason.REVISION_MISMATCH);
       }
-      case CheckAbsent _ -> {
-        // ZooKeeper has no such check, but a create fails on exactly that condition.
-        addEntryCreate(znode, NO_DATA, CreateMode.PERSISTENT);
-        addStep(Op.delete(znode, ANY_VERSION), null);
-      }
     }
   }
 
   private void addCreate(String path, String znode, ByteString value, CreateMode mode) {
     Revision revision = generateRevision(mode);
-    addEntryCreate(znode, ZnodeLayout.encodeEntry(revision, value), mode);
-    addMarkerCreate(path, revision, mode);
-  }
-
-  private void addEntryCreate(String znode, byte[] data, CreateMode mode) {
     parentZnodes.add(ZnodeLayout.getParentZnode(znode));
+    byte[] data = ZnodeLayout.encodeEntry(revision, value);
     addStep(Op.create(znode, data, acl, mode), Reason.ALREADY_EXISTS);
+    addMarkerCreate(path, revision, mode);
   }
 
   private void addDelete(String path, String znode, Revision revision) {

@@ -52,10 +52,6 @@ public record Grants(boolean admin, Set<String> read, Set<String> write) {
     checkRight(canRead(dataset), "the right to read dataset '%s'".formatted(dataset));
   }
 
-  public void checkWrite(String dataset) {
-    checkRight(canWrite(dataset), "the right to write dataset '%s'".formatted(dataset));
-  }
-
   public void checkWriteAny() {
     checkRight(admin || !write.isEmpty(), "the right to write any dataset");
   }

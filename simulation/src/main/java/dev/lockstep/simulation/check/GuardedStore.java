@@ -6,7 +6,6 @@ import dev.lockstep.simulation.runtime.EventLoop;
 import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +26,7 @@ public final class GuardedStore extends ForwardingObjectStore {
   private long deletionCount;
 
   public GuardedStore(EventLoop loop) {
-    super(new InMemoryObjectStore(() -> Instant.EPOCH.plusNanos(loop.getNanos()), PAGE_SIZE));
+    super(new InMemoryObjectStore(PAGE_SIZE));
     this.loop = loop;
   }
 

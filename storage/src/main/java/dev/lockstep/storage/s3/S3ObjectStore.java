@@ -119,9 +119,7 @@ public final class S3ObjectStore implements ObjectStore {
             .map(
                 object ->
                     new ObjectSummary(
-                        prefix + object.key().substring(address.key().length()),
-                        object.size(),
-                        object.lastModified()))
+                        prefix + object.key().substring(address.key().length()), object.size()))
             .toList();
     return new ObjectPage(objects, response.isTruncated());
   }
@@ -159,10 +157,7 @@ public final class S3ObjectStore implements ObjectStore {
         "ListMultipartUploads " + prefix,
         client ->
             client.listMultipartUploadsPaginator(request).uploads().stream()
-                .map(
-                    upload ->
-                        new MultipartUpload(
-                            toRelativeKey(upload.key()), upload.uploadId(), upload.initiated()))
+                .map(upload -> new MultipartUpload(toRelativeKey(upload.key()), upload.uploadId()))
                 .toList());
   }
 

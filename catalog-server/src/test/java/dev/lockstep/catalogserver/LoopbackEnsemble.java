@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog whose members all run in this process, on free loopback ports. Not thread-safe. */
-public final class LoopbackEnsemble implements AutoCloseable {
+final class LoopbackEnsemble implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
 
@@ -42,29 +42,28 @@ public final class LoopbackEnsemble implements AutoCloseable {
   }
 
   /** Creates a new catalog in {@code directory} and returns when every member is ready. */
-  public static LoopbackEnsemble bootstrap(Path directory, int memberCount)
-      throws InterruptedException {
+  static LoopbackEnsemble bootstrap(Path directory, int memberCount) throws InterruptedException {
     LoopbackEnsemble ensemble = new LoopbackEnsemble(directory, memberCount, null);
     CatalogServer.requestBootstrap(ensemble.getConfig(0).dataDirectory());
     ensemble.startAll();
     return ensemble;
   }
 
-  public ZooKeeperCatalogConfig createClientConfig() {
+  ZooKeeperCatalogConfig createClientConfig() {
     return getConfig(0).createClientConfig();
   }
 
-  public CatalogServerConfig getConfig(int memberIndex) {
+  CatalogServerConfig getConfig(int memberIndex) {
     return configs.get(memberIndex);
   }
 
   /** Returns the member, starting it if it is stopped. Does not wait until it is ready. */
-  public CatalogServer startMember(int memberIndex) {
+  CatalogServer startMember(int memberIndex) {
     return runningMembers.computeIfAbsent(
         memberIndex, index -> CatalogServer.start(getConfig(index)));
   }
 
-  public void stopMember(int memberIndex) {
+  void stopMember(int memberIndex) {
     CatalogServer member = runningMembers.remove(memberIndex);
     if (member != null) {
       member.close();
@@ -72,14 +71,14 @@ public final class LoopbackEnsemble implements AutoCloseable {
   }
 
   /** Starts the stopped members and waits until all are ready. */
-  public void startAll() throws InterruptedException {
+  void startAll() throws InterruptedException {
     IntStream.range(0, configs.size()).forEach(this::startMember);
     for (CatalogServer member : runningMembers.values()) {
       member.awaitReady(READY_TIMEOUT);
     }
   }
 
-  public void stopAll() {
+  void stopAll() {
     IntStream.range(0, configs.size()).forEach(this::stopMember);
   }
 
