@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** An attempt whose intent this process renews in the background until it is stopped. */
 final class OpenAttempt {
-  private static final Logger LOGGER = LoggerFactory.getLogger(OpenAttempt.class);
+  private static final Logger LOG = LoggerFactory.getLogger(OpenAttempt.class);
 
   private final Transport transport;
   private final String key;
@@ -50,7 +50,7 @@ final class OpenAttempt {
           return;
         }
       } catch (LockstepException e) {
-        LOGGER.warn("cannot renew attempt={} of key={}: {}", id, key, e.getMessage());
+        LOG.warn("cannot renew attempt={} of key={}: {}", id, key, e.getMessage());
       }
     }
   }
@@ -65,7 +65,7 @@ final class OpenAttempt {
     try {
       sendRequest("DELETE");
     } catch (LockstepException e) {
-      LOGGER.info("attempt={} of key={} is left to expire: {}", id, key, e.getMessage());
+      LOG.info("attempt={} of key={} is left to expire: {}", id, key, e.getMessage());
     }
   }
 

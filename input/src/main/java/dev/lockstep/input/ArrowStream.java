@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class ArrowStream implements Closeable {
   private static final long MAX_BATCH_BYTES = 1L << 30;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(ArrowStream.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ArrowStream.class);
 
   private final InputFile file;
   private final BufferAllocator allocator = new RootAllocator(MAX_BATCH_BYTES);
@@ -81,7 +81,7 @@ final class ArrowStream implements Closeable {
     } catch (IllegalStateException e) {
       // Arrow does not release a message that it fails to decode. That failure is the one to
       // report.
-      LOGGER.warn(
+      LOG.warn(
           "Arrow did not release the memory of a damaged message in {}", file.displayName(), e);
     }
   }

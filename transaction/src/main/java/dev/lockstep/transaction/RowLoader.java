@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** Turns the input of an operation into files that a commit may reference. */
 final class RowLoader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RowLoader.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
 
   private static final int MAX_IMPORT_COUNT = 10_000;
   private static final int IMPORT_CONCURRENCY = 64;
@@ -60,7 +60,8 @@ final class RowLoader {
         if (e.getCode().isRetryable()) {
           throw e;
         }
-        LOGGER.info("loading table={} row by row: {}", table.name(), e.getMessage());
+        // The message can quote a value, which must not reach the log.
+        LOG.info("loading table={} row by row after code={}", table.name(), e.getCode());
       }
     }
     try {

@@ -125,7 +125,10 @@ final class Dispatcher {
         match.route().handler().handleRequest(exchange);
       } catch (IOException | RuntimeException e) {
         if (exchange.isStreaming()) {
-          LOG.warn("aborting a streamed response: {}", e.toString());
+          // The message of a query error can quote a value, which must not reach the log.
+          LOG.warn(
+              "aborting a streamed response: {}",
+              e instanceof LockstepException error ? error.getCode() : e.toString());
           throw new CloseConnectionException("the streamed response failed", e);
         }
         throw e;
