@@ -92,6 +92,47 @@ class SqlCompatibilityTest extends EngineTestBase {
       SELECT column_name, min, max FROM (SUMMARIZE f.t)
       SELECT "we""ird.name" FROM "a.b"."c d" WHERE "we""ird.name" = 7
       VALUES (1), (2)
+      SELECT j.* FROM (f.t JOIN f.u USING (a)) AS j ORDER BY 1
+      SELECT j FROM (f.t JOIN f.u USING (a)) AS j ORDER BY 1
+      SELECT y FROM (f.t JOIN f.u USING (a)) AS j(x, y) ORDER BY 1
+      SELECT b FROM (f.t JOIN f.u USING (a)) AS j(b, a) WHERE a = 10
+      SELECT t['b'] FROM f.t ORDER BY 1
+      SELECT (t).b FROM f.t ORDER BY 1
+      SELECT unnest(t) FROM f.t ORDER BY 1
+      SELECT count(t.*) FROM f.t
+      SELECT t.* LIKE 's%' FROM f.t ORDER BY 1
+      SELECT a FROM f.t WHERE COLUMNS(*) IS NOT NULL ORDER BY 1
+      SELECT a FROM f.t ORDER BY COLUMNS('b') DESC
+      SELECT a FROM f.t ORDER BY * DESC
+      SELECT DISTINCT ON (COLUMNS('s')) a FROM f.t ORDER BY a
+      SELECT x: a FROM z: f.t WHERE x = 2
+      SELECT b AS a FROM f.t WHERE a = 2
+      SELECT a + 1 AS c FROM f.t WHERE c = 2
+      SELECT (SELECT t.* EXCLUDE (a, s)) FROM f.t ORDER BY 1
+      SELECT (SELECT count(*) FROM f.u WHERE b = 10) FROM f.t ORDER BY 1
+      SELECT (SELECT count(*) FROM f.u WHERE t.a = 1) FROM f.t ORDER BY 1
+      SELECT a FROM f.t WHERE a = 1.5 OR a = 2.0 OR a = '3' ORDER BY 1
+      SELECT a FROM f.t WHERE a < 1.5
+      SELECT a FROM f.t WHERE s IS DISTINCT FROM 'x' ORDER BY 1
+      SELECT * FROM (SELECT * RENAME (a AS b, b AS a) FROM f.t) WHERE a = 10
+      SELECT * FROM (SELECT * REPLACE (b AS a) FROM f.t) WHERE a = 10
+      SELECT * FROM (SELECT a FROM f.t UNION ALL SELECT b FROM f.t) WHERE a = 10
+      SELECT * FROM (SELECT b AS a, * FROM f.t) WHERE a = 10
+      SELECT * FROM (SELECT * FROM f.t QUALIFY row_number() OVER (ORDER BY a) = 1) WHERE a = 2
+      SELECT * FROM (SELECT a, sum(b) OVER () FROM f.t) WHERE a = 2
+      SELECT * FROM f.t POSITIONAL JOIN f.u WHERE t.a = 2
+      SELECT * FROM f.t RIGHT JOIN f.u USING (a) WHERE a = 5
+      SELECT a FROM f.t FULL JOIN f.u USING (a) WHERE b IS NULL ORDER BY 1
+      SELECT * FROM (f.t LEFT JOIN f.u USING (a)) j WHERE c IS NULL ORDER BY 1
+      SELECT * FROM (f.t u JOIN f.u z ON u.a < z.a) t WHERE t.a_1 = 3 ORDER BY 1
+      SELECT * FROM f.t NATURAL FULL JOIN f.u WHERE a = 5
+      SELECT * FROM f.t PIVOT (sum(b) FOR a IN (1 AS b, 2 AS a)) WHERE a = 20
+      SELECT * FROM f.t UNPIVOT (b FOR n IN (a, b)) WHERE b = 2
+      TABLE f.u ORDER BY a
+      SELECT struct_pack(*COLUMNS(*)) AS packed FROM f.t ORDER BY a
+      SELECT list_transform([1], lambda t: t + a) FROM f.t ORDER BY a
+      SELECT a FROM f.t WHERE s LIKE 'x%' AND NOT (b IS NULL) ORDER BY 1
+      SELECT a FROM f.t WHERE a IN (1, NULL) OR a NOT IN (2, NULL) ORDER BY 1
       """;
 
   @Test
