@@ -2,7 +2,6 @@ package dev.lockstep.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.lockstep.storage.S3Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +55,7 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
       for (int index = 0; index < lines.size(); index++) {
         HostList.Line line = lines.get(index);
         processes.put(
-            new ProcessSpec(dataRoot, role, index, getDefaultPort(role), _ -> line.host()), line);
+            new ProcessSpec(dataRoot, role, index, getPort(line), _ -> line.host()), line);
       }
     }
     ProcessConfigs configs = new ProcessConfigs(settings, List.copyOf(processes.keySet()), 0);
@@ -84,9 +83,7 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
         directory.resolve(ClusterFile.FILE_NAME),
         new ClusterFile(
             settings.token(),
-            settings.options().storeCount() == 0
-                ? null
-                : new S3Credentials(ProcessConfigs.STORE_ACCESS_KEY_ID, settings.storeSecret()),
+            settings.findStoreCredentials(),
             processes.keySet().stream().map(process -> process.createInfo(0)).toList()));
     getOutput()
         .printf(
@@ -111,11 +108,12 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
     return settings;
   }
 
-  private static int getDefaultPort(Role role) {
-    return switch (role) {
-      case NODE -> 7400;
+  /** Returns the port that other processes and clients must use to reach {@code line}. */
+  private static int getPort(HostList.Line line) {
+    return switch (line.role()) {
+      case NODE -> Integer.parseInt(line.options().getOrDefault("http-port", "7400"));
       case CATALOG -> 2181;
-      case STORE -> 7500;
+      case STORE -> Integer.parseInt(line.options().getOrDefault("port", "7500"));
     };
   }
 }

@@ -2,12 +2,14 @@ package dev.lockstep.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.storage.S3Credentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The contents of {@code settings.json}: everything needed to start a cluster's processes. */
 public record ClusterSettings(
@@ -48,6 +50,13 @@ public record ClusterSettings(
             ? newOptions.withBasePort(options.basePort())
             : newOptions;
     return new ClusterSettings(withPort, token, clusterSecret, catalogSecret, storeSecret);
+  }
+
+  /** Returns null if the cluster uses an external store. */
+  @Nullable S3Credentials findStoreCredentials() {
+    return options.storeCount() == 0
+        ? null
+        : new S3Credentials(ProcessConfigs.STORE_ACCESS_KEY_ID, storeSecret);
   }
 
   /** Omits the secrets, which node options may also hold. */

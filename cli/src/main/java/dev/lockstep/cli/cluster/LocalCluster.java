@@ -12,7 +12,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.LoopbackPorts;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.storage.S3Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -321,13 +320,9 @@ public final class LocalCluster {
       Optional.ofNullable(pids.get(process.getName()))
           .ifPresent(pid -> infos.add(process.createInfo(pid)));
     }
-    S3Credentials storeCredentials =
-        settings.options().storeCount() == 0
-            ? null
-            : new S3Credentials(ProcessConfigs.STORE_ACCESS_KEY_ID, settings.storeSecret());
     PrivateFiles.writeJson(
         directory.resolve(ClusterFile.FILE_NAME),
-        new ClusterFile(settings.token(), storeCredentials, infos));
+        new ClusterFile(settings.token(), settings.findStoreCredentials(), infos));
   }
 
   private ProcessConfigs createConfigs() {

@@ -33,6 +33,19 @@ class ClusterConfigureCommandTest {
   }
 
   @Test
+  void addressesEachProcessAtThePortOnItsLine() throws IOException {
+    assertThat(configure("catalog c1\nstore s1 port=9000\nnode n1 http-port=8000").exitCode())
+        .isZero();
+
+    assertThat(readConfig("s1.store")).contains("advertised-url=http\\://s1\\:9000");
+    assertThat(readConfig("n1.node"))
+        .contains("store-endpoints=http\\://s1\\:9000", "pg-port=8001");
+    assertThat(ClusterFile.read(directory).getNodeUrls())
+        .extracting(Object::toString)
+        .containsExactly("http://n1:8000");
+  }
+
+  @Test
   void namesMalformedLine() {
     assertThatThrownBy(() -> HostList.parse(List.of("catalog c1", "node n1:7400")))
         .hasMessageContaining("line 2");
