@@ -21,6 +21,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Loads TLS key material from PEM files. */
 public final class PemFiles {
@@ -32,23 +33,20 @@ public final class PemFiles {
 
   /** Returns a context that presents the identity in {@code files} and trusts its authority. */
   public static SSLContext createSslContext(TlsFiles files) {
-    try {
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(
-          loadKeyManagers(files.certificate(), files.privateKey()),
-          loadTrustManagers(files.trustedCertificate()),
-          null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalArgumentException("cannot set up TLS from " + files, e);
-    }
+    return createContext(
+        loadKeyManagers(files.certificate(), files.privateKey()), files.trustedCertificate());
   }
 
   /** Returns a context with no identity, which trusts the certificates in the file. */
   public static SSLContext createClientSslContext(Path trustedCertificate) {
+    return createContext(null, trustedCertificate);
+  }
+
+  private static SSLContext createContext(
+      KeyManager @Nullable [] keyManagers, Path trustedCertificate) {
     try {
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, loadTrustManagers(trustedCertificate), null);
+      context.init(keyManagers, loadTrustManagers(trustedCertificate), null);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot set up TLS from " + trustedCertificate, e);
@@ -73,7 +71,7 @@ public final class PemFiles {
   }
 
   /** Returns key managers for a certificate chain and its unencrypted PKCS #8 private key. */
-  public static KeyManager[] loadKeyManagers(Path certificateFile, Path privateKeyFile) {
+  private static KeyManager[] loadKeyManagers(Path certificateFile, Path privateKeyFile) {
     try {
       Certificate[] chain = readCertificates(certificateFile);
       PrivateKey key = readPrivateKey(privateKeyFile, chain[0].getPublicKey().getAlgorithm());

@@ -8,10 +8,8 @@ import dev.lockstep.common.PemFiles;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -42,15 +40,13 @@ abstract class ClientCommand implements Callable<Integer> {
   abstract void runCommand(ApiClient client) throws IOException;
 
   @Override
-  public final Integer call() throws IOException, GeneralSecurityException {
+  public final Integer call() throws IOException {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
     if (trustedCertificate != null) {
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, PemFiles.loadTrustManagers(trustedCertificate), null);
-      builder.sslContext(context);
+      builder.sslContext(PemFiles.createClientSslContext(trustedCertificate));
     }
     try (ApiClient client =
         new ApiClient(builder.build(), connection.getUrls(), connection.getToken())) {

@@ -21,7 +21,8 @@ public final class RestoreCommand extends ClientCommand {
   @Override
   void runCommand(ApiClient client) {
     if (!selector.isGiven()) {
-      throw createUsageError("Name the version with --at-version, --at-tag or --at-timestamp.");
+      throw createUsageError(
+          "Name the version with --at-version, --at-tag, --at-pin or --at-timestamp.");
     }
     ObjectNode request = commit.createRequest();
     ArrayNode operations = request.putArray("operations");

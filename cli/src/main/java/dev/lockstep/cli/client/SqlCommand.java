@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.cli.option.TextFiles;
 import dev.lockstep.transaction.sql.SqlStatements;
 import dev.lockstep.transaction.sql.StatementKind;
 import java.io.IOException;
@@ -83,7 +84,10 @@ public final class SqlCommand extends ClientCommand {
     if (texts.isEmpty()) {
       texts.add(new String(System.in.readAllBytes(), UTF_8));
     }
-    return texts.stream().flatMap(text -> SqlStatements.split(text).stream()).toList();
+    return texts.stream()
+        .map(TextFiles::stripByteOrderMark)
+        .flatMap(text -> SqlStatements.split(text).stream())
+        .toList();
   }
 
   private List<Batch> groupStatements(List<String> statements) {

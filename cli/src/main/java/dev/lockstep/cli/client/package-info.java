@@ -1,4 +1,4 @@
-/** The commands that talk to a running cluster, and the one that runs a node. */
+/** The commands that talk to a running cluster. */
 @NullMarked
 package dev.lockstep.cli.client;
 

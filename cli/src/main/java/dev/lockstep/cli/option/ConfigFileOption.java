@@ -1,11 +1,8 @@
 package dev.lockstep.cli.option;
 
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
-import java.util.Properties;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
@@ -19,7 +16,7 @@ import picocli.CommandLine.Spec;
  * of process arguments. A flag overrides the file, and the file overrides the environment.
  */
 public final class ConfigFileOption {
-  private final Properties properties = new Properties();
+  private ConfigValues values = ConfigValues.of(Map.of());
 
   @Spec(Spec.Target.MIXEE)
   @SuppressWarnings("NullAway.Init") // Injected by picocli.
@@ -35,12 +32,12 @@ public final class ConfigFileOption {
     if (file == null) {
       return;
     }
-    try (Reader reader = Files.newBufferedReader(file)) {
-      properties.load(reader);
+    try {
+      values = ConfigValues.readFile(file);
     } catch (IOException | IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), "cannot read --config: " + e, e);
     }
-    for (String key : properties.stringPropertyNames()) {
+    for (String key : values.fileValues().keySet()) {
       if (!command.optionsMap().containsKey("--" + key)) {
         throw new ParameterException(
             command.commandLine(),
@@ -54,19 +51,10 @@ public final class ConfigFileOption {
     if (argument instanceof OptionSpec option && !option.longestName().equals("--config")) {
       for (CommandSpec mixin : option.command().mixins().values()) {
         if (mixin.userObject() instanceof ConfigFileOption configFile) {
-          return configFile.findValue(option.longestName().substring("--".length()));
+          return configFile.values.findDefaultValue(option);
         }
       }
     }
     return null;
-  }
-
-  private @Nullable String findValue(String key) {
-    String value = properties.getProperty(key);
-    if (value == null) {
-      value = System.getenv("LOCKSTEP_" + key.toUpperCase(Locale.ROOT).replace('-', '_'));
-    }
-    // picocli would expand "${...}" inside a secret.
-    return value == null ? null : value.strip().replace("$", "$$");
   }
 }

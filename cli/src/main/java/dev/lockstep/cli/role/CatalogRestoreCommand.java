@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.format.root.RootPointer;
@@ -61,10 +62,10 @@ final class CatalogRestoreCommand implements Callable<Integer> {
         (clusterDirectory == null) != (nodeConfigFile == null),
         "give either --dir or --node-config");
     if (nodeConfigFile != null) {
-      return NodeConfigFile.read(nodeConfigFile);
+      return new NodeConfigFile(ConfigValues.readFile(nodeConfigFile));
     }
     LocalCluster cluster = LocalCluster.open(Objects.requireNonNull(clusterDirectory));
     cluster.prepareCatalogRestore();
-    return new NodeConfigFile(cluster.getNodeConfig());
+    return new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig()));
   }
 }

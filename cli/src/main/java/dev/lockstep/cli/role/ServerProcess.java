@@ -5,13 +5,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The lifetime of a process that runs one server. */
-public final class ServerProcess {
+final class ServerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
 
   private ServerProcess() {}
 
   /** Blocks until the process receives SIGTERM or SIGINT and {@code server} has closed. */
-  public static void runUntilShutdown(AutoCloseable server) throws InterruptedException {
+  static void runUntilShutdown(AutoCloseable server) throws InterruptedException {
     closeOnShutdown(server).await();
   }
 

@@ -85,6 +85,13 @@ class ClientCommandsTest {
   }
 
   @Test
+  void runsScriptFileThatStartsWithByteOrderMark() throws IOException {
+    String file = writeFile("marked.sql", "\uFEFFCREATE TABLE fleet.marked (id BIGINT)");
+
+    assertThat(runSuccessfully("sql", "--file", file)).startsWith("Committed version");
+  }
+
+  @Test
   void commitsFilesInTheOrderGivenAndOnlyOncePerKey() throws IOException {
     String[] command = {
       "commit",

@@ -29,6 +29,13 @@ final class ConfigFileOptionTest {
   }
 
   @Test
+  void ignoresByteOrderMark() throws IOException {
+    CommandSpec command = parseStoreCommand("\uFEFFdata-directory=/data\nsecret-access-key=a");
+
+    assertThat(command.findOption("data-directory").<Path>getValue()).isEqualTo(Path.of("/data"));
+  }
+
+  @Test
   void namesUnknownKeysAndMissingOptions() {
     assertThatThrownBy(() -> parseStoreCommand("prot=1")).hasMessageContaining("key 'prot'");
     assertThatThrownBy(() -> parseStoreCommand("data-directory=/data"))

@@ -8,6 +8,7 @@ import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.cli.CommandResult;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.storage.s3.S3ObjectStore;
@@ -39,7 +40,7 @@ final class CatalogRestoreCommandTest {
   }
 
   private static void openWarehouse(LocalCluster cluster) {
-    NodeConfigFile config = new NodeConfigFile(cluster.getNodeConfig());
+    NodeConfigFile config = new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig()));
     try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig());
         S3ObjectStore store = S3ObjectStore.open(config.createStoreConfig())) {
       Warehouse.openWarehouse(catalog, store, SystemScheduler.INSTANCE);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.cli.CommandResult;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.client.ClientConfig;
 import dev.lockstep.client.KeyStatus.State;
 import dev.lockstep.client.LockstepClient;
@@ -48,7 +49,9 @@ final class StoredWarehouseTest {
             .withNodeOptions(
                 Map.of("store", "s3://lockstep/copy", "duties", "query,ingest,sequencer"));
     cluster = LocalCluster.start(directory, options);
-    store = S3ObjectStore.open(new NodeConfigFile(cluster.getNodeConfig()).createStoreConfig());
+    store =
+        S3ObjectStore.open(
+            new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig())).createStoreConfig());
     try (Stream<Path> paths = Files.walk(OBJECT_DIRECTORY)) {
       paths
           .filter(Files::isRegularFile)

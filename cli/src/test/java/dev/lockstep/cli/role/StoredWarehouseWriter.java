@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.cli.CommandResult;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.s3.S3ObjectStore;
@@ -37,7 +38,8 @@ final class StoredWarehouseWriter {
     LocalCluster cluster =
         LocalCluster.start(directory, OPTIONS.withRetention(Duration.ofSeconds(20)));
     try (ObjectStore store =
-        S3ObjectStore.open(new NodeConfigFile(cluster.getNodeConfig()).createStoreConfig())) {
+        S3ObjectStore.open(
+            new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig())).createStoreConfig())) {
       writeCompactedRows();
       while (!hasOnlyMaintainedObjects(store)) {
         Thread.sleep(POLL_INTERVAL);

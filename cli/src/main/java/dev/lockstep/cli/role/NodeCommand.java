@@ -1,4 +1,4 @@
-package dev.lockstep.cli.client;
+package dev.lockstep.cli.role;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -10,7 +10,6 @@ import dev.lockstep.cli.option.BackendOptions;
 import dev.lockstep.cli.option.ByteSizeConverter;
 import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
-import dev.lockstep.cli.role.ServerProcess;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.common.TlsFiles;

@@ -1,0 +1,25 @@
+package dev.lockstep.cli.role;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.cli.option.ConfigValues;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class NodeConfigFileTest {
+  @Test
+  void takesOptionsThatTheFileOmitsFromTheEnvironment() {
+    ConfigValues values =
+        new ConfigValues(
+            Map.of("catalog", "127.0.0.1:2181", "store", "s3://file/prefix"),
+            Map.of(
+                "LOCKSTEP_CATALOG_SECRET",
+                "a${user.name}$$b",
+                "LOCKSTEP_STORE",
+                "s3://environment"));
+    NodeConfigFile config = new NodeConfigFile(values);
+
+    assertThat(config.createCatalogConfig().secret()).isEqualTo("a${user.name}$$b");
+    assertThat(config.createStoreConfig().location().bucket()).isEqualTo("file");
+  }
+}
