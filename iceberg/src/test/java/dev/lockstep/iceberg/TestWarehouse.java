@@ -76,7 +76,7 @@ final class TestWarehouse implements AutoCloseable {
         Duration.ofHours(1),
         List.of(IMPORT_PREFIX),
         new NodeConfig.Resources(256 << 20, 512 << 20, 2),
-        NodeConfig.Tuning.DEFAULT);
+        NodeConfig.Tuning.EMBEDDED);
   }
 
   Catalog openCatalog(String warehouse) {

@@ -85,7 +85,7 @@ final class TestNodes implements AutoCloseable {
             Duration.ofHours(1),
             List.of(),
             new NodeConfig.Resources(256 << 20, 512 << 20, 2),
-            NodeConfig.Tuning.DEFAULT);
+            NodeConfig.Tuning.EMBEDDED);
     PostgresServer server = PostgresServer.bind(network, maxSessions);
     Node node =
         Node.start(config, new Backends(catalog.openSession(), store, List.of(), "us-east-1"));

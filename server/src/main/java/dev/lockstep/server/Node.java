@@ -47,7 +47,14 @@ public final class Node implements AutoCloseable {
 
     // These run first on shutdown: the node leaves the cluster, then finishes its requests.
     shutdown.add(this::drainRequests);
+    boolean warmsUp = config.tuning().isEnabled(Optimization.WARM_UP);
+    if (warmsUp) {
+      services.membership().requestStandby();
+    }
     shutdown.add(services.membership()).start(services.commits()::isSequencer);
+    if (warmsUp) {
+      shutdown.add(WarmUp.start(config, services));
+    }
   }
 
   /**

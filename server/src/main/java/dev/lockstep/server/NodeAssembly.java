@@ -44,6 +44,7 @@ import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.ComponentMetrics;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.query.LocalExecutor;
+import dev.lockstep.server.query.QueryMirror;
 import dev.lockstep.server.query.QueryService;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.service.Admission;
@@ -166,8 +167,13 @@ final class NodeAssembly {
     LocalExecutor localExecutor =
         new LocalExecutor(
             engine, snapshots, membership, config.tuning().slowQueryThreshold(), CLOCK);
+    QueryRouter router = createRouter();
+    QueryMirror mirror =
+        new QueryMirror(localExecutor, router, rpcClient, config.resources().queryThreadCount());
+    mirror.register(rpcServer);
+    metrics.addCounter("mirrored_queries", "Pages repeated to warm up", mirror::getExecutedCount);
     QueryService queries =
-        new QueryService(config.name(), localExecutor, createRouter(), rpcClient, admission, CLOCK);
+        new QueryService(config.name(), localExecutor, router, mirror, rpcClient, admission, CLOCK);
     queries.register(rpcServer, metrics);
     TokenStore tokens =
         shutdown.add(
@@ -184,6 +190,7 @@ final class NodeAssembly {
         tokens,
         admission,
         queries,
+        mirror,
         localExecutor,
         snapshots,
         engine,

@@ -98,7 +98,9 @@ public record NodeConfig(
 
   /** Settings that change speed or logging, never answers. */
   public record Tuning(Set<Optimization> disabledOptimizations, Duration slowQueryThreshold) {
-    public static final Tuning DEFAULT = new Tuning(Set.of(), Duration.ofSeconds(1));
+    /** For a node in a JVM that has other work, which a warm-up would only delay. */
+    public static final Tuning EMBEDDED =
+        new Tuning(Set.of(Optimization.WARM_UP), Duration.ofSeconds(1));
 
     public Tuning {
       disabledOptimizations = Sets.immutableEnumSet(disabledOptimizations);

@@ -9,6 +9,7 @@ import dev.lockstep.query.QueryEngine;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.query.LocalExecutor;
+import dev.lockstep.server.query.QueryMirror;
 import dev.lockstep.server.query.QueryService;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.service.Admission;
@@ -32,6 +33,7 @@ public record NodeServices(
     TokenStore tokens,
     Admission admission,
     QueryService queries,
+    QueryMirror mirror,
     LocalExecutor localExecutor,
     SnapshotSource snapshots,
     QueryEngine engine,

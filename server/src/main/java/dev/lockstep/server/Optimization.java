@@ -16,5 +16,7 @@ public enum Optimization {
   /** Merges small files in Java, for queries and for compaction. */
   HEAP_SCANS,
   /** Keeps frequently queried tables in memory. */
-  HOT_TABLES
+  HOT_TABLES,
+  /** Compiles code and fills caches before a starting node gets its share of the queries. */
+  WARM_UP
 }

@@ -68,7 +68,7 @@ final class TestCluster implements AutoCloseable {
         Duration.ofHours(1),
         List.of(),
         new NodeConfig.Resources(256 << 20, 512 << 20, 2),
-        NodeConfig.Tuning.DEFAULT);
+        NodeConfig.Tuning.EMBEDDED);
   }
 
   static void waitUntil(BooleanSupplier condition) {

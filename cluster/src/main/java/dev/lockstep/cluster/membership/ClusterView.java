@@ -1,12 +1,14 @@
 package dev.lockstep.cluster.membership;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.lockstep.cluster.proto.ClusterViewMessage;
+import dev.lockstep.cluster.proto.MemberMessage;
 import dev.lockstep.cluster.proto.RouteMessage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,8 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -39,6 +43,7 @@ public final class ClusterView {
   private static final int MAX_CACHED_RANKINGS = 10_000;
 
   private final List<Member> members;
+  private final Set<Member> standbyMembers;
   private final List<Member> queryMembers;
   private final SortedMap<String, List<Member>> routes;
   private final String coordinatorAddress;
@@ -48,8 +53,18 @@ public final class ClusterView {
   /** Creates a view in which datasets without one of the {@code routes} use rendezvous hashing. */
   public ClusterView(
       List<Member> members, Map<String, List<Member>> routes, String coordinatorAddress) {
+    this(members, Set.of(), routes, coordinatorAddress);
+  }
+
+  /** Creates a view in which {@code standbyMembers} follow only the datasets routed to them. */
+  public ClusterView(
+      List<Member> members,
+      Set<Member> standbyMembers,
+      Map<String, List<Member>> routes,
+      String coordinatorAddress) {
     this.members = List.copyOf(members);
-    this.queryMembers = filterQueryMembers(members);
+    this.standbyMembers = Set.copyOf(standbyMembers);
+    this.queryMembers = filterQueryMembers(members).stream().filter(not(this::isStandby)).toList();
     this.routes = Collections.unmodifiableSortedMap(new TreeMap<>(routes));
     this.coordinatorAddress = coordinatorAddress;
     this.maintainers = new Rendezvous(members.stream().filter(ClusterView::isMaintainer).toList());
@@ -64,7 +79,17 @@ public final class ClusterView {
     return members;
   }
 
-  /** Returns the nodes that share the queries of {@code dataset} and follow its changes. */
+  /** Returns whether {@code member} is warming up, and receives only copies of queries. */
+  public boolean isStandby(Member member) {
+    return standbyMembers.contains(member);
+  }
+
+  /** Returns the owners of {@code dataset} that answer its queries. */
+  public List<Member> getActiveOwners(String dataset) {
+    return getOwners(dataset).stream().filter(not(this::isStandby)).toList();
+  }
+
+  /** Returns the nodes that follow the changes of {@code dataset}, standby nodes included. */
   public List<Member> getOwners(String dataset) {
     List<Member> owners = routes.get(Ascii.toLowerCase(dataset));
     return owners != null
@@ -79,7 +104,7 @@ public final class ClusterView {
 
   /** Returns the node that compacts {@code dataset}; if possible an owner, which has its files. */
   public Optional<Member> findCompactor(String dataset) {
-    return findMaintainer(getOwners(dataset).stream(), Ascii.toLowerCase(dataset));
+    return findMaintainer(getActiveOwners(dataset).stream(), Ascii.toLowerCase(dataset));
   }
 
   /** Returns the node that runs cleanup; if possible the sequencer, which has the metadata. */
@@ -115,6 +140,13 @@ public final class ClusterView {
     return Math.min(queryNodeCount, queryNodeCount < MIN_NODES_FOR_TWO_OWNERS ? 1 : 2);
   }
 
+  static Set<Member> parseStandbyMembers(List<MemberMessage> messages) {
+    return messages.stream()
+        .filter(MemberMessage::getStandby)
+        .map(Member::fromMessage)
+        .collect(Collectors.toSet());
+  }
+
   static ClusterView parse(ByteString bytes) {
     try (InputStream input = new GZIPInputStream(bytes.newInput())) {
       ClusterViewMessage message = ClusterViewMessage.parseFrom(input);
@@ -124,7 +156,11 @@ public final class ClusterView {
         routes.put(
             route.getDataset(), route.getOwnerIndexesList().stream().map(members::get).toList());
       }
-      return new ClusterView(members, routes, message.getCoordinatorAddress());
+      return new ClusterView(
+          members,
+          parseStandbyMembers(message.getMembersList()),
+          routes,
+          message.getCoordinatorAddress());
     } catch (IOException e) {
       throw new UncheckedIOException("the cluster view is malformed", e);
     }
@@ -136,7 +172,7 @@ public final class ClusterView {
     Map<Member, Integer> indexes = new HashMap<>();
     for (Member member : members) {
       indexes.put(member, message.getMembersCount());
-      message.addMembers(member.toMessage());
+      message.addMembers(member.toMessage(isStandby(member)));
     }
     routes.forEach(
         (dataset, owners) ->

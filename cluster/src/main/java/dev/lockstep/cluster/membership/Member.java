@@ -31,13 +31,14 @@ public record Member(String name, String rpcAddress, URI url, Set<Duty> duties, 
         message.getCoreCount());
   }
 
-  MemberMessage toMessage() {
+  MemberMessage toMessage(boolean isStandby) {
     return MemberMessage.newBuilder()
         .setName(name)
         .setRpcAddress(rpcAddress)
         .setUrl(url.toString())
         .addAllDuties(duties.stream().map(Duty::name).toList())
         .setCoreCount(coreCount)
+        .setStandby(isStandby)
         .build();
   }
 }

@@ -56,6 +56,7 @@ public final class Membership implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("membership").factory());
 
   private volatile ClusterView view = ClusterView.EMPTY;
+  private volatile boolean isStandby;
   private @Nullable ViewPublisher publisher;
   private @Nullable Revision registration;
   private long lastReportNanos;
@@ -89,6 +90,23 @@ public final class Membership implements AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
+  /**
+   * Makes this node join on standby, if other nodes are answering queries. Call it before {@link
+   * #start}.
+   */
+  public void requestStandby() {
+    loadView();
+    isStandby = !view.getRoutes().isEmpty();
+  }
+
+  /** Ends the standby, so that this node receives its share of the queries. */
+  public void endStandby() {
+    if (isStandby) {
+      isStandby = false;
+      needsRegistration.set(true);
+    }
+  }
+
   public Member getSelf() {
     return self;
   }
@@ -105,7 +123,11 @@ public final class Membership implements AutoCloseable {
 
   /** Counts {@code busyTime} toward the load that decides how many owners the dataset has. */
   public void recordQueryTime(String dataset, Duration busyTime) {
-    unreportedMicros.addAndGet(Ascii.toLowerCase(dataset), TimeUnit.MICROSECONDS.convert(busyTime));
+    // A standby node repeats the queries of other nodes.
+    if (!view.isStandby(self)) {
+      unreportedMicros.addAndGet(
+          Ascii.toLowerCase(dataset), TimeUnit.MICROSECONDS.convert(busyTime));
+    }
   }
 
   /** Leaves the cluster, so that other nodes stop routing to this one. */
@@ -154,7 +176,7 @@ public final class Membership implements AutoCloseable {
   private boolean registerSelf() {
     // After a restart, the entry of the previous session can still exist; Update takes it over.
     String path = getMemberPath();
-    ByteString value = self.toMessage().toByteString();
+    ByteString value = self.toMessage(isStandby).toByteString();
     Optional<Entry> entry = catalog.read(path);
     Operation operation =
         entry.isPresent()

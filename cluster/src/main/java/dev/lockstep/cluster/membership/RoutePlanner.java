@@ -1,5 +1,8 @@
 package dev.lockstep.cluster.membership;
 
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -7,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Assigns datasets to query nodes by rendezvous hashing with bounded load. Loads are in cores.
@@ -14,6 +19,9 @@ import java.util.Set;
  * <p>A hot dataset gets as many owners as keep each one's share under the bound. A node over the
  * bound is skipped for the next in rank. Every move costs a cold cache, so a current owner is kept
  * until it is well over the bound, and a dataset loses owners only when it needs far fewer.
+ *
+ * <p>A standby node is an additional owner of the datasets that hashing assigns to it. It is listed
+ * first, so once it is active, it stays and the last owner is dropped.
  */
 final class RoutePlanner {
   /** Keeps the view within one catalog transaction. Colder datasets use plain rendezvous. */
@@ -43,8 +51,13 @@ final class RoutePlanner {
 
   /** Returns the owners of the busiest datasets. */
   static Map<String, List<Member>> planRoutes(
-      List<Member> members, Map<String, Double> loadsByDataset, ClusterView previousView) {
-    List<Member> queryMembers = ClusterView.filterQueryMembers(members);
+      List<Member> members,
+      Set<Member> standbyMembers,
+      Map<String, Double> loadsByDataset,
+      ClusterView previousView) {
+    Predicate<Member> isActive = not(standbyMembers::contains);
+    List<Member> queryMembers =
+        ClusterView.filterQueryMembers(members).stream().filter(isActive).toList();
     if (queryMembers.isEmpty()) {
       return Map.of();
     }
@@ -62,8 +75,31 @@ final class RoutePlanner {
                 routes.put(
                     entry.getKey(),
                     planner.assignOwners(
-                        entry.getKey(), entry.getValue(), previousView.getOwners(entry.getKey()))));
+                        entry.getKey(),
+                        entry.getValue(),
+                        previousView.getOwners(entry.getKey()).stream()
+                            .filter(isActive)
+                            .toList())));
+    if (!standbyMembers.isEmpty()) {
+      Rendezvous allMembers = new Rendezvous(ClusterView.filterQueryMembers(members));
+      routes.replaceAll(
+          (dataset, owners) ->
+              Stream.concat(
+                      allMembers.rankMembers(dataset, owners.size()).stream().filter(not(isActive)),
+                      owners.stream())
+                  .toList());
+    }
     return routes;
+  }
+
+  /**
+   * Returns those of {@code requested} that may stay on standby: none if they are the majority of
+   * the query nodes, whose load would overwhelm the rest.
+   */
+  static Set<Member> admitStandbyMembers(List<Member> members, Set<Member> requested) {
+    List<Member> queryMembers = ClusterView.filterQueryMembers(members);
+    Set<Member> standbyMembers = queryMembers.stream().filter(requested::contains).collect(toSet());
+    return standbyMembers.size() * 2 <= queryMembers.size() ? standbyMembers : Set.of();
   }
 
   private List<Member> assignOwners(String dataset, double load, List<Member> previousOwners) {

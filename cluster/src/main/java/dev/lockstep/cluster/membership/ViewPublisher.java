@@ -39,6 +39,7 @@ final class ViewPublisher implements AutoCloseable {
   private final long startNanos;
 
   private List<Member> members = List.of();
+  private Set<Member> standbyMembers = Set.of();
   private long lastPublishNanos;
 
   ViewPublisher(Catalog catalog, String address, LoadEstimator loads, MonotonicClock clock) {
@@ -64,7 +65,10 @@ final class ViewPublisher implements AutoCloseable {
     lastPublishNanos = clock.getNanos();
     if (haveMembersChanged.getAndSet(false)) {
       try {
-        members = listMembers();
+        List<MemberMessage> messages = listMembers();
+        members = messages.stream().map(Member::fromMessage).toList();
+        standbyMembers =
+            RoutePlanner.admitStandbyMembers(members, ClusterView.parseStandbyMembers(messages));
       } catch (RuntimeException e) {
         haveMembersChanged.set(true);
         throw e;
@@ -72,7 +76,8 @@ final class ViewPublisher implements AutoCloseable {
     }
     Optional<Entry> entry = catalog.readStale(Membership.VIEW_PATH);
     ClusterView previous = entry.map(e -> ClusterView.parse(e.value())).orElse(ClusterView.EMPTY);
-    ByteString value = new ClusterView(members, planRoutes(previous), address).toBytes();
+    ByteString value =
+        new ClusterView(members, standbyMembers, planRoutes(previous), address).toBytes();
     // A rejected or lost write is repaired by the next rebalance.
     if (entry.isEmpty()) {
       catalog.transact(new Operation.Create(Membership.VIEW_PATH, value));
@@ -89,7 +94,7 @@ final class ViewPublisher implements AutoCloseable {
   private Map<String, List<Member>> planRoutes(ClusterView previous) {
     Map<String, Double> currentLoads = loads.getLoads();
     if (clock.hasElapsed(startNanos, WARM_UP_DURATION)) {
-      return RoutePlanner.planRoutes(members, currentLoads, previous);
+      return RoutePlanner.planRoutes(members, standbyMembers, currentLoads, previous);
     }
     Set<Member> liveMembers = Set.copyOf(members);
     Map<String, List<Member>> routes = new HashMap<>(previous.getRoutes());
@@ -98,11 +103,11 @@ final class ViewPublisher implements AutoCloseable {
     return routes;
   }
 
-  private List<Member> listMembers() {
-    List<Member> result = new ArrayList<>();
+  private List<MemberMessage> listMembers() {
+    List<MemberMessage> result = new ArrayList<>();
     for (Entry entry : catalog.listEntriesStale(Membership.MEMBERS_DIRECTORY)) {
       try {
-        result.add(Member.fromMessage(MemberMessage.parseFrom(entry.value())));
+        result.add(MemberMessage.parseFrom(entry.value()));
       } catch (InvalidProtocolBufferException e) {
         throw new IllegalStateException("malformed member entry: path=" + entry.path(), e);
       }

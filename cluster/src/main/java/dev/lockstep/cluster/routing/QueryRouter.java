@@ -42,8 +42,8 @@ public final class QueryRouter {
    */
   public List<Member> chooseTargets(String dataset, int localQueryCount) {
     ClusterView currentView = view.get();
-    List<Member> candidates = rotateRandomly(currentView.getOwners(dataset));
-    if (candidates.isEmpty() || (candidates.contains(self) && localQueryCount < self.coreCount())) {
+    List<Member> candidates = rotateRandomly(currentView.getActiveOwners(dataset));
+    if (candidates.contains(self) && localQueryCount < self.coreCount()) {
       return List.of();
     }
 
@@ -58,10 +58,19 @@ public final class QueryRouter {
 
   /** Returns the URLs to which clients should send queries on {@code dataset} to save a hop. */
   public List<URI> getPreferredUrls(String dataset) {
-    return rotateRandomly(view.get().getOwners(dataset)).stream()
+    return rotateRandomly(view.get().getActiveOwners(dataset)).stream()
         .filter(isResponsive)
         .limit(MAX_PREFERRED_URLS)
         .map(Member::url)
+        .toList();
+  }
+
+  /** Returns the standby owners of {@code dataset}, which warm up on copies of its queries. */
+  public List<Member> listMirrorTargets(String dataset) {
+    ClusterView currentView = view.get();
+    return currentView.getOwners(dataset).stream()
+        .filter(currentView::isStandby)
+        .filter(isResponsive)
         .toList();
   }
 

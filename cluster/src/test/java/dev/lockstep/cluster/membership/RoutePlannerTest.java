@@ -37,7 +37,8 @@ class RoutePlannerTest {
 
   private static ClusterView planView(
       List<Member> members, Map<String, Double> loads, ClusterView previous) {
-    return new ClusterView(members, RoutePlanner.planRoutes(members, loads, previous), "");
+    return new ClusterView(
+        members, RoutePlanner.planRoutes(members, Set.of(), loads, previous), "");
   }
 
   @Test
@@ -56,6 +57,43 @@ class RoutePlannerTest {
     assertThat(view.getOwners("dataset600")).hasSize(2);
     assertThat(view.toBytes().size()).isLessThan(32 * 1024);
     assertThat(ClusterView.parse(view.toBytes()).getRoutes()).isEqualTo(view.getRoutes());
+  }
+
+  @Test
+  void addsAStandbyNodeWithoutRemovingOwnersAndKeepsItOnceActive() {
+    List<Member> members = createMembers(5);
+    Member joining = members.getLast();
+    Map<String, Double> loads = createZipfLoads(60, 0.1);
+    ClusterView before = planView(members.subList(0, 4), loads, ClusterView.EMPTY);
+
+    ClusterView during = before;
+    for (int round = 0; round < 3; round++) {
+      Set<Member> standby = Set.of(joining);
+      Map<String, List<Member>> routes = RoutePlanner.planRoutes(members, standby, loads, during);
+      during = ClusterView.parse(new ClusterView(members, standby, routes, "").toBytes());
+    }
+    ClusterView after = planView(members, loads, during);
+
+    int followedCount = 0;
+    for (String dataset : loads.keySet()) {
+      boolean isFollowed = during.getOwners(dataset).contains(joining);
+      followedCount += isFollowed ? 1 : 0;
+      assertThat(during.getActiveOwners(dataset)).isEqualTo(before.getOwners(dataset));
+      assertThat(during.getSubstitutes(dataset)).doesNotContain(joining);
+      assertThat(after.getActiveOwners(dataset).contains(joining)).isEqualTo(isFollowed);
+      assertThat(after.getOwners(dataset)).hasSize(2);
+    }
+    assertThat(followedCount).isBetween(12, 36);
+  }
+
+  @Test
+  void refusesStandbyToAMajorityOfTheQueryNodes() {
+    List<Member> members = createMembers(4);
+
+    assertThat(RoutePlanner.admitStandbyMembers(members, Set.copyOf(members.subList(0, 2))))
+        .hasSize(2);
+    assertThat(RoutePlanner.admitStandbyMembers(members, Set.copyOf(members.subList(0, 3))))
+        .isEmpty();
   }
 
   @Test

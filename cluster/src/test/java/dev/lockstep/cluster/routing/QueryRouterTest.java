@@ -49,6 +49,19 @@ class QueryRouterTest {
   }
 
   @Test
+  void sendsOnlyCopiesToAStandbyOwner() {
+    Member standby = owners.getFirst();
+    ClusterView standbyView =
+        new ClusterView(members, Set.of(standby), Map.of("fleet", owners), "");
+    QueryRouter router = new QueryRouter(standby, () -> standbyView, _ -> true, new Random(1));
+
+    assertThat(router.chooseTargets("fleet", 0))
+        .containsExactlyInAnyOrder(owners.get(1), owners.get(2));
+    assertThat(router.getPreferredUrls("fleet")).hasSize(2);
+    assertThat(router.listMirrorTargets("fleet")).containsExactly(standby);
+  }
+
+  @Test
   void skipsUnresponsiveOwners() {
     deadMembers.addAll(owners.subList(0, 2));
 

@@ -54,6 +54,7 @@ public final class QueryService {
   private final String nodeName;
   private final LocalExecutor executor;
   private final QueryRouter router;
+  private final QueryMirror mirror;
   private final RpcClient rpcClient;
   private final Admission admission;
   private final MonotonicClock clock;
@@ -66,12 +67,14 @@ public final class QueryService {
       String nodeName,
       LocalExecutor executor,
       QueryRouter router,
+      QueryMirror mirror,
       RpcClient rpcClient,
       Admission admission,
       MonotonicClock clock) {
     this.nodeName = nodeName;
     this.executor = executor;
     this.router = router;
+    this.mirror = mirror;
     this.rpcClient = rpcClient;
     this.admission = admission;
     this.clock = clock;
@@ -109,9 +112,19 @@ public final class QueryService {
             target.name(), snapshotTime, clock.getElapsedSince(startNanos), preferredUrls);
       }
     }
-    Duration snapshotTime = executor.executePage(principal, request, datasets, writer);
+    Duration snapshotTime = executeLocally(principal, request, datasets, writer);
     return new PageSummary(
         nodeName, snapshotTime, clock.getElapsedSince(startNanos), preferredUrls);
+  }
+
+  private Duration executeLocally(
+      Principal principal, QueryRequest request, List<String> datasets, PageWriter writer) {
+    long startNanos = clock.getNanos();
+    Duration snapshotTime = executor.executePage(principal, request, datasets, writer);
+    if (!datasets.isEmpty()) {
+      mirror.offerPage(principal, request, datasets.getFirst(), clock.getElapsedSince(startNanos));
+    }
+    return snapshotTime;
   }
 
   /** Returns empty if the page should run elsewhere. An error in the page itself is thrown. */
@@ -170,7 +183,7 @@ public final class QueryService {
       ForwardedPages.Encoder encoder = new ForwardedPages.Encoder();
       Principal principal = ForwardedQueries.decodePrincipal(query);
       return encoder.finishPage(
-          executor.executePage(principal, request, request.guessDatasets(), encoder));
+          executeLocally(principal, request, request.guessDatasets(), encoder));
     } catch (ForwardedPages.PageTooLargeException e) {
       return ForwardedPage.newBuilder().setTooLarge(true).build();
     } finally {

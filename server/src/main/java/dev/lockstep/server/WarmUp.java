@@ -1,0 +1,148 @@
+package dev.lockstep.server;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.storage.InMemoryObjectStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Prepares a new JVM for its share of the queries, while the node already serves requests. See
+ * journal/warm-up.md.
+ *
+ * <p>First a {@link SyntheticLoad} runs against a second node in this JVM, whose warehouse is in
+ * memory, so that the request paths get loaded and compiled. Then a node on standby keeps executing
+ * mirrored queries, which fill its caches. Real queries end the first phase, as they do the same.
+ */
+final class WarmUp implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
+
+  private static final int MAX_SYNTHETIC_ROUNDS = 200;
+  private static final Duration MAX_SYNTHETIC_TIME = Duration.ofSeconds(25);
+
+  /** More real statements in one round show that the node has load of its own. */
+  private static final int MAX_REAL_STATEMENTS_PER_ROUND = 10;
+
+  private static final Duration MAX_STANDBY_TIME = Duration.ofSeconds(30);
+
+  /** A standby that receives no mirrored query for this long has nothing to wait for. */
+  private static final Duration MIRROR_POLL_INTERVAL = Duration.ofSeconds(3);
+
+  private static final NodeConfig.Resources SYNTHETIC_RESOURCES =
+      new NodeConfig.Resources(64 << 20, 256 << 20, 1);
+
+  private final NodeConfig config;
+  private final NodeServices services;
+  private final long startNanos = CLOCK.getNanos();
+  private final CountDownLatch stopSignal = new CountDownLatch(1);
+  private final Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(this::run);
+
+  private WarmUp(NodeConfig config, NodeServices services) {
+    this.config = config;
+    this.services = services;
+  }
+
+  static WarmUp start(NodeConfig config, NodeServices services) {
+    WarmUp warmUp = new WarmUp(config, services);
+    warmUp.thread.start();
+    return warmUp;
+  }
+
+  private void run() {
+    try {
+      int roundCount = runSyntheticLoad();
+      awaitMirroredQueries();
+      LOG.info(
+          "warmed up: elapsed_ms={} synthetic_rounds={} mirrored_queries={}",
+          CLOCK.getElapsedSince(startNanos).toMillis(),
+          roundCount,
+          services.mirror().getExecutedCount());
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("the warm-up failed, so the first requests will be slower", e);
+    } finally {
+      services.membership().endStandby();
+    }
+  }
+
+  private int runSyntheticLoad() throws IOException {
+    NodeConfig syntheticConfig = createSyntheticConfig();
+    Backends backends =
+        new Backends(new InMemoryCatalog(), new InMemoryObjectStore(), List.of(), "none");
+    int roundCount = 0;
+    try (Node node = Node.start(syntheticConfig, backends);
+        SyntheticStoreLoad storeLoad = new SyntheticStoreLoad()) {
+      SyntheticLoad load = new SyntheticLoad(node.getUrl(), syntheticConfig.adminToken());
+      load.createTables();
+      long statementCount = getRealStatementCount();
+      while (roundCount < MAX_SYNTHETIC_ROUNDS
+          && !CLOCK.hasElapsed(startNanos, MAX_SYNTHETIC_TIME)
+          && stopSignal.getCount() > 0
+          && getRealStatementCount() - statementCount <= MAX_REAL_STATEMENTS_PER_ROUND) {
+        statementCount = getRealStatementCount();
+        load.sendCommit();
+        storeLoad.sendReads();
+        if (config.duties().contains(Duty.QUERY)) {
+          load.sendQueries();
+        }
+        roundCount++;
+      }
+    }
+    MoreFiles.deleteRecursively(
+        syntheticConfig.dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    return roundCount;
+  }
+
+  private long getRealStatementCount() {
+    return services.engine().getMetrics().statementCount();
+  }
+
+  /** Nothing outside this process knows the secret, and no other node learns the ports. */
+  private NodeConfig createSyntheticConfig() {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    String secret = UUID.randomUUID().toString();
+    Path directory = config.dataDirectory().resolve("warm-up");
+    return new NodeConfig(
+        "warm-up",
+        directory,
+        new NodeConfig.Network(
+            loopback, loopback.getHostAddress(), 0, 0, 0, new RpcSecurity(secret, null)),
+        EnumSet.allOf(Duty.class),
+        secret,
+        config.retention(),
+        List.of(),
+        SYNTHETIC_RESOURCES,
+        new NodeConfig.Tuning(Set.of(Optimization.WARM_UP), MAX_SYNTHETIC_TIME));
+  }
+
+  private void awaitMirroredQueries() {
+    long mirroredCount = 0;
+    while (services.mirror().getExecutedCount() > mirroredCount
+        && !CLOCK.hasElapsed(startNanos, MAX_STANDBY_TIME)) {
+      mirroredCount = services.mirror().getExecutedCount();
+      if (Uninterruptibles.awaitUninterruptibly(stopSignal, MIRROR_POLL_INTERVAL)) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    stopSignal.countDown();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}
