@@ -10,6 +10,7 @@
   <description>Error codes, clocks and concurrency helpers that every module shares.</description>
 
   <dependencies>
+    <!-- Unused here, but declared once for every module that depends on this one. -->
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>

@@ -133,19 +133,6 @@ public record QueryConfig(
         pruningEnabled);
   }
 
-  public QueryConfig withDefaultTimeout(Duration timeout) {
-    return new QueryConfig(
-        directory,
-        threadCount,
-        memoryLimitBytes,
-        diskCacheBytes,
-        hotTableBytes,
-        decodedFileBytes,
-        resultCacheBytes,
-        timeout,
-        pruningEnabled);
-  }
-
   public QueryConfig withPruningEnabled(boolean enabled) {
     return new QueryConfig(
         directory,

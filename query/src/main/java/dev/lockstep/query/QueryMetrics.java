@@ -10,5 +10,4 @@ public record QueryMetrics(
     long cacheMissCount,
     long fetchedBytes,
     long diskCacheBytes,
-    long hotTableCount,
     long hotTableBytes) {}

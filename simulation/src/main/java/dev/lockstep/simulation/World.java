@@ -52,7 +52,7 @@ record World(
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     controller.execute(
         () -> {
-          cluster.startCluster(controller);
+          cluster.startProcesses(controller);
           script.run();
           completion.complete(true);
         });

@@ -61,18 +61,6 @@ public record StoreServerConfig(
         null);
   }
 
-  public StoreServerConfig withProfile(StoreProfile newProfile) {
-    return new StoreServerConfig(
-        listenAddress,
-        advertisedUrl,
-        memberUrls,
-        dataDirectory,
-        newProfile,
-        accessKeyId,
-        secretAccessKey,
-        tls);
-  }
-
   Topology getTopology() {
     return new Topology(memberUrls.size(), memberUrls.indexOf(advertisedUrl));
   }

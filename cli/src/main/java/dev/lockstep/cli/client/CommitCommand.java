@@ -78,8 +78,7 @@ public final class CommitCommand extends ClientCommand {
   void runCommand(ApiClient client) throws IOException {
     ObjectNode request = commit.createRequest();
     ArrayNode operations = request.putArray("operations");
-    // Each list holds the values of all occurrences of its option; only the parser knows their
-    // order.
+    // Each list merges all occurrences of its option; only the parser knows their order.
     for (OptionSpec option : getCommandLine().getParseResult().matchedOptions()) {
       switch (option.longestName()) {
         case "--append" ->

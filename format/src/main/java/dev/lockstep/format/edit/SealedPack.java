@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A finished batch. Its parts are computed on request, so that the serial section need not.
@@ -46,11 +45,6 @@ public final class SealedPack {
    */
   public RootPointer getPointer() {
     return summary.pointer();
-  }
-
-  /** Returns the pointer that this pack follows; null for the first pack. */
-  public @Nullable RootPointer getPreviousPointer() {
-    return summary.previous();
   }
 
   /** Returns the content by object key: the checkpoint, if there is one, then the pack. */

@@ -45,14 +45,6 @@ public record Bounds(Map<Integer, ColumnBounds> columns) {
             .toList());
   }
 
-  /**
-   * Returns false only if no row here is null-safe equal on {@code columnIds} to a row of {@code
-   * other}.
-   */
-  public boolean mayOverlap(Bounds other, Collection<Integer> columnIds) {
-    return toFilter(columnIds).mayMatch(other);
-  }
-
   public List<SchemaProtos.ColumnBounds> toProto() {
     return columns.entrySet().stream()
         .map(column -> column.getValue().toProto(column.getKey()))

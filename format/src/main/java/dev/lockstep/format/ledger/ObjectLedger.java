@@ -14,7 +14,6 @@ import dev.lockstep.format.tree.TreeType;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +51,6 @@ public final class ObjectLedger {
 
   public LedgerSummary getSummary() {
     return TREE.findSummary(reader, root).orElseThrow();
-  }
-
-  public Optional<ObjectRecord> find(long firstVersion, String objectKey) {
-    return TREE.find(reader, root, toKey(firstVersion, objectKey));
   }
 
   /**

@@ -44,10 +44,6 @@ public record DataFile(
         importedNames.isEmpty() ? Column.getPhysicalName(columnId) : importedNames.get(index));
   }
 
-  public DataFile withLocation(FileLocation newLocation) {
-    return new DataFile(newLocation, rowCount, schemaId, columnIds, importedNames, bounds);
-  }
-
   public byte[] toBytes() {
     return toProto().toByteArray();
   }

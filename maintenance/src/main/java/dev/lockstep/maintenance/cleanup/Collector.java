@@ -59,15 +59,14 @@ public final class Collector {
           new Change.ReleaseDroppedTables(), "release the files of dropped tables");
       pointer = context.heads().readLatest();
     }
-    // Whatever is dropped later is dropped after the watermark, so only a new retained set adds
-    // garbage.
+    // Later drops are after the watermark, so only a new retained set adds garbage.
     if (retained.equals(completed)) {
       return CleanupReport.EMPTY;
     }
     CleanupReport report = CleanupReport.EMPTY;
     List<ObjectRecord> garbage = listGarbagePage(retained, null);
-    // Versions expire only along with objects: each commit supersedes one more, so it would never
-    // end.
+    // Versions expire only along with objects. Each expiry commit supersedes one more version, so
+    // a loop over versions would never end.
     while (!garbage.isEmpty()) {
       List<Range<Long>> versions = listExpiredVersions(retained);
       if (countVersions(versions) == MAX_VERSIONS_PER_COMMIT) {

@@ -250,7 +250,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
         totals.getMissCount(),
         totals.getFetchedBytes(),
         components.files().getUsedBytes(),
-        components.hotTables().getTableCount(),
         components.hotTables().getUsedBytes());
   }
 

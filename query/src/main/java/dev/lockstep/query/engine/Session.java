@@ -117,8 +117,7 @@ final class Session implements InternalSession {
     Map<BoundScan, ScanPlan> plans = ScanSources.planScans(statement.scans());
     Function<BoundScan, String> fromClauses = sources.open(plans, /* mayRunInParallel= */ false);
     // The caller's statement cannot be retried, so an OFFSET keeps deleted rows away from the
-    // user's
-    // expressions wherever a join removes them.
+    // user's expressions wherever a join removes them.
     return "("
         + statement
             .renderer()

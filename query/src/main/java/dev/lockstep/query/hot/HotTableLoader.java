@@ -51,7 +51,7 @@ final class HotTableLoader {
   static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
   private static final int MAX_CANDIDATES = 100_000;
 
-  /** What is known about a table that a statement wanted in memory. Guarded by itself. */
+  /** The state of a table that a statement has requested in memory. Guarded by itself. */
   private static final class Candidate {
     int requestCount;
     boolean loading;
@@ -93,10 +93,6 @@ final class HotTableLoader {
 
   @Nullable HotTable find(long tableId) {
     return tables.get(tableId);
-  }
-
-  int getTableCount() {
-    return tables.size();
   }
 
   long getUsedBytes() {

@@ -80,10 +80,6 @@ public final class HotTables {
     this.capacityCheckNanos = clock.getNanos();
   }
 
-  public int getTableCount() {
-    return loader.getTableCount();
-  }
-
   public long getUsedBytes() {
     return loader.getUsedBytes();
   }

@@ -62,7 +62,7 @@ public final class Cluster {
   }
 
   /** Starts all nodes at once on an empty warehouse, and creates the tables. */
-  public void startCluster(SimulatedProcess caller) {
+  public void startProcesses(SimulatedProcess caller) {
     IntStream.range(0, NODE_COUNT).forEach(this::startProcess);
     while (nodes.size() < NODE_COUNT) {
       caller.sleep(MIN_RESTART_DELAY);
