@@ -45,7 +45,7 @@ public final class DuckDbTarget implements Target {
     versionsByDataset.put(dataset.name(), new DatasetVersions(dataset));
     pool.runWrite(
         connection -> {
-          DuckDbPool.execute(connection, "CREATE SCHEMA " + dataset.name());
+          DuckDbPool.execute(connection, "ATTACH ':memory:' AS " + dataset.name());
           DuckDbPool.execute(
               connection,
               "CREATE TABLE %s.versions AS SELECT 0::BIGINT AS version".formatted(dataset.name()));
@@ -163,7 +163,7 @@ public final class DuckDbTarget implements Target {
 
   private static void appendRows(DuckDBConnection connection, TableSpec table, List<Row> rows)
       throws SQLException {
-    try (DuckDBAppender appender = connection.createAppender(table.dataset(), table.name())) {
+    try (DuckDBAppender appender = connection.createAppender(table.dataset(), "main", table.name())) {
       for (Row row : rows) {
         appender.beginRow();
         for (Column column : table.shape().columns()) {
