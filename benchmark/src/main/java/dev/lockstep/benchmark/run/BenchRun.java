@@ -30,6 +30,9 @@ public final class BenchRun {
   public interface Listener {
     void onPhase(String description);
 
+    /** Called before the warm-up, which starts when this returns. */
+    default void onPreloaded() {}
+
     /** Called at the end of each sample interval, with the checker's findings so far. */
     void onSample(Sample sample, Findings findings);
 
@@ -67,6 +70,7 @@ public final class BenchRun {
   public BenchResult execute(List<Probe> clusterProbes, RetentionChecks retentionChecks) {
     listener.onPhase("Creating tables and loading history");
     Preloader.preloadDatasets(settings.workload(), target, drivers);
+    listener.onPreloaded();
     RunClock clock = new RunClock(settings, getStartDelay());
     Recorder recorder = new Recorder(clock, settings.requestTimeout());
     List<Probe> probes = new ArrayList<>(target.listProbes());

@@ -52,6 +52,9 @@ final class Dashboards implements AutoCloseable {
         time < clock.getEndOffset();
         time += random.nextExponential() / queriesPerNano) {
       long offset = (long) time;
+      if (clock.isSkippedByRamp(offset, random)) {
+        continue;
+      }
       QueryClass queryClass = generator.drawClass(random);
       Query query =
           generator.drawQuery(

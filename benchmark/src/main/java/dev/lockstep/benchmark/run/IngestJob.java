@@ -52,6 +52,9 @@ final class IngestJob implements Runnable {
     clock.waitUntil(clock.getStartOffset());
     readVersion = driver.getChecker().getObservedVersion();
     for (long offset = firstOffset; offset < clock.getEndOffset(); offset += intervalNanos) {
+      if (clock.isSkippedByRamp(offset, random)) {
+        continue;
+      }
       SplittableRandom batchRandom = random.split();
       Batch batch =
           driver.getBatchGenerator().drawBatch(writer, clock.toEventTime(offset), batchRandom);

@@ -45,6 +45,8 @@ public final class DuckDbTarget implements Target {
     versionsByDataset.put(dataset.name(), new DatasetVersions(dataset));
     pool.runWrite(
         connection -> {
+          // Each database has its own transaction lock, which BEGIN and COMMIT take. With one
+          // schema per dataset, every query waited for the commits of all datasets.
           DuckDbPool.execute(connection, "ATTACH ':memory:' AS " + dataset.name());
           DuckDbPool.execute(
               connection,
@@ -163,7 +165,8 @@ public final class DuckDbTarget implements Target {
 
   private static void appendRows(DuckDBConnection connection, TableSpec table, List<Row> rows)
       throws SQLException {
-    try (DuckDBAppender appender = connection.createAppender(table.dataset(), "main", table.name())) {
+    try (DuckDBAppender appender =
+        connection.createAppender(table.dataset(), "main", table.name())) {
       for (Row row : rows) {
         appender.beginRow();
         for (Column column : table.shape().columns()) {

@@ -5,6 +5,14 @@ import static dev.lockstep.benchmark.data.Row.Field.COUNT;
 import static dev.lockstep.benchmark.data.Row.Field.MEMBER;
 import static dev.lockstep.benchmark.data.Row.Field.NOISE;
 import static dev.lockstep.benchmark.data.Row.Field.TENANT;
+import static dev.lockstep.benchmark.workload.QueryClass.HISTORICAL;
+import static dev.lockstep.benchmark.workload.QueryClass.PANEL;
+import static dev.lockstep.benchmark.workload.QueryClass.RECENT;
+import static dev.lockstep.benchmark.workload.QueryClass.RECONCILE;
+import static dev.lockstep.benchmark.workload.QuerySupport.listRecentScans;
+import static dev.lockstep.benchmark.workload.QuerySupport.listScans;
+import static dev.lockstep.benchmark.workload.QuerySupport.sumByBucket;
+import static dev.lockstep.benchmark.workload.QuerySupport.sumByGroup;
 
 import dev.lockstep.benchmark.data.Column;
 import dev.lockstep.benchmark.data.Dataset;
@@ -17,6 +25,7 @@ import dev.lockstep.benchmark.data.Timeline;
 import dev.lockstep.benchmark.model.Cell;
 import dev.lockstep.benchmark.model.Totals;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -89,13 +98,8 @@ public final class FleetWorkload implements Workload {
   }
 
   @Override
-  public int getPercentage(QueryClass queryClass) {
-    return switch (queryClass) {
-      case PANEL -> 60;
-      case RECENT -> 25;
-      case RECONCILE -> 10;
-      case HISTORICAL -> 5;
-    };
+  public Map<QueryClass, Integer> getPercentages() {
+    return Map.of(PANEL, 60, RECENT, 25, RECONCILE, 10, HISTORICAL, 5);
   }
 
   @Override
@@ -108,11 +112,8 @@ public final class FleetWorkload implements Workload {
         """
             .formatted(rollupTable.getQualifiedName());
     return Query.of(
-        createStatement(sql, scope, List.of(new Statement.Scan(rollupTable, scope))),
-        model ->
-            toRows(
-                Cell.sumByKey(model.listCells(rollupTable, scope), Cell::bucket),
-                Timeline::toDateTime));
+        createStatement(sql, scope, listScans(scope, rollupTable)),
+        model -> toRows(sumByBucket(model, rollupTable, scope), Timeline::toDateTime));
   }
 
   @Override
@@ -128,8 +129,8 @@ public final class FleetWorkload implements Workload {
                 dataset.getFactTable().getQualifiedName(),
                 dataset.getDimensionTable().getQualifiedName());
     return Query.of(
-        createStatement(sql, scope, Workload.listRecentScans(dataset, scope)),
-        model -> toRows(Workload.sumByGroup(model, dataset, scope), FleetWorkload::formatDepot));
+        createStatement(sql, scope, listRecentScans(dataset, scope)),
+        model -> toRows(sumByGroup(model, dataset, scope), FleetWorkload::formatDepot));
   }
 
   @Override
@@ -149,10 +150,7 @@ public final class FleetWorkload implements Workload {
         """
             .formatted(rollup.getQualifiedName(), facts.getQualifiedName());
     return Query.of(
-        createStatement(
-            sql,
-            scope,
-            List.of(new Statement.Scan(rollup, scope), new Statement.Scan(facts, scope))),
+        createStatement(sql, scope, listScans(scope, rollup, facts)),
         model -> {
           Totals totals = Cell.sumAll(model.listCells(facts, scope));
           return Stream.of(
@@ -171,11 +169,10 @@ public final class FleetWorkload implements Workload {
         """
             .formatted(facts.getQualifiedName());
     return Query.of(
-        createStatement(sql, scope, List.of(new Statement.Scan(facts, scope))),
+        createStatement(sql, scope, listScans(scope, facts)),
         model ->
             toRows(
-                Cell.sumByKey(model.listCells(facts, scope), Cell::bucket),
-                day -> Timeline.toDateTime(day).toLocalDate()));
+                sumByBucket(model, facts, scope), day -> Timeline.toDateTime(day).toLocalDate()));
   }
 
   private static Statement createStatement(String sql, Scope scope, List<Statement.Scan> scans) {
@@ -189,13 +186,7 @@ public final class FleetWorkload implements Workload {
 
   private static Stream<List<Object>> toRows(
       SortedMap<Long, Totals> sums, LongFunction<Object> keyEncoder) {
-    return sums.entrySet().stream()
-        .map(
-            entry ->
-                List.of(
-                    keyEncoder.apply(entry.getKey()),
-                    entry.getValue().count(),
-                    entry.getValue().amount()));
+    return QuerySupport.toRows(sums.entrySet().stream(), keyEncoder, amount -> amount);
   }
 
   private static String formatDepot(long depotId) {

@@ -34,7 +34,7 @@ public final class QueryGenerator {
   public QueryClass drawClass(RandomGenerator random) {
     int remainder = random.nextInt(100);
     for (QueryClass queryClass : QueryClass.values()) {
-      remainder -= settings.workload().getPercentage(queryClass);
+      remainder -= settings.workload().getPercentages().getOrDefault(queryClass, 0);
       if (remainder < 0) {
         return queryClass;
       }

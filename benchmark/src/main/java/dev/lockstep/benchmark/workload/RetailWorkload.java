@@ -5,6 +5,15 @@ import static dev.lockstep.benchmark.data.Row.Field.COUNT;
 import static dev.lockstep.benchmark.data.Row.Field.MEMBER;
 import static dev.lockstep.benchmark.data.Row.Field.NOISE;
 import static dev.lockstep.benchmark.data.Row.Field.TENANT;
+import static dev.lockstep.benchmark.workload.QueryClass.HISTORICAL;
+import static dev.lockstep.benchmark.workload.QueryClass.PANEL;
+import static dev.lockstep.benchmark.workload.QueryClass.RECENT;
+import static dev.lockstep.benchmark.workload.QueryClass.RECONCILE;
+import static dev.lockstep.benchmark.workload.QuerySupport.listRecentScans;
+import static dev.lockstep.benchmark.workload.QuerySupport.listScans;
+import static dev.lockstep.benchmark.workload.QuerySupport.sumByBucket;
+import static dev.lockstep.benchmark.workload.QuerySupport.sumByGroup;
+import static dev.lockstep.benchmark.workload.QuerySupport.sumByMember;
 
 import dev.lockstep.benchmark.data.Column;
 import dev.lockstep.benchmark.data.Dataset;
@@ -23,15 +32,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
- * The held-out workload, which shows whether a gain generalizes; do not tune the engine on it.
- *
- * <p>Retail orders with string keys, decimals, window functions, outer joins, pages of two
- * statements, inline literals and a steeper skew.
+ * Retail orders with string keys, decimals, window functions, outer joins, pages of two statements,
+ * inline literals and a steeper skew.
  */
 public final class RetailWorkload implements Workload {
   private static final List<String> CURRENCIES = List.of("EUR", "GBP", "CHF", "SEK");
@@ -92,13 +100,8 @@ public final class RetailWorkload implements Workload {
   }
 
   @Override
-  public int getPercentage(QueryClass queryClass) {
-    return switch (queryClass) {
-      case PANEL -> 45;
-      case RECENT -> 35;
-      case RECONCILE -> 15;
-      case HISTORICAL -> 5;
-    };
+  public Map<QueryClass, Integer> getPercentages() {
+    return Map.of(PANEL, 45, RECENT, 35, RECONCILE, 15, HISTORICAL, 5);
   }
 
   @Override
@@ -113,8 +116,7 @@ public final class RetailWorkload implements Workload {
         model -> {
           List<List<Object>> rows = new ArrayList<>();
           long runningAmount = 0;
-          for (var slot :
-              Cell.sumByKey(model.listCells(rollupTable, scope), Cell::bucket).entrySet()) {
+          for (var slot : sumByBucket(model, rollupTable, scope).entrySet()) {
             runningAmount += slot.getValue().amount();
             rows.add(
                 List.of(
@@ -145,8 +147,8 @@ public final class RetailWorkload implements Workload {
                 SHOP.formatLiteral(scope.tenants().getFirst()),
                 TOP_ROW_COUNT);
     return Query.of(
-        new Statement(sql, List.of(), Workload.listRecentScans(dataset, scope)),
-        model -> toTopRows(Workload.sumByGroup(model, dataset, scope), department -> department));
+        new Statement(sql, List.of(), listRecentScans(dataset, scope)),
+        model -> toTopRows(sumByGroup(model, dataset, scope), department -> department));
   }
 
   @Override
@@ -173,10 +175,7 @@ public final class RetailWorkload implements Workload {
             + TOP_ROW_COUNT;
     return Query.of(
         createStatement(template, dataset.getFactTable(), scope),
-        model ->
-            toTopRows(
-                Cell.sumByKey(model.listCells(dataset.getFactTable(), scope), Cell::member),
-                SKU.encoder()));
+        model -> toTopRows(sumByMember(model, dataset.getFactTable(), scope), SKU.encoder()));
   }
 
   /** Fills the table name and the predicate into {@code template}. */
@@ -184,21 +183,18 @@ public final class RetailWorkload implements Workload {
     return new Statement(
         template.formatted(table.getQualifiedName(), scope.formatPredicate(table.shape())),
         List.of(),
-        List.of(new Statement.Scan(table, scope)));
+        listScans(scope, table));
   }
 
   /** Returns the rows with the largest amounts. The sort is stable, so ties stay in key order. */
   private static Stream<List<Object>> toTopRows(
       SortedMap<Long, Totals> sums, LongFunction<Object> keyEncoder) {
-    return sums.entrySet().stream()
-        .sorted(Comparator.comparingLong(entry -> -entry.getValue().amount()))
-        .limit(TOP_ROW_COUNT)
-        .map(
-            entry ->
-                List.of(
-                    keyEncoder.apply(entry.getKey()),
-                    entry.getValue().count(),
-                    toMoney(entry.getValue().amount())));
+    return QuerySupport.toRows(
+        sums.entrySet().stream()
+            .sorted(Comparator.comparingLong(entry -> -entry.getValue().amount()))
+            .limit(TOP_ROW_COUNT),
+        keyEncoder,
+        RetailWorkload::toMoney);
   }
 
   /** Codes have a fixed width, so that they sort like the numbers that they encode. */

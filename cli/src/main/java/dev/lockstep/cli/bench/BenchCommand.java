@@ -67,12 +67,18 @@ public final class BenchCommand implements Callable<Integer> {
   private List<String> catalogMembers = List.of();
 
   @Option(
+      names = "--restart-nodes",
+      description =
+          "With --dir: restart the nodes after the preload, which otherwise stays in their caches.")
+  private boolean restartsNodes;
+
+  @Option(
       names = "--faults",
       paramLabel = "FAULT",
       split = ",",
       description =
           "With --dir: one for each sample interval after the warm-up, injected at its start: ${COMPLETION-CANDIDATES}.")
-  private List<FaultSchedule.Fault> faults = List.of();
+  private List<ClusterSchedule.Fault> faults = List.of();
 
   @Option(
       names = "--no-affinity",
@@ -118,6 +124,8 @@ public final class BenchCommand implements Callable<Integer> {
     checkArgument(
         faults.isEmpty() || connection.getDirectory().isPresent(), "--faults needs --dir");
     checkArgument(faults.isEmpty() || settings.warmUp().isPositive(), "--faults needs a --warm-up");
+    checkArgument(
+        !restartsNodes || connection.getDirectory().isPresent(), "--restart-nodes needs --dir");
     if (isLimit) {
       checkArgument(!connection.isPresent(), "--limit cannot be combined with --dir or --url");
       try (Target target = new DuckDbTarget()) {
@@ -156,13 +164,13 @@ public final class BenchCommand implements Callable<Integer> {
     try (LockstepTarget target =
         new LockstepTarget(
             queryUrls, commitUrls.isEmpty() ? urls : commitUrls, token, !ignoresPreferredNodes)) {
-      if (faults.isEmpty()) {
+      if (connection.getDirectory().isEmpty()) {
         return report.runBench(settings, target, probes, checks);
       }
       LocalCluster cluster = LocalCluster.open(connection.getDirectory().orElseThrow());
-      try (FaultSchedule schedule =
-          new FaultSchedule(cluster, target::fetchSequencerName, faults)) {
-        return report.runBench(settings, target, probes, checks, schedule::injectNextFault);
+      try (ClusterSchedule schedule =
+          new ClusterSchedule(cluster, target::fetchSequencerName, restartsNodes, faults)) {
+        return report.runBench(settings, target, probes, checks, schedule);
       }
     }
   }

@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,16 @@ import picocli.CommandLine.Spec;
  * Where a benchmark reports: progress to standard error, the result to standard output, and files.
  */
 public final class ReportOptions {
+  /** Actions on the target during a run. */
+  interface Hooks {
+    default void runBeforeWarmUp() {}
+
+    /** Called at the start of each measured sample interval. Returns a line of progress. */
+    default Optional<String> runBeforeInterval() {
+      return Optional.empty();
+    }
+  }
+
   @Spec(Spec.Target.MIXEE)
   private @Nullable CommandSpec command;
 
@@ -51,16 +60,11 @@ public final class ReportOptions {
   public int runBench(
       RunSettings settings, Target target, List<Probe> probes, RetentionChecks checks)
       throws IOException {
-    return runBench(settings, target, probes, checks, Optional::empty);
+    return runBench(settings, target, probes, checks, new Hooks() {});
   }
 
-  /** Also runs {@code intervalAction} before each measured interval, and prints what it returns. */
   int runBench(
-      RunSettings settings,
-      Target target,
-      List<Probe> probes,
-      RetentionChecks checks,
-      Supplier<Optional<String>> intervalAction)
+      RunSettings settings, Target target, List<Probe> probes, RetentionChecks checks, Hooks hooks)
       throws IOException {
     // An unwritable file must fail before the run, not after it.
     if (jsonFile != null) {
@@ -83,8 +87,13 @@ public final class ReportOptions {
             progress.println(formatProgress(sample, findings));
             appendCsv(sample);
             if (sample.elapsedSeconds() >= 0) {
-              intervalAction.get().ifPresent(progress::println);
+              hooks.runBeforeInterval().ifPresent(progress::println);
             }
+          }
+
+          @Override
+          public void onPreloaded() {
+            hooks.runBeforeWarmUp();
           }
 
           @Override

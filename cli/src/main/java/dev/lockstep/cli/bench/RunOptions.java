@@ -63,7 +63,7 @@ public final class RunOptions {
       names = "--warm-up",
       paramLabel = "DURATION",
       defaultValue = "30s",
-      description = "Checked, but not measured.")
+      description = "Checked, but not measured. The load rises during its first half.")
   private Duration warmUp = Duration.ZERO;
 
   @Option(

@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
 
-/** Injects a list of faults into a local cluster, one for each call. Not thread-safe. */
-final class FaultSchedule implements AutoCloseable {
+/** Restarts the nodes of a local cluster after the preload, and injects one fault per interval. */
+final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
   enum Fault {
     NONE,
     /** Kills a node other than the sequencer. */
@@ -24,40 +24,74 @@ final class FaultSchedule implements AutoCloseable {
     RECOVER
   }
 
+  private interface Step {
+    /** Returns the names of the affected processes. */
+    List<String> run() throws IOException, InterruptedException;
+  }
+
   private final LocalCluster cluster;
   private final Supplier<String> sequencerName;
+  private final boolean restartsNodes;
   private final Queue<Fault> faults;
   private final List<String> killedNames = new ArrayList<>();
   private final List<String> frozenNames = new ArrayList<>();
 
-  FaultSchedule(LocalCluster cluster, Supplier<String> sequencerName, List<Fault> faults) {
+  ClusterSchedule(
+      LocalCluster cluster,
+      Supplier<String> sequencerName,
+      boolean restartsNodes,
+      List<Fault> faults) {
+    this.restartsNodes = restartsNodes;
     this.cluster = cluster;
     this.sequencerName = sequencerName;
     this.faults = new ArrayDeque<>(faults);
   }
 
-  /** Returns a description of the injected fault, or nothing after the last one. */
-  Optional<String> injectNextFault() {
-    Fault fault = faults.poll();
-    try {
-      return fault == null ? Optional.empty() : Optional.of(fault + " " + injectFault(fault));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("interrupted while injecting " + fault, e);
+  @Override
+  public void runBeforeWarmUp() {
+    if (restartsNodes) {
+      runStep(this::restartNodes);
     }
+  }
+
+  @Override
+  public Optional<String> runBeforeInterval() {
+    return Optional.ofNullable(faults.poll())
+        .map(fault -> fault + " " + runStep(() -> injectFault(fault)));
   }
 
   /** Leaves no process killed or frozen. */
   @Override
   public void close() {
-    faults.clear();
-    faults.add(Fault.RECOVER);
-    injectNextFault();
+    runStep(this::recoverProcesses);
   }
 
-  /** Returns the names of the affected processes. */
+  private static List<String> runStep(Step step) {
+    try {
+      return step.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while changing the cluster", e);
+    }
+  }
+
+  /** Stops all nodes before it starts any, so that none inherits cached files from another. */
+  private List<String> restartNodes() throws IOException, InterruptedException {
+    List<String> names = cluster.getProcessNames(Role.NODE);
+    for (String name : names) {
+      cluster.stopProcess(name);
+    }
+    for (String name : names) {
+      cluster.startProcess(name);
+    }
+    for (String name : names) {
+      cluster.awaitReady(name);
+    }
+    return names;
+  }
+
   private List<String> injectFault(Fault fault) throws IOException, InterruptedException {
     return switch (fault) {
       case NONE -> List.of();
