@@ -111,6 +111,8 @@ final class RoutePlanner {
       List<Member> ranking = rendezvous.rankMembers(dataset, members.size());
       addOwners(owners, ownerCount, ranking, share, utilizationBound);
     }
+    // With every node over the bound, a move would only add a cold cache to the overload.
+    addOwners(owners, ownerCount, previousOwners, share, Double.POSITIVE_INFINITY);
     if (owners.size() < ownerCount) {
       List<Member> leastLoadedFirst =
           members.stream().sorted(Comparator.comparingDouble(m -> getUtilization(m, 0))).toList();

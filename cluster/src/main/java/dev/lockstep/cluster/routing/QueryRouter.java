@@ -35,25 +35,45 @@ public final class QueryRouter {
     this.random = random;
   }
 
+  /** How much work this node has. */
+  public enum LocalLoad {
+    /** A core is free. */
+    IDLE,
+    /** Every core has a query. */
+    BUSY,
+    /** A new query would wait in the queue. */
+    FULL
+  }
+
   /**
-   * Returns the nodes to try, in order, before executing locally.
+   * Where a query runs.
    *
-   * @param localQueryCount the queries that this node is executing; a busy owner shares its work
+   * @param targets the nodes to try, in order, before executing locally
+   * @param isLocalOwner whether this node's caches are warm for the query
    */
-  public List<Member> chooseTargets(String dataset, int localQueryCount) {
+  public record Route(List<Member> targets, boolean isLocalOwner) {}
+
+  /** Chooses the route of one query. A busy owner shares its work with the other owners. */
+  public Route chooseRoute(String dataset, LocalLoad load) {
     ClusterView currentView = view.get();
     List<Member> candidates = rotateRandomly(currentView.getActiveOwners(dataset));
-    if (candidates.contains(self) && localQueryCount < self.coreCount()) {
-      return List.of();
+    boolean isLocalOwner = candidates.contains(self);
+    if (isLocalOwner && load == LocalLoad.IDLE) {
+      return new Route(List.of(), isLocalOwner);
     }
-
-    candidates.addAll(currentView.getSubstitutes(dataset));
-    return candidates.stream()
-        .distinct()
-        .takeWhile(member -> !member.name().equals(self.name()))
-        .filter(isResponsive)
-        .limit(MAX_TARGETS)
-        .toList();
+    if (!isLocalOwner) {
+      candidates.addAll(currentView.getSubstitutes(dataset));
+    } else if (load == LocalLoad.FULL) {
+      candidates.remove(self);
+    }
+    return new Route(
+        candidates.stream()
+            .distinct()
+            .takeWhile(member -> !member.name().equals(self.name()))
+            .filter(isResponsive)
+            .limit(MAX_TARGETS)
+            .toList(),
+        isLocalOwner);
   }
 
   /** Returns the URLs to which clients should send queries on {@code dataset} to save a hop. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
+import dev.lockstep.cluster.routing.QueryRouter.LocalLoad;
 import java.net.URI;
 import java.util.HashSet;
 import java.util.List;
@@ -30,22 +31,30 @@ class QueryRouterTest {
     return new QueryRouter(self, () -> view, m -> !deadMembers.contains(m), new Random(1));
   }
 
-  private Set<Member> collectFirstTargets(Member self, int localQueryCount) {
+  private Set<Member> collectFirstTargets(Member self, LocalLoad load) {
     QueryRouter router = createRouter(self);
     return IntStream.range(0, 100)
-        .mapToObj(_ -> Iterables.getFirst(router.chooseTargets("fleet", localQueryCount), self))
+        .mapToObj(_ -> Iterables.getFirst(router.chooseRoute("fleet", load).targets(), self))
         .collect(Collectors.toSet());
   }
 
   @Test
   void spreadsQueriesOverAllOwners() {
-    assertThat(collectFirstTargets(members.get(5), 0)).containsExactlyInAnyOrderElementsOf(owners);
+    assertThat(collectFirstTargets(members.get(5), LocalLoad.IDLE))
+        .containsExactlyInAnyOrderElementsOf(owners);
   }
 
   @Test
   void keepsQueriesOnAnIdleOwnerAndSharesThoseOfABusyOne() {
-    assertThat(collectFirstTargets(owners.get(0), 0)).containsExactly(owners.get(0));
-    assertThat(collectFirstTargets(owners.get(0), 1)).containsExactlyInAnyOrderElementsOf(owners);
+    assertThat(collectFirstTargets(owners.get(0), LocalLoad.IDLE)).containsExactly(owners.get(0));
+    assertThat(collectFirstTargets(owners.get(0), LocalLoad.BUSY))
+        .containsExactlyInAnyOrderElementsOf(owners);
+  }
+
+  @Test
+  void offersEveryQueryOfAFullOwnerToTheOtherOwners() {
+    assertThat(collectFirstTargets(owners.get(0), LocalLoad.FULL))
+        .containsExactlyInAnyOrderElementsOf(owners.subList(1, 3));
   }
 
   @Test
@@ -55,7 +64,7 @@ class QueryRouterTest {
         new ClusterView(members, Set.of(standby), Map.of("fleet", owners), "");
     QueryRouter router = new QueryRouter(standby, () -> standbyView, _ -> true, new Random(1));
 
-    assertThat(router.chooseTargets("fleet", 0))
+    assertThat(router.chooseRoute("fleet", LocalLoad.IDLE).targets())
         .containsExactlyInAnyOrder(owners.get(1), owners.get(2));
     assertThat(router.getPreferredUrls("fleet")).hasSize(2);
     assertThat(router.listMirrorTargets("fleet")).containsExactly(standby);
@@ -65,14 +74,15 @@ class QueryRouterTest {
   void skipsUnresponsiveOwners() {
     deadMembers.addAll(owners.subList(0, 2));
 
-    assertThat(collectFirstTargets(members.get(5), 0)).containsExactly(owners.get(2));
+    assertThat(collectFirstTargets(members.get(5), LocalLoad.IDLE)).containsExactly(owners.get(2));
   }
 
   @Test
   void executesLocallyWhenNoOtherNodeResponds() {
     deadMembers.addAll(members);
 
-    assertThat(createRouter(members.get(5)).chooseTargets("fleet", 0)).isEmpty();
+    assertThat(createRouter(members.get(5)).chooseRoute("fleet", LocalLoad.IDLE).targets())
+        .isEmpty();
   }
 
   @Test

@@ -16,11 +16,13 @@ import org.slf4j.MDC;
 final class ForwardedQueries {
   private ForwardedQueries() {}
 
-  static ForwardedQuery encodeQuery(String pageId, Principal principal, QueryRequest request) {
+  static ForwardedQuery encodeQuery(
+      String pageId, Principal principal, QueryRequest request, boolean requiresFreeSlot) {
     ForwardedQuery.Builder query =
         ForwardedQuery.newBuilder()
             .setRequestId(Strings.nullToEmpty(MDC.get(Admission.REQUEST_ID_KEY)))
             .setPageId(pageId)
+            .setRequiresFreeSlot(requiresFreeSlot)
             .setTokenId(principal.tokenId())
             .setGrants(principal.grants().toMessage());
     for (SqlStatement statement : request.statements()) {

@@ -1,6 +1,7 @@
 package dev.lockstep.server.query;
 
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.routing.QueryRouter.LocalLoad;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
@@ -22,6 +23,7 @@ public final class LocalExecutor {
   private final Membership membership;
   private final SlowQueryLog slowQueryLog;
   private final MonotonicClock clock;
+  private final PageQueue pageQueue;
   private final AtomicInteger activePageCount = new AtomicInteger();
 
   public LocalExecutor(
@@ -35,10 +37,16 @@ public final class LocalExecutor {
     this.membership = membership;
     this.slowQueryLog = new SlowQueryLog(slowQueryThreshold);
     this.clock = clock;
+    this.pageQueue = PageQueue.create(membership.getSelf().coreCount());
   }
 
-  int getActivePageCount() {
-    return activePageCount.get();
+  LocalLoad getLoad() {
+    if (!pageQueue.hasFreeSlot()) {
+      return LocalLoad.FULL;
+    }
+    return activePageCount.get() < membership.getSelf().coreCount()
+        ? LocalLoad.IDLE
+        : LocalLoad.BUSY;
   }
 
   /** Opens the version that {@code request} selects, runs it, and returns the time to open it. */
@@ -47,12 +55,15 @@ public final class LocalExecutor {
     long startNanos = clock.getNanos();
     try (var opened = snapshots.openSnapshot(request.selector(), datasets)) {
       Duration snapshotTime = clock.getElapsedSince(startNanos);
-      writer.startPage(opened.snapshot().getVersion());
-      Duration busyTime =
-          executeStatements(
-              principal, request, request.createContext(principal, opened.snapshot()), writer);
-      if (!datasets.isEmpty()) {
-        membership.recordQueryTime(datasets.getFirst(), busyTime);
+      // After the snapshot, so that pages waiting for the catalog hold no slot.
+      try (var _ = pageQueue.acquireSlot()) {
+        writer.startPage(opened.snapshot().getVersion());
+        Duration busyTime =
+            executeStatements(
+                principal, request, request.createContext(principal, opened.snapshot()), writer);
+        if (!datasets.isEmpty()) {
+          membership.recordQueryTime(datasets.getFirst(), busyTime);
+        }
       }
       return snapshotTime;
     }

@@ -4,10 +4,13 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.routing.QueryRouter;
+import dev.lockstep.cluster.routing.QueryRouter.LocalLoad;
+import dev.lockstep.cluster.routing.QueryRouter.Route;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.cluster.rpc.RpcServer;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
@@ -32,8 +35,10 @@ import org.slf4j.MDC;
 /**
  * Runs pages on an owner of their dataset, where caches are warm. Thread-safe.
  *
- * <p>A page is read-only, so if an owner is dead, frozen or overloaded, it simply runs again on the
- * next one, and finally on this node. A forwarded page is never forwarded again.
+ * <p>A page is read-only, so if an owner is dead or frozen, it simply runs again on the next one,
+ * and finally on this node. It waits in at most one queue, that of an owner: running it on a node
+ * with cold caches would multiply the load of an overloaded cluster. A forwarded page is never
+ * forwarded again.
  */
 public final class QueryService {
   private static final RpcMethod<ForwardedQuery, ForwardedPage> EXECUTE_PAGE =
@@ -96,9 +101,11 @@ public final class QueryService {
     List<URI> preferredUrls = List.of();
     if (!datasets.isEmpty()) {
       preferredUrls = router.getPreferredUrls(datasets.getFirst());
-      for (Member target :
-          router.chooseTargets(datasets.getFirst(), executor.getActivePageCount())) {
-        Optional<ForwardedPage> page = forwardPage(target, principal, request);
+      Route route = router.chooseRoute(datasets.getFirst(), executor.getLoad());
+      for (Member target : route.targets()) {
+        boolean requiresFreeSlot =
+            route.isLocalOwner() || !target.equals(route.targets().getLast());
+        Optional<ForwardedPage> page = forwardPage(target, principal, request, requiresFreeSlot);
         if (page.isEmpty()) {
           continue;
         }
@@ -129,7 +136,7 @@ public final class QueryService {
 
   /** Returns empty if the page should run elsewhere. An error in the page itself is thrown. */
   private Optional<ForwardedPage> forwardPage(
-      Member target, Principal principal, QueryRequest request) {
+      Member target, Principal principal, QueryRequest request, boolean requiresFreeSlot) {
     String pageId = nodeName + "/" + lastPageNumber.incrementAndGet();
     Runnable canceller = () -> Futures.VIRTUAL_THREADS.execute(() -> sendCancel(target, pageId));
     request.cancellation().addListener(canceller);
@@ -138,14 +145,15 @@ public final class QueryService {
           rpcClient.call(
               target.rpcAddress(),
               EXECUTE_PAGE,
-              ForwardedQueries.encodeQuery(pageId, principal, request),
+              ForwardedQueries.encodeQuery(pageId, principal, request, requiresFreeSlot),
               FORWARD_TIMEOUT,
               RpcClient.SUSPICION_TIMEOUT));
     } catch (LockstepException e) {
       if (request.cancellation().isCancelled()) {
         throw new QueryCancelledException();
       }
-      if (!e.getCode().isRetryable()) {
+      if (!e.getCode().isRetryable()
+          || (e.getCode() == ErrorCode.OVERLOADED && !requiresFreeSlot)) {
         throw e;
       }
       failedForwardCount.increment();
@@ -176,6 +184,10 @@ public final class QueryService {
   }
 
   private ForwardedPage executeForwardedPage(ForwardedQuery query) {
+    if (query.getRequiresFreeSlot() && executor.getLoad() == LocalLoad.FULL) {
+      throw new LockstepException(
+          ErrorCode.OVERLOADED, "node=%s has no free slot".formatted(nodeName));
+    }
     try (var _ = admission.admitRequest();
         var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId())) {
       QueryRequest request = ForwardedQueries.decodeRequest(query);
