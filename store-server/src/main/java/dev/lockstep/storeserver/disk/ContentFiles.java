@@ -1,5 +1,6 @@
 package dev.lockstep.storeserver.disk;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import java.io.IOException;
@@ -69,6 +70,15 @@ public final class ContentFiles {
     syncPath(stagedFile);
     deleteFile(versionId);
     Files.createLink(resolveId(objectDirectory, versionId), stagedFile);
+    syncPath(objectDirectory);
+  }
+
+  void writeFile(String versionId, ByteString content) throws IOException {
+    Path file = resolveId(objectDirectory, versionId);
+    try (OutputStream output = Files.newOutputStream(file)) {
+      content.writeTo(output);
+    }
+    syncPath(file);
     syncPath(objectDirectory);
   }
 

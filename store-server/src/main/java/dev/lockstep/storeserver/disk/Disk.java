@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * or an empty marker for a content file.
  */
 public final class Disk implements AutoCloseable {
+  /**
+   * Larger content gets a file. That costs two more syncs, but the index rewrites its values about
+   * nine times; see journal/store-replication.md.
+   */
+  private static final int MAX_INDEXED_CONTENT_BYTES = 16 << 10;
+
   private static final byte[] LAYOUT_KEY = {'l'};
   private static final int REGISTER_KEY_HEADER_BYTES = 1 + Integer.BYTES;
 
@@ -140,7 +146,7 @@ public final class Disk implements AutoCloseable {
             .setObjectCount((newVersion.getExists() ? 1 : 0) - (oldVersion.getExists() ? 1 : 0))
             .setStoredBytes(newVersion.getSize() - oldVersion.getSize())
             .build());
-    if (isOldContentDropped && !isInline(oldVersion)) {
+    if (isOldContentDropped && oldVersion.getSize() > MAX_INDEXED_CONTENT_BYTES) {
       files.deleteFile(oldVersion.getId());
     }
   }
@@ -148,13 +154,11 @@ public final class Disk implements AutoCloseable {
   /** Opens a range of the content of {@code version}, or returns empty if it is not here. */
   public Optional<InputStream> openContent(ObjectVersion version, long offset, long length)
       throws IOException {
-    if (!isInline(version)) {
-      return files.openFile(version, offset).map(input -> ByteStreams.limit(input, length));
-    }
     byte[] content = database.findValue(getContentKey(version.getId()));
-    return content == null
-        ? Optional.empty()
-        : Optional.of(new ByteArrayInputStream(content, (int) offset, (int) length));
+    if (content != null && content.length == version.getSize()) {
+      return Optional.of(new ByteArrayInputStream(content, (int) offset, (int) length));
+    }
+    return files.openFile(version, offset).map(input -> ByteStreams.limit(input, length));
   }
 
   @Override
@@ -169,7 +173,12 @@ public final class Disk implements AutoCloseable {
     }
     byte[] contentKey = getContentKey(version.getId());
     return switch (content) {
-      case StagedContent.Inline inline -> new Mutation(contentKey, inline.bytes().toByteArray());
+      case StagedContent.Inline(ByteString bytes) when bytes.size() <= MAX_INDEXED_CONTENT_BYTES ->
+          new Mutation(contentKey, bytes.toByteArray());
+      case StagedContent.Inline(ByteString bytes) -> {
+        files.writeFile(version.getId(), bytes);
+        yield new Mutation(contentKey, new byte[0]);
+      }
       case StagedContent.Spilled spilled -> {
         files.publishFile(version.getId(), spilled.file());
         yield new Mutation(contentKey, new byte[0]);
@@ -188,10 +197,6 @@ public final class Disk implements AutoCloseable {
           "data directory %s belongs to '%s', not '%s'; start with the original member list"
               .formatted(directory, new String(stored, UTF_8), layout));
     }
-  }
-
-  private static boolean isInline(ObjectVersion version) {
-    return version.getSize() <= StagedContent.MAX_INLINE_BYTES;
   }
 
   private static Register parseRegister(byte[] value) {
