@@ -62,7 +62,8 @@ public final class QueryMirror {
       return;
     }
     ForwardedQuery query =
-        ForwardedQueries.encodeQuery("", principal, request).toBuilder()
+        ForwardedQueries.encodeQuery("", principal, request, /* requiresFreeSlot= */ true)
+            .toBuilder()
             .setTimeoutMillis(TIMEOUT.toMillis())
             .build();
     for (Member target : targets) {
