@@ -1,6 +1,7 @@
 package dev.lockstep.format;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -12,8 +13,21 @@ public final class Messages {
   private Messages() {}
 
   public static <T> T parse(Parser<T> parser, ByteString bytes) {
+    return parse(parser, bytes.newCodedInput());
+  }
+
+  /** Returns a message whose {@code bytes} fields are views, which keep {@code bytes} reachable. */
+  public static <T> T parseWithoutCopying(Parser<T> parser, ByteString bytes) {
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
+    return parse(parser, input);
+  }
+
+  private static <T> T parse(Parser<T> parser, CodedInputStream input) {
     try {
-      return parser.parseFrom(bytes);
+      T message = parser.parseFrom(input);
+      input.checkLastTagWas(0);
+      return message;
     } catch (InvalidProtocolBufferException e) {
       throw new LockstepException(
           ErrorCode.DATA_CORRUPTED, "malformed metadata: " + e.getMessage(), e);

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
-import java.io.ByteArrayOutputStream;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
@@ -24,10 +23,8 @@ public final class TagBackups {
     StringBuilder text = new StringBuilder();
     tags.versions()
         .forEach((name, version) -> text.append(name).append(' ').append(version).append('\n'));
-    var content = new ByteArrayOutputStream();
-    PackTrailer.write(ByteString.copyFromUtf8(text.toString()), content);
-    store.putIfAbsent(
-        PREFIX + HexFormat.of().toHexDigits(tags.changeCount()), content.toByteArray());
+    byte[] content = PackTrailer.encode(ByteString.copyFromUtf8(text.toString()));
+    store.putIfAbsent(PREFIX + HexFormat.of().toHexDigits(tags.changeCount()), content);
   }
 
   static Tags readLatest(ObjectStore store) {

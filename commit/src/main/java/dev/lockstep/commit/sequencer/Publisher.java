@@ -92,7 +92,9 @@ final class Publisher {
     synchronized (this) {
       fence.checkActive();
       if (content != null) {
-        context.nodeCache().holdUnpublished(content.pack().getNodes());
+        context
+            .nodeCache()
+            .holdUnpublished(content.pack().getPackId(), content.pack().getNodesByRef());
         sealedPointer = content.pack().getPointer();
       }
       pipeline.add(pending);
@@ -164,7 +166,7 @@ final class Publisher {
     Content content = pending.content();
     if (content != null) {
       context.nodeCache().add(content.pack().getNodes());
-      context.nodeCache().releaseUnpublished(content.pack().getNodes());
+      context.nodeCache().releaseUnpublished(content.pack().getPackId());
       outcomes.applyUpdate(content.outcomes());
       notifyListener(() -> context.hooks().listener().onPublished(content.pack()));
     }
@@ -181,7 +183,7 @@ final class Publisher {
   private synchronized void releasePipeline() {
     for (Pending pending : pipeline) {
       if (pending.content() != null) {
-        context.nodeCache().releaseUnpublished(pending.content().pack().getNodes());
+        context.nodeCache().releaseUnpublished(pending.content().pack().getPackId());
       }
     }
   }

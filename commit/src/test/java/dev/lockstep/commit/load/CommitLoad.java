@@ -63,6 +63,7 @@ public final class CommitLoad {
     Queue<Double> latencyMillis = new ConcurrentLinkedQueue<>();
     AtomicInteger failureCount = new AtomicInteger();
     long startNanos = System.nanoTime();
+    CpuTimes startTimes = CpuTimes.read();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       long dueNanos = startNanos;
       for (int index = 0; index < rate * seconds; index++) {
@@ -82,12 +83,14 @@ public final class CommitLoad {
             });
       }
     }
+    CpuTimes times = CpuTimes.read().subtract(startTimes);
     double commitCount = latencyMillis.size();
     Map<Integer, Double> percentiles =
         Quantiles.percentiles().indexes(50, 99).compute(latencyMillis);
     System.out.printf(
         "%s: offered=%d/s done=%.1f/s failed=%d p50=%.0fms p99=%.0fms"
-            + " per commit: PUTs=%.2f GETs=%.2f metadata=%.1fKiB%n",
+            + " per commit: PUTs=%.2f GETs=%.2f metadata=%.1fKiB"
+            + " CPU: process=%.0fus serial=%.0fus publisher=%.0fus pauses=%.0fus%n",
         name,
         rate,
         commitCount * 1e9 / (System.nanoTime() - startNanos),
@@ -96,7 +99,11 @@ public final class CommitLoad {
         percentiles.get(99),
         store.getRequestCount(RequestType.PUT) / commitCount,
         store.getRequestCount(RequestType.GET) / commitCount,
-        store.getByteCount(RequestType.PUT, PackId.ROOT) / commitCount / 1024);
+        store.getByteCount(RequestType.PUT, PackId.ROOT) / commitCount / 1024,
+        times.processNanos() / commitCount / 1e3,
+        times.serialNanos() / commitCount / 1e3,
+        times.publisherNanos() / commitCount / 1e3,
+        times.pauseNanos() / commitCount / 1e3);
   }
 
   /** Chooses tables of one dataset. */

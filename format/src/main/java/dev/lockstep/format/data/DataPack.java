@@ -39,7 +39,7 @@ public final class DataPack {
    * attempt.
    */
   public byte[] finish(ByteString changeSet) {
-    PackTrailer.write(changeSet, content);
+    content.writeBytes(PackTrailer.encode(changeSet));
     return content.toByteArray();
   }
 

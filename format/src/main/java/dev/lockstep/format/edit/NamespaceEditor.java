@@ -10,6 +10,7 @@ import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class NamespaceEditor {
       Dataset.TREE.createEdits();
   private final Map<String, NavigableMap<ByteString, Optional<Relation>>> relationEdits =
       new LinkedHashMap<>();
+  private final Map<String, Optional<Dataset>> datasetsByKey = new HashMap<>();
   private @Nullable NodeRef datasets;
 
   NamespaceEditor(PackWriter pack, NodeReader source, @Nullable NodeRef datasets) {
@@ -43,10 +45,9 @@ final class NamespaceEditor {
   }
 
   Optional<Dataset> findDataset(String name) {
-    ByteString key = Dataset.toKey(name);
-    return datasetEdits.containsKey(key)
-        ? datasetEdits.get(key)
-        : Dataset.TREE.find(sharedWriter, datasets, key);
+    return datasetsByKey.computeIfAbsent(
+        Identifiers.normalize(name),
+        key -> Dataset.TREE.find(sharedWriter, datasets, Dataset.toKey(key)));
   }
 
   Dataset getDataset(String name) {
@@ -66,11 +67,16 @@ final class NamespaceEditor {
     if (getDataset(name).relations() != null) {
       throw new ChangeRefusedException(name, "is not empty");
     }
-    datasetEdits.put(Dataset.toKey(name), Optional.empty());
+    editDataset(name, Optional.empty());
   }
 
   private void putDataset(Dataset dataset) {
-    datasetEdits.put(Dataset.toKey(dataset.name()), Optional.of(dataset));
+    editDataset(dataset.name(), Optional.of(dataset));
+  }
+
+  private void editDataset(String name, Optional<Dataset> dataset) {
+    datasetsByKey.put(Identifiers.normalize(name), dataset);
+    datasetEdits.put(Dataset.toKey(name), dataset);
   }
 
   Optional<Relation> findRelation(TableName name) {

@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class RootEditor {
-  private record OpenTable(TableName name, TableEditor editor) {}
+  // `storedLink` is null for a table that the commit creates or renames.
+  private record OpenTable(TableName name, TableEditor editor, @Nullable Relation storedLink) {}
 
   /** Entries that reference their objects from this commit on. */
   final List<FileEntry> addedEntries = new ArrayList<>();
@@ -83,7 +83,7 @@ final class RootEditor {
   @Nullable NodeRef writeDatasets() {
     for (OpenTable table : openTables.values()) {
       Relation link = new Relation.TableLink(table.name.name(), table.editor.writeManifest());
-      if (!namespace.findRelation(table.name).equals(Optional.of(link))) {
+      if (!link.equals(table.storedLink)) {
         namespace.putRelation(table.name, link);
       }
     }
@@ -102,7 +102,8 @@ final class RootEditor {
       table =
           new OpenTable(
               storedName,
-              TableEditor.open(namespace.getWriter(name.dataset()), version, link.manifest()));
+              TableEditor.open(namespace.getWriter(name.dataset()), version, link.manifest()),
+              link);
       openTables.put(name, table);
     }
     if (table.editor.getTableId() != target.tableId()) {
@@ -143,7 +144,7 @@ final class RootEditor {
   }
 
   private void addTable(TableName name, TableEditor editor) {
-    OpenTable table = new OpenTable(claimName(name), editor);
+    OpenTable table = new OpenTable(claimName(name), editor, null);
     openTables.put(name, table);
     markChanged(table);
   }

@@ -1,8 +1,10 @@
 package dev.lockstep.format.edit;
 
-import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeBatch;
+import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.pack.PackWriter;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.PackSummary;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -26,7 +27,6 @@ public final class SealedPack {
   private final PackSummary summary;
   private final Map<String, Optional<Dataset>> changedDatasets;
   private final Set<TableName> changedTables;
-  private final Supplier<NodeBatch> nodes;
 
   SealedPack(
       PackWriter pack,
@@ -37,7 +37,6 @@ public final class SealedPack {
     this.summary = summary;
     this.changedDatasets = changedDatasets;
     this.changedTables = changedTables;
-    this.nodes = Suppliers.memoize(pack::getNodes);
   }
 
   /**
@@ -59,8 +58,17 @@ public final class SealedPack {
     return objects;
   }
 
+  public PackId getPackId() {
+    return pack.getPackId();
+  }
+
+  /** Returns the nodes of the pack and of its checkpoint, in constant time. */
+  public Map<NodeRef, Node> getNodesByRef() {
+    return pack.getNodesByRef();
+  }
+
   public NodeBatch getNodes() {
-    return nodes.get();
+    return pack.getNodes();
   }
 
   /** Returns one update for each dataset that differs from the previous pack. */

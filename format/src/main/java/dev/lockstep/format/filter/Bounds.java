@@ -1,59 +1,144 @@
 package dev.lockstep.format.filter;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.Messages;
+import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.proto.SchemaProtos;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds by column id. Nothing is known about a column that is absent. */
-public record Bounds(Map<Integer, ColumnBounds> columns) {
+/**
+ * Bounds by column id. Nothing is known about a column that is absent. Immutable.
+ *
+ * <p>Stored bounds stay encoded until they are first read. Decoded, they are eight objects per
+ * column, which the garbage collector would copy for every cached entry; see
+ * journal/commit-throughput.md.
+ */
+public final class Bounds {
   public static final Bounds UNKNOWN = new Bounds(Map.of());
 
-  public Bounds {
-    columns = ImmutableSortedMap.copyOf(columns);
+  private static final int COLUMNS_FIELD = SchemaProtos.BoundsList.COLUMNS_FIELD_NUMBER;
+  private static final int TYPICAL_COLUMN_BYTES = 32;
+
+  /** A {@code BoundsList} message; null if the bounds were created from a map. */
+  private final @Nullable ByteString encoded;
+
+  private volatile @Nullable Map<Integer, ColumnBounds> columns;
+
+  public Bounds(Map<Integer, ColumnBounds> columns) {
+    this.encoded = null;
+    this.columns = ImmutableSortedMap.copyOf(columns);
+  }
+
+  private Bounds(ByteString encoded) {
+    this.encoded = encoded;
+  }
+
+  /** Returns the bounds in the order of their column ids. */
+  public Map<Integer, ColumnBounds> columns() {
+    Map<Integer, ColumnBounds> decoded = columns;
+    if (decoded == null) {
+      ImmutableSortedMap.Builder<Integer, ColumnBounds> builder = ImmutableSortedMap.naturalOrder();
+      forEachColumn(builder::put);
+      decoded = builder.buildOrThrow();
+      columns = decoded;
+    }
+    return decoded;
+  }
+
+  /** Visits the columns without keeping their decoded form. */
+  private void forEachColumn(BiConsumer<Integer, ColumnBounds> visitor) {
+    Map<Integer, ColumnBounds> decoded = columns;
+    if (decoded != null) {
+      decoded.forEach(visitor);
+      return;
+    }
+    for (SchemaProtos.ColumnBounds proto :
+        Messages.parse(SchemaProtos.BoundsList.parser(), requireNonNull(encoded))
+            .getColumnsList()) {
+      visitor.accept(proto.getColumnId(), ColumnBounds.fromProto(proto));
+    }
   }
 
   /** Returns bounds that cover the rows of both. */
   public Bounds union(Bounds other) {
-    ImmutableSortedMap.Builder<Integer, ColumnBounds> merged = ImmutableSortedMap.naturalOrder();
-    columns.forEach(
-        (columnId, bounds) -> {
-          ColumnBounds otherBounds = other.columns.get(columnId);
-          if (otherBounds != null) {
-            merged.put(columnId, bounds.union(otherBounds));
-          }
-        });
-    return new Bounds(merged.buildOrThrow());
+    return unionAll(List.of(this, other));
+  }
+
+  /** Returns bounds that cover the rows of one or more {@code members}. */
+  public static Bounds unionAll(List<Bounds> members) {
+    Map<Integer, ColumnBounds> union = new HashMap<>();
+    members.getFirst().forEachColumn(union::put);
+    for (Bounds member : members.subList(1, members.size())) {
+      Map<Integer, ColumnBounds> previous = union;
+      Map<Integer, ColumnBounds> next = HashMap.newHashMap(previous.size());
+      member.forEachColumn(
+          (columnId, bounds) -> {
+            ColumnBounds known = previous.get(columnId);
+            if (known != null) {
+              next.put(columnId, known.union(bounds));
+            }
+          });
+      union = next;
+    }
+    return new Bounds(union);
   }
 
   /** Returns bounds that cover the rows that lie within both. */
   Bounds intersect(Bounds other) {
-    Map<Integer, ColumnBounds> merged = new HashMap<>(columns);
-    other.columns.forEach(
-        (columnId, bounds) -> merged.merge(columnId, bounds, ColumnBounds::intersect));
+    Map<Integer, ColumnBounds> merged = new HashMap<>(columns());
+    other
+        .columns()
+        .forEach((columnId, bounds) -> merged.merge(columnId, bounds, ColumnBounds::intersect));
     return new Bounds(merged);
   }
 
   /** Returns a filter on {@code columnIds} that every row within these bounds satisfies. */
   public Filter toFilter(Collection<Integer> columnIds) {
     return Filter.and(
-        columns.entrySet().stream()
+        columns().entrySet().stream()
             .filter(column -> columnIds.contains(column.getKey()))
             .map(column -> column.getValue().toFilter(column.getKey()))
             .toList());
   }
 
-  public List<SchemaProtos.ColumnBounds> toProto() {
-    return columns.entrySet().stream()
-        .map(column -> column.getValue().toProto(column.getKey()))
+  /** Returns one encoded {@code ColumnBounds} message per column. */
+  public List<ByteString> toProto() {
+    if (encoded != null) {
+      return Messages.parseWithoutCopying(SchemaProtos.EncodedBoundsList.parser(), encoded)
+          .getColumnsList();
+    }
+    return columns().entrySet().stream()
+        .map(column -> column.getValue().toProto(column.getKey()).toByteString())
         .toList();
   }
 
-  public static Bounds fromProto(List<SchemaProtos.ColumnBounds> protos) {
-    ImmutableSortedMap.Builder<Integer, ColumnBounds> columns = ImmutableSortedMap.naturalOrder();
-    protos.forEach(proto -> columns.put(proto.getColumnId(), ColumnBounds.fromProto(proto)));
-    return new Bounds(columns.buildOrThrow());
+  /** Reverses {@link #toProto}. Only {@link #columns} detects a malformed message. */
+  public static Bounds fromProto(List<ByteString> protos) {
+    MessageWriter message = new MessageWriter((protos.size() + 1) * TYPICAL_COLUMN_BYTES);
+    protos.forEach(proto -> message.writeBytes(COLUMNS_FIELD, proto));
+    return new Bounds(message.toByteString());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Bounds that && columns().equals(that.columns());
+  }
+
+  @Override
+  public int hashCode() {
+    return columns().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return columns().toString();
   }
 }

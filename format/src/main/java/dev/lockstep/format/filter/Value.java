@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.UUID;
 
@@ -20,8 +19,6 @@ import java.util.UUID;
  * not change when a column is widened, so bounds and key hashes need no type.
  */
 public record Value(ByteString bytes) implements Comparable<Value> {
-  private static final Comparator<ByteString> ORDER =
-      ByteString.unsignedLexicographicalComparator();
   private static final int ZERO_HEADER = 0x80;
 
   /** Encodes {@code value}, an instance of the Java class of {@code type}. */
@@ -111,7 +108,19 @@ public record Value(ByteString bytes) implements Comparable<Value> {
 
   @Override
   public int compareTo(Value other) {
-    return ORDER.compare(bytes, other.bytes);
+    return compareBytes(bytes, other.bytes);
+  }
+
+  /** Compares in unsigned lexicographic order, without the iterators of protobuf's comparator. */
+  public static int compareBytes(ByteString left, ByteString right) {
+    int commonLength = Math.min(left.size(), right.size());
+    for (int index = 0; index < commonLength; index++) {
+      int order = Byte.compareUnsigned(left.byteAt(index), right.byteAt(index));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(left.size(), right.size());
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class ObjectLedger {
                           Messages.parse(RootProtos.ObjectRecord.parser(), bytes))),
               LedgerSummary.CODEC,
               LedgerSummary::of,
-              LedgerSummary::merge));
+              summaries -> summaries.stream().reduce(LedgerSummary::merge).orElseThrow()));
 
   private final NodeReader reader;
   private final @Nullable NodeRef root;

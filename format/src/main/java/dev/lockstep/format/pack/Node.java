@@ -15,19 +15,35 @@ import org.jspecify.annotations.Nullable;
 public final class Node {
   private record Decoded(NodeCodec<?> codec, Object value) {}
 
+  private static final int TYPICAL_REF_BYTES = 20;
+
   private final List<NodeRef> children;
+  private final ByteString bytes;
+
+  /** A view of {@code bytes}. */
   private final ByteString payload;
+
   private volatile @Nullable Decoded decoded;
 
-  Node(List<NodeRef> children, ByteString payload) {
+  private Node(List<NodeRef> children, ByteString bytes, ByteString payload) {
     this.children = List.copyOf(children);
+    this.bytes = bytes;
     this.payload = payload;
+  }
+
+  private static Node create(List<NodeRef> children, ByteString payload) {
+    ByteString bytes =
+        new MessageWriter(payload.size() + (children.size() + 2) * TYPICAL_REF_BYTES)
+            .writeRefs(PackProtos.Node.CHILDREN_FIELD_NUMBER, children)
+            .writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload)
+            .toByteString();
+    return new Node(children, bytes, bytes.substring(bytes.size() - payload.size()));
   }
 
   static <T> Node encode(NodeCodec<T> codec, T value) {
     List<NodeRef> children = new ArrayList<>();
     ByteString payload = codec.encode(value, children);
-    Node node = new Node(children, payload);
+    Node node = create(children, payload);
     node.decoded = new Decoded(codec, value);
     return node;
   }
@@ -35,17 +51,16 @@ public final class Node {
   /** Verifies {@code bytes} against the checksum in {@code ref}, and parses the envelope. */
   public static Node parse(NodeRef ref, ByteString bytes) {
     Checksums.verify(bytes.asReadOnlyByteBuffer(), ref.checksum(), ref);
-    PackProtos.Node proto = Messages.parse(PackProtos.Node.parser(), bytes);
-    return new Node(NodeRef.decodeAll(proto.getChildrenList()), proto.getPayload());
+    PackProtos.Node proto = Messages.parseWithoutCopying(PackProtos.Node.parser(), bytes);
+    return new Node(NodeRef.decodeAll(proto.getChildrenList()), bytes, proto.getPayload());
   }
 
   public ByteString toBytes() {
-    PackProtos.Node.Builder proto = PackProtos.Node.newBuilder().setPayload(payload);
-    // addAllChildren would box every number, in the sequencer's serial section.
-    for (long number : NodeRef.encodeNumbers(children)) {
-      proto.addChildren(number);
-    }
-    return proto.build().toByteString();
+    return bytes;
+  }
+
+  public ByteString getPayload() {
+    return payload;
   }
 
   public List<NodeRef> getChildren() {
@@ -53,7 +68,7 @@ public final class Node {
   }
 
   Node withChildren(List<NodeRef> newChildren) {
-    return new Node(newChildren, payload);
+    return create(newChildren, payload);
   }
 
   /** Returns the node's value, decoding it on first use. */

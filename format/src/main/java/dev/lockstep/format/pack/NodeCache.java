@@ -22,7 +22,7 @@ public final class NodeCache implements NodeReader {
   private final RangeReader rangeReader;
   private final Cache<NodeRef, Node> current;
   private final Cache<NodeRef, Node> superseded;
-  private final Map<NodeRef, Node> unpublished = new ConcurrentHashMap<>();
+  private final Map<PackId, Map<NodeRef, Node>> unpublished = new ConcurrentHashMap<>();
 
   public NodeCache(RangeReader rangeReader, long maxHeapBytes) {
     this.rangeReader = rangeReader;
@@ -42,13 +42,15 @@ public final class NodeCache implements NodeReader {
   }
 
   /** Keeps nodes readable, beyond the reach of eviction, while their pack is not yet stored. */
-  public void holdUnpublished(NodeBatch batch) {
-    unpublished.putAll(batch.nodes());
+  public void holdUnpublished(PackId pack, Map<NodeRef, Node> nodes) {
+    unpublished.put(pack, nodes);
+    unpublished.put(pack.toCheckpoint(), nodes);
   }
 
   /** Ends {@link #holdUnpublished}. Call {@link #add} first if the pack was published. */
-  public void releaseUnpublished(NodeBatch batch) {
-    batch.nodes().keySet().forEach(unpublished::remove);
+  public void releaseUnpublished(PackId pack) {
+    unpublished.remove(pack);
+    unpublished.remove(pack.toCheckpoint());
   }
 
   public void add(NodeBatch batch) {
@@ -86,7 +88,8 @@ public final class NodeCache implements NodeReader {
   }
 
   private @Nullable Node findCached(NodeRef ref) {
-    Node node = unpublished.get(ref);
+    Map<NodeRef, Node> heldNodes = unpublished.get(ref.pack());
+    Node node = heldNodes == null ? null : heldNodes.get(ref);
     if (node == null) {
       node = current.getIfPresent(ref);
     }

@@ -5,7 +5,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.FormatVersion;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 
 /**
@@ -20,15 +19,14 @@ public final class PackTrailer {
 
   private PackTrailer() {}
 
-  public static void write(ByteString payload, ByteArrayOutputStream output) {
-    output.writeBytes(
-        ByteBuffer.allocate(payload.size() + FIXED_BYTES)
-            .put(payload.asReadOnlyByteBuffer())
-            .putInt(payload.size())
-            .putInt(Checksums.compute(payload.asReadOnlyByteBuffer()))
-            .putInt(FormatVersion.CURRENT)
-            .putInt(MAGIC)
-            .array());
+  public static byte[] encode(ByteString payload) {
+    return ByteBuffer.allocate(payload.size() + FIXED_BYTES)
+        .put(payload.asReadOnlyByteBuffer())
+        .putInt(payload.size())
+        .putInt(Checksums.compute(payload.asReadOnlyByteBuffer()))
+        .putInt(FormatVersion.CURRENT)
+        .putInt(MAGIC)
+        .array();
   }
 
   /** Returns the verified payload of {@code pack}, the content of the object {@code objectKey}. */

@@ -1,10 +1,8 @@
 package dev.lockstep.format.pack;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,8 +18,8 @@ public final class PackWriter {
   /** A state that {@link #rollBack} returns to. */
   public record Mark(int eventCount, int packBytes, int checkpointBytes) {}
 
-  // `bytes` is null for a node that was superseded rather than written.
-  private record Event(String scope, NodeRef ref, @Nullable ByteString bytes) {}
+  // `node` is null for a node that was superseded rather than written.
+  private record Event(String scope, NodeRef ref, @Nullable Node node) {}
 
   /** The scope of nodes that belong to no dataset. */
   public static final String SHARED_SCOPE = "";
@@ -35,7 +33,7 @@ public final class PackWriter {
 
   public PackWriter(long epoch, long sequence) {
     this.pack = new PackId(false, epoch, sequence);
-    this.checkpoint = new PackId(true, epoch, sequence);
+    this.checkpoint = pack.toCheckpoint();
   }
 
   public PackId getPackId() {
@@ -93,7 +91,7 @@ public final class PackWriter {
       ref = NodeRef.create(pack, packBytes, bytes, node.getChildren());
       packBytes = Math.addExact(packBytes, bytes.size());
     }
-    events.add(new Event(scope, ref, bytes));
+    events.add(new Event(scope, ref, node));
     nodes.put(ref, node);
     return ref;
   }
@@ -106,7 +104,7 @@ public final class PackWriter {
   public void rollBack(Mark mark) {
     while (events.size() > mark.eventCount) {
       Event event = events.removeLast();
-      if (event.bytes != null) {
+      if (event.node != null) {
         nodes.remove(event.ref);
       }
     }
@@ -116,18 +114,21 @@ public final class PackWriter {
 
   /** Returns the content of the object {@code id}, the pack or its checkpoint. */
   public byte[] toBytes(PackId id, ByteString trailerPayload) {
-    var content =
-        new ByteArrayOutputStream(
-            (id.checkpoint() ? checkpointBytes : packBytes)
-                + trailerPayload.size()
-                + PackTrailer.FIXED_BYTES);
+    int nodeBytes = id.checkpoint() ? checkpointBytes : packBytes;
+    byte[] trailer = PackTrailer.encode(trailerPayload);
+    byte[] content = new byte[nodeBytes + trailer.length];
     for (Event event : events) {
-      if (event.bytes != null && event.ref.pack().equals(id)) {
-        content.writeBytes(event.bytes.toByteArray());
+      if (event.node != null && event.ref.pack().equals(id)) {
+        event.node.toBytes().copyTo(content, event.ref.offset());
       }
     }
-    PackTrailer.write(trailerPayload, content);
-    return content.toByteArray();
+    System.arraycopy(trailer, 0, content, nodeBytes, trailer.length);
+    return content;
+  }
+
+  /** Returns a view of the nodes. Any thread may read it once nothing more is written. */
+  public Map<NodeRef, Node> getNodesByRef() {
+    return Collections.unmodifiableMap(nodes);
   }
 
   public NodeBatch getNodes() {
@@ -138,17 +139,18 @@ public final class PackWriter {
     return events.stream()
         .collect(
             Collectors.groupingBy(
-                Event::scope, Collectors.collectingAndThen(Collectors.toList(), this::toBatch)));
+                Event::scope,
+                Collectors.collectingAndThen(Collectors.toList(), PackWriter::toBatch)));
   }
 
-  private NodeBatch toBatch(List<Event> batchEvents) {
-    Map<NodeRef, Node> written = new LinkedHashMap<>();
+  private static NodeBatch toBatch(List<Event> batchEvents) {
+    Map<NodeRef, Node> written = LinkedHashMap.newLinkedHashMap(batchEvents.size());
     List<NodeRef> superseded = new ArrayList<>();
     for (Event event : batchEvents) {
-      if (event.bytes == null) {
+      if (event.node == null) {
         superseded.add(event.ref);
       } else {
-        written.put(event.ref, requireNonNull(nodes.get(event.ref)));
+        written.put(event.ref, event.node);
       }
     }
     return new NodeBatch(written, superseded);

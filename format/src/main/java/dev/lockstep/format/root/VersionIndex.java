@@ -11,6 +11,7 @@ import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.tree.Tree;
 import dev.lockstep.format.tree.TreeType;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,7 +29,7 @@ public final class VersionIndex {
               NodeCodec.<Long>ofLeaf(
                   micros -> Value.ofLong(micros).bytes(), bytes -> new Value(bytes).toLong()),
               VersionRecord::timestampMicros,
-              Math::max));
+              Collections::max));
 
   private final NodeReader reader;
   private final Head head;

@@ -49,7 +49,10 @@ public record DataFile(
   }
 
   public static DataFile fromBytes(byte[] bytes) {
-    return fromProto(Messages.parse(TableProtos.DataFile.parser(), bytes));
+    DataFile file = fromProto(Messages.parse(TableProtos.DataFile.parser(), bytes));
+    // The bytes may be a client's, whose malformed bounds must not reach a manifest.
+    var _ = file.bounds.columns();
+    return file;
   }
 
   TableProtos.DataFile toProto() {

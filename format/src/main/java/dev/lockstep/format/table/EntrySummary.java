@@ -1,10 +1,12 @@
 package dev.lockstep.format.table;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.proto.TableProtos;
+import java.util.List;
 
 /**
  * Totals and extremes of a set of entries. A minimum over no entry is {@link Long#MAX_VALUE}.
@@ -51,16 +53,33 @@ public record EntrySummary(
         bounds);
   }
 
-  EntrySummary merge(EntrySummary other) {
+  /** Merges one or more summaries. */
+  static EntrySummary merge(List<EntrySummary> summaries) {
+    long entryCount = 0;
+    long deleteCount = 0;
+    long rowCount = 0;
+    long byteCount = 0;
+    long minFileBytes = NONE;
+    long minRowSequence = NONE;
+    long oldestPackedVersion = NONE;
+    for (EntrySummary summary : summaries) {
+      entryCount += summary.entryCount;
+      deleteCount += summary.deleteCount;
+      rowCount += summary.rowCount;
+      byteCount += summary.byteCount;
+      minFileBytes = Math.min(minFileBytes, summary.minFileBytes);
+      minRowSequence = Math.min(minRowSequence, summary.minRowSequence);
+      oldestPackedVersion = Math.min(oldestPackedVersion, summary.oldestPackedVersion);
+    }
     return new EntrySummary(
-        entryCount + other.entryCount,
-        deleteCount + other.deleteCount,
-        rowCount + other.rowCount,
-        byteCount + other.byteCount,
-        Math.min(minFileBytes, other.minFileBytes),
-        Math.min(minRowSequence, other.minRowSequence),
-        Math.min(oldestPackedVersion, other.oldestPackedVersion),
-        bounds.union(other.bounds));
+        entryCount,
+        deleteCount,
+        rowCount,
+        byteCount,
+        minFileBytes,
+        minRowSequence,
+        oldestPackedVersion,
+        Bounds.unionAll(Lists.transform(summaries, EntrySummary::bounds)));
   }
 
   private ByteString toBytes() {

@@ -64,10 +64,12 @@ public final class Table {
   /** Returns the summary of all entries, or empty if there is none. */
   public Optional<EntrySummary> findSummary() {
     prefetch();
-    return Stream.concat(
-            TableManifest.FILE_INDEX.findSummary(reader, manifest.index()).stream(),
-            readEntries(manifest.recentEntries()).stream().map(EntrySummary::of))
-        .reduce(EntrySummary::merge);
+    List<EntrySummary> summaries =
+        Stream.concat(
+                TableManifest.FILE_INDEX.findSummary(reader, manifest.index()).stream(),
+                readEntries(manifest.recentEntries()).stream().map(EntrySummary::of))
+            .toList();
+    return summaries.isEmpty() ? Optional.empty() : Optional.of(EntrySummary.merge(summaries));
   }
 
   /**

@@ -2,14 +2,17 @@ package dev.lockstep.format.table;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
 import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -164,14 +167,19 @@ public final class TableEditor {
     if (stored != null && !modified && !schemaChanged) {
       return stored.ref;
     }
+    Map<ByteString, Node> entryNodes = new HashMap<>();
     if (recentEntries.size() > MAX_RECENT_ENTRIES) {
-      for (FileEntry entry : writer.readAll(recentEntries, TableManifest.ENTRY_CODEC)) {
-        indexEdits.put(entry.getKey().toBytes(), Optional.of(entry));
+      for (Node node : writer.readNodes(recentEntries)) {
+        FileEntry entry = node.decode(TableManifest.ENTRY_CODEC);
+        ByteString key = entry.getKey().toBytes();
+        indexEdits.put(key, Optional.of(entry));
+        entryNodes.put(key, node);
       }
       recentEntries.forEach(writer::supersede);
       recentEntries.clear();
     }
-    NodeRef index = TableManifest.FILE_INDEX.update(writer, getStoredIndex(), indexEdits);
+    NodeRef index =
+        TableManifest.FILE_INDEX.update(writer, getStoredIndex(), indexEdits, entryNodes);
     if (stored != null) {
       writer.supersede(stored.ref);
     }

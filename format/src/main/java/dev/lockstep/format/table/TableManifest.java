@@ -1,9 +1,20 @@
 package dev.lockstep.format.table;
 
+import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_ENTRIES_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.BACKLOG_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.CONTENT_VERSION_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.HAS_INDEX_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.KEY_HASHES_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.PARENT_CONTENT_VERSION_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.PARENT_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_CHANGED_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.TABLE_ID_FIELD_NUMBER;
+
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.proto.SchemaProtos;
@@ -46,6 +57,8 @@ public record TableManifest(
       @Nullable NodeRef parent,
       long parentVersion) {}
 
+  private static final int TYPICAL_PAYLOAD_BYTES = 160;
+
   static final NodeCodec<TableSchema> SCHEMA_CODEC =
       NodeCodec.ofLeaf(
           schema -> schema.toProto().toByteString(),
@@ -70,17 +83,16 @@ public record TableManifest(
         public ByteString encode(TableManifest manifest, List<NodeRef> children) {
           children.addAll(manifest.getChildren());
           LastChange change = manifest.lastChange;
-          return TableProtos.TableManifest.newBuilder()
-              .setTableId(manifest.tableId)
-              .setHasIndex(manifest.index != null)
-              .setBacklog(manifest.backlog)
-              .setContentVersion(change.version)
-              .setSchemaChanged(change.schemaChanged)
-              .addAllAddedEntries(NodeRef.encodeAll(change.addedEntries))
-              .addAllKeyHashes(NodeRef.encode(change.keyHashes))
-              .addAllParent(NodeRef.encode(change.parent))
-              .setParentContentVersion(change.parentVersion)
-              .build()
+          return new MessageWriter(TYPICAL_PAYLOAD_BYTES)
+              .writeFixed64(TABLE_ID_FIELD_NUMBER, manifest.tableId)
+              .writeBoolean(HAS_INDEX_FIELD_NUMBER, manifest.index != null)
+              .writeUnsigned(CONTENT_VERSION_FIELD_NUMBER, change.version)
+              .writeBoolean(SCHEMA_CHANGED_FIELD_NUMBER, change.schemaChanged)
+              .writeRefs(ADDED_ENTRIES_FIELD_NUMBER, change.addedEntries)
+              .writeRefs(KEY_HASHES_FIELD_NUMBER, toList(change.keyHashes))
+              .writeRefs(PARENT_FIELD_NUMBER, toList(change.parent))
+              .writeUnsigned(PARENT_CONTENT_VERSION_FIELD_NUMBER, change.parentVersion)
+              .writeUnsigned(BACKLOG_FIELD_NUMBER, manifest.backlog)
               .toByteString();
         }
 
@@ -103,8 +115,12 @@ public record TableManifest(
         }
       };
 
+  private static List<NodeRef> toList(@Nullable NodeRef ref) {
+    return ref == null ? List.of() : List.of(ref);
+  }
+
   List<NodeRef> getChildren() {
-    List<NodeRef> children = new ArrayList<>();
+    List<NodeRef> children = new ArrayList<>(recentEntries.size() + 2);
     children.add(schema);
     if (index != null) {
       children.add(index);

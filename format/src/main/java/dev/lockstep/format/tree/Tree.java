@@ -2,6 +2,7 @@ package dev.lockstep.format.tree;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeReader;
@@ -28,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  * which is null when it is empty. An update writes new leaves and their paths, and shares the rest.
  */
 public final class Tree<V, S> {
-  public static final Comparator<ByteString> KEY_ORDER =
-      ByteString.unsignedLexicographicalComparator();
+  // `item` is null for a removal.
+  private record Edit<V, S>(ByteString key, @Nullable Item<V, S> item) {}
+
+  public static final Comparator<ByteString> KEY_ORDER = Value::compareBytes;
 
   /** The most nodes that a scan fetches concurrently on one level. */
   private static final int SCAN_WIDTH = 64;
@@ -186,9 +189,28 @@ public final class Tree<V, S> {
   /** Applies {@code edits}, where an empty value removes its key, and returns the new root. */
   public @Nullable NodeRef update(
       NodeWriter writer, @Nullable NodeRef root, NavigableMap<ByteString, Optional<V>> edits) {
-    if (edits.isEmpty()) {
+    return update(writer, root, edits, Map.of());
+  }
+
+  /**
+   * Like {@link #update(NodeWriter, NodeRef, NavigableMap)}. {@code valueNodes} holds, by key,
+   * nodes that the value codec wrote for some of the new values, which are then not encoded again.
+   */
+  public @Nullable NodeRef update(
+      NodeWriter writer,
+      @Nullable NodeRef root,
+      NavigableMap<ByteString, Optional<V>> valueEdits,
+      Map<ByteString, Node> valueNodes) {
+    if (valueEdits.isEmpty()) {
       return root;
     }
+    List<Edit<V, S>> edits = new ArrayList<>(valueEdits.size());
+    valueEdits.forEach(
+        (key, value) ->
+            edits.add(
+                new Edit<>(
+                    key,
+                    value.isEmpty() ? null : createItem(key, value.get(), valueNodes.get(key)))));
     TreeNode<V, S> oldRoot =
         root == null ? new TreeNode<>(0, List.of()) : readForRewrite(writer, root);
     int height = oldRoot.height();
@@ -210,47 +232,59 @@ public final class Tree<V, S> {
 
   /** Returns the slots that replace those of {@code node}; the caller splits them into nodes. */
   private List<Slot<V, S>> applyEdits(
-      NodeWriter writer, TreeNode<V, S> node, NavigableMap<ByteString, Optional<V>> edits) {
+      NodeWriter writer, TreeNode<V, S> node, List<Edit<V, S>> edits) {
     if (edits.isEmpty()) {
       return node.slots();
     }
     return node.height() == 0 ? applyToLeaf(node, edits) : applyToBranch(writer, node, edits);
   }
 
-  private List<Slot<V, S>> applyToLeaf(
-      TreeNode<V, S> leaf, NavigableMap<ByteString, Optional<V>> edits) {
-    List<Slot<V, S>> slots = new ArrayList<>();
+  private List<Slot<V, S>> applyToLeaf(TreeNode<V, S> leaf, List<Edit<V, S>> edits) {
+    List<Slot<V, S>> oldSlots = leaf.slots();
+    List<Slot<V, S>> slots = new ArrayList<>(oldSlots.size() + edits.size());
     int index = 0;
-    for (Map.Entry<ByteString, Optional<V>> edit : edits.entrySet()) {
-      for (int floorIndex = leaf.findFloorIndex(edit.getKey()); index <= floorIndex; index++) {
-        if (!leaf.slots().get(index).key().equals(edit.getKey())) {
-          slots.add(leaf.slots().get(index));
+    for (Edit<V, S> edit : edits) {
+      for (; index < oldSlots.size(); index++) {
+        int order = KEY_ORDER.compare(oldSlots.get(index).key(), edit.key);
+        if (order > 0) {
+          break;
+        } else if (order < 0) {
+          slots.add(oldSlots.get(index));
         }
       }
-      edit.getValue().ifPresent(value -> slots.add(createItem(edit.getKey(), value)));
+      if (edit.item != null) {
+        slots.add(edit.item);
+      }
     }
-    slots.addAll(leaf.slots().subList(index, leaf.slots().size()));
+    slots.addAll(oldSlots.subList(index, oldSlots.size()));
     return slots;
   }
 
-  private Item<V, S> createItem(ByteString key, V value) {
+  private Item<V, S> createItem(ByteString key, V value, @Nullable Node valueNode) {
+    if (valueNode != null) {
+      return new Item<>(key, valueNode.getPayload(), valueNode.getChildren(), value);
+    }
     List<NodeRef> children = new ArrayList<>();
     ByteString encoded = type.valueCodec().encode(value, children);
     return new Item<>(key, encoded, List.copyOf(children), value);
   }
 
   private List<Slot<V, S>> applyToBranch(
-      NodeWriter writer, TreeNode<V, S> branch, NavigableMap<ByteString, Optional<V>> edits) {
+      NodeWriter writer, TreeNode<V, S> branch, List<Edit<V, S>> edits) {
+    List<Slot<V, S>> children = branch.slots();
     List<Slot<V, S>> slots = new ArrayList<>();
     // The members of consecutive rewritten children, which are split anew as one run.
     List<Slot<V, S>> run = new ArrayList<>();
-    for (int i = 0; i < branch.slots().size(); i++) {
-      Subtree<V, S> child = (Subtree<V, S>) branch.slots().get(i);
-      NavigableMap<ByteString, Optional<V>> childEdits =
-          i == 0 ? edits : edits.tailMap(child.key(), true);
-      if (i + 1 < branch.slots().size()) {
-        childEdits = childEdits.headMap(branch.slots().get(i + 1).key(), false);
+    int end = 0;
+    for (int i = 0; i < children.size(); i++) {
+      Subtree<V, S> child = (Subtree<V, S>) children.get(i);
+      int start = end;
+      while (end < edits.size()
+          && (i + 1 == children.size()
+              || KEY_ORDER.compare(edits.get(end).key, children.get(i + 1).key()) < 0)) {
+        end++;
       }
+      List<Edit<V, S>> childEdits = edits.subList(start, end);
       boolean runIsUnderfull = !run.isEmpty() && run.size() < type.maxNodeSize() / 2;
       if (!childEdits.isEmpty() || runIsUnderfull) {
         run.addAll(applyEdits(writer, readForRewrite(writer, child.ref()), childEdits));

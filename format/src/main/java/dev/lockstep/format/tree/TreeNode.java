@@ -1,9 +1,10 @@
 package dev.lockstep.format.tree;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.proto.PackProtos;
@@ -32,19 +33,30 @@ record TreeNode<V, S>(int height, List<Slot<V, S>> slots) {
   record Subtree<V, S>(ByteString key, ByteString encoded, NodeRef ref, S summary)
       implements Slot<V, S> {}
 
+  private static final int SLOT_HEADER_BYTES = 6;
+
   static <V, S> NodeCodec<TreeNode<V, S>> createCodec(TreeType<V, S> type) {
     return new NodeCodec<>() {
       @Override
       public ByteString encode(TreeNode<V, S> node, List<NodeRef> children) {
-        var proto = PackProtos.TreeNode.newBuilder().setHeight(node.height);
+        int contentBytes = 0;
         for (Slot<V, S> slot : node.slots) {
-          proto.addKeys(slot.key()).addValues(slot.encoded());
+          contentBytes += slot.key().size() + slot.encoded().size();
           switch (slot) {
             case Item<V, S> item -> children.addAll(item.children);
             case Subtree<V, S> subtree -> children.add(subtree.ref);
           }
         }
-        return proto.build().toByteString();
+        MessageWriter message =
+            new MessageWriter(contentBytes + (node.slots.size() + 4) * SLOT_HEADER_BYTES)
+                .writeUnsigned(PackProtos.TreeNode.HEIGHT_FIELD_NUMBER, node.height);
+        for (Slot<V, S> slot : node.slots) {
+          message.writeBytes(PackProtos.TreeNode.KEYS_FIELD_NUMBER, slot.key());
+        }
+        for (Slot<V, S> slot : node.slots) {
+          message.writeBytes(PackProtos.TreeNode.VALUES_FIELD_NUMBER, slot.encoded());
+        }
+        return message.toByteString();
       }
 
       @Override
@@ -76,19 +88,28 @@ record TreeNode<V, S>(int height, List<Slot<V, S>> slots) {
 
   /** Returns the index of the last slot whose key is at most {@code key}, or -1. */
   int findFloorIndex(ByteString key) {
-    int index = Collections.binarySearch(Lists.transform(slots, Slot::key), key, Tree.KEY_ORDER);
-    return index >= 0 ? index : -index - 2;
+    int low = 0;
+    int high = slots.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Value.compareBytes(slots.get(middle).key(), key) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - 1;
   }
 
   S summarize(TreeType<V, S> type) {
-    return slots.stream()
-        .map(
-            slot ->
-                switch (slot) {
-                  case Item<V, S> item -> type.summarizer().apply(item.value);
-                  case Subtree<V, S> subtree -> subtree.summary;
-                })
-        .reduce(type.merger())
-        .orElseThrow();
+    List<S> summaries = new ArrayList<>(slots.size());
+    for (Slot<V, S> slot : slots) {
+      summaries.add(
+          switch (slot) {
+            case Item<V, S> item -> type.summarizer().apply(item.value);
+            case Subtree<V, S> subtree -> subtree.summary;
+          });
+    }
+    return type.merger().apply(summaries);
   }
 }

@@ -4,20 +4,21 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.NodeCodec;
-import java.util.function.BinaryOperator;
+import java.util.List;
 import java.util.function.Function;
 
 /**
  * What a {@link Tree} stores. Each subtree has a summary, which lets a scan skip it.
  *
  * @param maxNodeSize the most values or subtrees in one node
+ * @param merger merges one or more summaries
  */
 public record TreeType<V, S>(
     int maxNodeSize,
     NodeCodec<V> valueCodec,
     NodeCodec<S> summaryCodec,
     Function<V, S> summarizer,
-    BinaryOperator<S> merger) {
+    Function<List<S>, S> merger) {
   /** The summary of a tree that is searched by key only. */
   public enum NoSummary {
     INSTANCE
@@ -34,6 +35,6 @@ public record TreeType<V, S>(
         valueCodec,
         NodeCodec.ofLeaf(_ -> ByteString.EMPTY, _ -> NoSummary.INSTANCE),
         _ -> NoSummary.INSTANCE,
-        (first, _) -> first);
+        List::getFirst);
   }
 }

@@ -12,6 +12,7 @@ import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
 import dev.lockstep.format.pack.PackWriter;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ class TreeTest {
   private static final NodeCodec<Long> LONG_CODEC =
       NodeCodec.ofLeaf(value -> Value.ofLong(value).bytes(), bytes -> new Value(bytes).toLong());
   private static final Tree<Long, Long> MAX_TREE =
-      new Tree<>(new TreeType<>(4, LONG_CODEC, LONG_CODEC, value -> value, Math::max));
+      new Tree<>(new TreeType<>(4, LONG_CODEC, LONG_CODEC, value -> value, Collections::max));
 
   @Property(tries = 100, seed = "1")
   void agreesWithSortedMapAtEveryVersion(@ForAll long seed) {

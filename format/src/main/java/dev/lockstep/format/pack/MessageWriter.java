@@ -1,0 +1,101 @@
+package dev.lockstep.format.pack;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Writes one protobuf message without building it first, for the nodes that every commit rewrites.
+ * Generated builders took a fifth of the sequencer's serial section; see
+ * journal/commit-throughput.md. Fields in ascending order give the bytes that they would.
+ */
+public final class MessageWriter {
+  private static final int MAX_VARINT_BYTES = 10;
+  private static final int MAX_FIELD_HEADER_BYTES = 2 * MAX_VARINT_BYTES;
+  private static final int WIRE_TYPE_BITS = 3;
+
+  private byte[] buffer;
+  private int size;
+
+  public MessageWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  /** Writes a {@code uint32} or {@code uint64} field, unless it has the default value. */
+  public MessageWriter writeUnsigned(int fieldNumber, long value) {
+    if (value != 0) {
+      startField(fieldNumber, WireFormat.WIRETYPE_VARINT, 0);
+      appendVarint(value);
+    }
+    return this;
+  }
+
+  /** Writes a {@code bool} field, unless it has the default value. */
+  public MessageWriter writeBoolean(int fieldNumber, boolean value) {
+    return writeUnsigned(fieldNumber, value ? 1 : 0);
+  }
+
+  /** Writes a {@code fixed64} field, unless it has the default value. */
+  public MessageWriter writeFixed64(int fieldNumber, long value) {
+    if (value != 0) {
+      startField(fieldNumber, WireFormat.WIRETYPE_FIXED64, 0);
+      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+        buffer[size++] = (byte) (value >>> shift);
+      }
+    }
+    return this;
+  }
+
+  /** Writes a {@code bytes} field or an encoded message, even an empty one. */
+  public MessageWriter writeBytes(int fieldNumber, ByteString value) {
+    startField(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED, value.size());
+    appendVarint(value.size());
+    value.copyTo(buffer, size);
+    size += value.size();
+    return this;
+  }
+
+  /** Writes {@code refs} as a packed {@code uint64} field; see {@link NodeRef#encodeAll}. */
+  public MessageWriter writeRefs(int fieldNumber, List<NodeRef> refs) {
+    if (refs.isEmpty()) {
+      return this;
+    }
+    long[] numbers = NodeRef.encodeNumbers(refs);
+    int length = 0;
+    for (long number : numbers) {
+      length += CodedOutputStream.computeUInt64SizeNoTag(number);
+    }
+    startField(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED, length);
+    appendVarint(length);
+    for (long number : numbers) {
+      appendVarint(number);
+    }
+    return this;
+  }
+
+  public ByteString toByteString() {
+    return ByteString.copyFrom(buffer, 0, size);
+  }
+
+  /** Writes the tag, and reserves space for one number and {@code contentBytes}. */
+  private void startField(int fieldNumber, int wireType, int contentBytes) {
+    int requiredBytes = size + MAX_FIELD_HEADER_BYTES + contentBytes;
+    if (requiredBytes > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(requiredBytes, 2 * buffer.length));
+    }
+    appendVarint(fieldNumber << WIRE_TYPE_BITS | wireType);
+  }
+
+  private void appendVarint(long value) {
+    byte[] bytes = buffer;
+    int index = size;
+    long remaining = value;
+    for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+      bytes[index++] = (byte) (remaining | 0x80);
+    }
+    bytes[index++] = (byte) remaining;
+    size = index;
+  }
+}
