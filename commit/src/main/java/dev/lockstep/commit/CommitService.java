@@ -51,7 +51,9 @@ public final class CommitService implements AutoCloseable {
                 nodeCache,
                 scheduler,
                 config.outcomePolicy(),
-                config.hooks().withListener(listener)));
+                config.hooks().withListener(listener)),
+            locator,
+            config.transport());
     SequencerTransport transport =
         (address, request) ->
             address.equals(identity.address())

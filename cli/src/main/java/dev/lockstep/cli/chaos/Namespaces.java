@@ -24,7 +24,10 @@ import java.util.Map;
  */
 final class Namespaces implements ProcessPlacement {
   private static final String INSIDE_PROPERTY = "lockstep.chaos.namespaces";
-  private static final String ROUTER_ADDRESS = "10.77.0.1";
+
+  /** From the range that RFC 2544 reserves for benchmarks, so that it is no real network's. */
+  private static final String ROUTER_ADDRESS = "198.18.0.1";
+
   private static final String NODE_DISK_SIZE = "512m";
 
   private final Map<String, String> hosts;
@@ -71,7 +74,7 @@ final class Namespaces implements ProcessPlacement {
     for (Role role : Role.values()) {
       for (int index = 0; index < processesPerRole; index++) {
         String name = role.getCommandName() + "-" + index;
-        String host = "10.77.1." + (hosts.size() + 1);
+        String host = "198.18.1." + (hosts.size() + 1);
         hosts.put(name, host);
         createNetwork(name, host);
         if (role == Role.NODE) {

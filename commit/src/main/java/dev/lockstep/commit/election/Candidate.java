@@ -4,14 +4,19 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Revision;
+import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a node takes the next epoch. Not thread-safe.
+ * Decides when a node takes the next epoch. Only {@link #isStandby} and {@link #listStandbys} are
+ * thread-safe.
  *
  * <p>The few candidates that hold a {@link StandbySlot} poll the heartbeat often. The others poll
  * rarely, so that a large cluster is no load on the catalog, and take over only if the sequencer
@@ -40,7 +45,7 @@ public final class Candidate implements AutoCloseable {
   /**
    * Polls the heartbeat once, and takes the next epoch if it was released or has timed out.
    *
-   * @throws dev.lockstep.common.LockstepException if the catalog is unavailable
+   * @throws LockstepException if the catalog is unavailable
    */
   public Optional<Lease> pollHeartbeat() {
     // Cleared first: time during which the catalog is unreachable says nothing about the holder.
@@ -67,14 +72,21 @@ public final class Candidate implements AutoCloseable {
    */
   public Optional<Lease> replaceOwnLease() {
     Lease current = Lease.readLatest(catalog);
-    if (!current.holder().equals(identity)) {
-      return Optional.empty();
-    }
+    return current.holder().equals(identity) ? replaceLease(current) : Optional.empty();
+  }
+
+  /** Takes the epoch after that of {@code current}, even if its holder writes heartbeats. */
+  public Optional<Lease> replaceLease(Lease current) {
     return catalog.read(Heartbeat.PATH).flatMap(heartbeat -> replaceLease(current, heartbeat));
   }
 
   public boolean isStandby() {
     return slot.isHeld();
+  }
+
+  /** Returns the holders of the standby slots, from one catalog replica. */
+  public List<NodeIdentity> listStandbys() {
+    return slot.listHolders();
   }
 
   /** Returns how long to wait before the next {@link #pollHeartbeat}. */
@@ -93,13 +105,19 @@ public final class Candidate implements AutoCloseable {
   private Optional<Lease> replaceLease(Lease current, Entry heartbeat) {
     long epoch = current.epoch() + 1;
     // The heartbeat's revision is a condition, so a stale read cannot depose a live sequencer.
-    if (catalog.transact(
+    TransactionResult result =
+        catalog.transact(
             new Operation.Update(
                 Lease.PATH, current.revision(), Lease.encodeValue(epoch, identity)),
-            new Operation.Update(Heartbeat.PATH, heartbeat.revision(), Heartbeat.ALIVE))
-        instanceof Applied applied) {
-      return Optional.of(new Lease(epoch, identity, applied.getRevision(Lease.PATH)));
-    }
-    return Optional.empty();
+            new Operation.Update(Heartbeat.PATH, heartbeat.revision(), Heartbeat.ALIVE));
+    return switch (result) {
+      case Applied applied ->
+          Optional.of(new Lease(epoch, identity, applied.getRevision(Lease.PATH)));
+      case TransactionResult.Rejected _ -> Optional.empty();
+      case TransactionResult.Unknown(String cause) ->
+          throw new LockstepException(
+              ErrorCode.UNAVAILABLE,
+              "the takeover of epoch=%d has an unknown result: %s".formatted(epoch, cause));
+    };
   }
 }

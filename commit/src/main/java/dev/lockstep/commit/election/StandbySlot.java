@@ -14,15 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One of a few ephemeral catalog entries whose holders watch the sequencer closely. The sequencer
- * usually holds one too. Only {@link #isHeld} is thread-safe.
+ * usually holds one too. Only {@link #isHeld} and {@link #listHolders} are thread-safe.
  */
 final class StandbySlot {
   private static final int SLOT_COUNT = 4;
   private static final String DIRECTORY = "/standbys";
+  private static final char SEPARATOR = '@';
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(30);
 
   private final Catalog catalog;
-  private final ByteString holderName;
+  private final ByteString holder;
   private final Scheduler scheduler;
 
   private Deadline nextRefresh;
@@ -30,13 +31,22 @@ final class StandbySlot {
 
   StandbySlot(Catalog catalog, NodeIdentity identity, Scheduler scheduler) {
     this.catalog = catalog;
-    this.holderName = ByteString.copyFromUtf8(identity.name());
+    this.holder = ByteString.copyFromUtf8(identity.name() + SEPARATOR + identity.address());
     this.scheduler = scheduler;
     this.nextRefresh = Deadline.createAfter(scheduler, Duration.ZERO);
   }
 
   boolean isHeld() {
     return heldEntry != null;
+  }
+
+  /** Omits nodes of release 0.1.0, which store no address and do not vote. */
+  List<NodeIdentity> listHolders() {
+    return catalog.listEntriesStale(DIRECTORY).stream()
+        .map(entry -> entry.value().toStringUtf8())
+        .filter(value -> value.indexOf(SEPARATOR) >= 0)
+        .map(StandbySlot::parseHolder)
+        .toList();
   }
 
   /** Confirms or takes a slot, at most once per {@link #REFRESH_INTERVAL}. */
@@ -47,7 +57,7 @@ final class StandbySlot {
     List<Entry> entries = catalog.listEntriesStale(DIRECTORY);
     nextRefresh = Deadline.createAfter(scheduler, REFRESH_INTERVAL);
     heldEntry =
-        entries.stream().filter(entry -> entry.value().equals(holderName)).findFirst().orElse(null);
+        entries.stream().filter(entry -> entry.value().equals(holder)).findFirst().orElse(null);
     List<String> takenPaths = entries.stream().map(Entry::path).toList();
     List<String> freePaths =
         IntStream.range(0, SLOT_COUNT)
@@ -56,9 +66,9 @@ final class StandbySlot {
             .toList();
     for (String path : freePaths) {
       if (heldEntry == null
-          && catalog.transact(new Operation.CreateEphemeral(path, holderName))
+          && catalog.transact(new Operation.CreateEphemeral(path, holder))
               instanceof Applied applied) {
-        heldEntry = new Entry(path, holderName, applied.getRevision(path));
+        heldEntry = new Entry(path, holder, applied.getRevision(path));
       }
     }
   }
@@ -68,5 +78,10 @@ final class StandbySlot {
       catalog.transact(new Operation.Delete(heldEntry.path(), heldEntry.revision()));
       heldEntry = null;
     }
+  }
+
+  private static NodeIdentity parseHolder(String value) {
+    int index = value.lastIndexOf(SEPARATOR);
+    return new NodeIdentity(value.substring(0, index), value.substring(index + 1));
   }
 }

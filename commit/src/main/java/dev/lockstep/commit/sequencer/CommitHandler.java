@@ -77,7 +77,6 @@ final class CommitHandler {
    * @throws LockstepException with {@code UNAVAILABLE} if the request should be sent again
    */
   SequencerResponse handleSubmit(OpenIntent intent, SubmitRequest request) {
-    intent.renewLease();
     try {
       checkArgument(intent.getIntent().fingerprint() != null, "no node has claimed the attempt");
       ChangeSet changeSet = ChangeSet.fromBytes(request.getChangeSet());

@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import com.google.common.collect.Iterables;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
@@ -9,7 +8,6 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.storage.ObjectNotFoundException;
-import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -25,17 +23,16 @@ import org.slf4j.LoggerFactory;
  */
 final class IntentRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(IntentRecovery.class);
-  private static final Duration INTENT_LEASE = Duration.ofSeconds(10);
-  private static final Duration SCAN_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_CONCURRENT_RECOVERIES = 1000;
 
   private final SequencerContext context;
   private final TermFence fence;
   private final IntentTable intents;
-  private final InheritedLeases inheritedLeases;
+  private final StoredLeaseAges leaseAges;
   private final Function<SequencerRequest.Builder, SequencerResponse> sequencer;
   private final Set<OpenIntent> activeRecoveries = ConcurrentHashMap.newKeySet();
 
+  /** Reads the stored lease ages, so it must be called before the term accepts requests. */
   IntentRecovery(
       SequencerContext context,
       TermFence fence,
@@ -44,27 +41,27 @@ final class IntentRecovery {
     this.context = context;
     this.fence = fence;
     this.intents = intents;
-    this.inheritedLeases = new InheritedLeases(intents.listAll(), fence, context.scheduler());
+    this.leaseAges = new StoredLeaseAges(fence, context.scheduler());
     this.sequencer = sequencer;
+    leaseAges.restoreAges(context.catalog(), intents.listAll());
   }
 
   /** Blocks until the term ends. */
   void runScans() {
-    inheritedLeases.loadAges(context.catalog());
-    while (!fence.waitForEnd(SCAN_INTERVAL)) {
-      inheritedLeases.storeAges(activeRecoveries::contains);
-      for (OpenIntent intent :
-          Iterables.concat(
-              inheritedLeases.listExpired(INTENT_LEASE), intents.listExpired(INTENT_LEASE))) {
-        if (activeRecoveries.size() < MAX_CONCURRENT_RECOVERIES && activeRecoveries.add(intent)) {
-          fence.startTask(
-              "recovery",
-              () -> {
-                resolveIntent(intent.getIntent());
-                activeRecoveries.remove(intent);
-              });
-        }
-      }
+    do {
+      intents.listAll().stream().filter(OpenIntent::hasExpired).forEach(this::startRecovery);
+      leaseAges.storeAges(intents.listAll());
+    } while (!fence.waitForEnd(StoredLeaseAges.INTERVAL));
+  }
+
+  private void startRecovery(OpenIntent intent) {
+    if (activeRecoveries.size() < MAX_CONCURRENT_RECOVERIES && activeRecoveries.add(intent)) {
+      fence.startTask(
+          "recovery",
+          () -> {
+            resolveIntent(intent.getIntent());
+            activeRecoveries.remove(intent);
+          });
     }
   }
 

@@ -156,10 +156,18 @@ final class IntentTable {
     return List.copyOf(intentsByKey.values());
   }
 
-  List<OpenIntent> listExpired(Duration leaseDuration) {
-    return intentsByKey.values().stream()
-        .filter(intent -> intent.hasExpired(leaseDuration))
-        .toList();
+  /**
+   * Discards the attempt with one catalog write, which does not wait for the store as a batch does.
+   *
+   * @return false if the intent is not open or holds a refusal, so that a batch must resolve it
+   */
+  boolean tryDiscard(OpenIntent intent) {
+    Optional<Operation> deletion = intent.startDiscard();
+    if (deletion.isPresent()) {
+      var _ = fence.transact(List.of(deletion.get()));
+      removeIntent(intent, Responses.ABSENT);
+    }
+    return deletion.isPresent();
   }
 
   /** Forgets an intent that is not in the catalog, and answers those who wait for it. */

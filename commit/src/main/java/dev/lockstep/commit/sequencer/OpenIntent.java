@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * WRITING  -> OPEN        the catalog has stored the intent
  * OPEN     -> WRITING     a node claims a client's attempt, or a conflict refuses the attempt
- * OPEN     -> DECIDING    the serial section examines a proposal
+ * OPEN     -> DECIDING    the serial section examines a proposal, or the intent is being deleted
  * DECIDING -> OPEN        the proposal needs validation or a cache fill
  * DECIDING -> IN_BATCH    a batch commits, refuses or discards the attempt
  * </pre>
@@ -43,6 +43,7 @@ final class OpenIntent {
   private Intent intent;
   private @Nullable Revision revision;
   private long renewedAtNanos;
+  private Duration downtime = Duration.ZERO;
   private @Nullable Deadline deferralDeadline;
 
   OpenIntent(Intent intent, MonotonicClock clock) {
@@ -97,6 +98,15 @@ final class OpenIntent {
     return new Operation.Update(intent.getPath(), requireNonNull(revision), intent.toBytes());
   }
 
+  /** Starts to delete an intent without a refusal, and returns the catalog operation for it. */
+  synchronized Optional<Operation> startDiscard() {
+    if (!isOpen() || intent.refusal() != null) {
+      return Optional.empty();
+    }
+    state = State.DECIDING;
+    return Optional.of(createDeletion());
+  }
+
   /** Returns the refusal in the intent, once the catalog has stored it. */
   synchronized Optional<KeyOutcome> findRefusal() {
     return Optional.ofNullable(state == State.WRITING ? null : intent.refusal())
@@ -139,9 +149,19 @@ final class OpenIntent {
 
   synchronized void renewLease() {
     renewedAtNanos = clock.getNanos();
+    downtime = Duration.ZERO;
   }
 
-  synchronized boolean hasExpired(Duration leaseDuration) {
-    return isOpen() && clock.hasElapsed(renewedAtNanos, leaseDuration);
+  synchronized void restoreLeaseAge(LeaseAge age) {
+    renewedAtNanos = clock.getNanos() - age.uptime().toNanos();
+    downtime = age.downtime();
+  }
+
+  synchronized LeaseAge getLeaseAge() {
+    return new LeaseAge(clock.getElapsedSince(renewedAtNanos), downtime);
+  }
+
+  synchronized boolean hasExpired() {
+    return isOpen() && getLeaseAge().hasExpired();
   }
 }

@@ -33,6 +33,10 @@ final class Responses {
     return SequencerResponse.newBuilder().setScreened(version).build();
   }
 
+  static SequencerResponse createVote(boolean isEpochFailing) {
+    return SequencerResponse.newBuilder().setIsEpochFailing(isEpochFailing).build();
+  }
+
   static SequencerResponse createError(ErrorCode code, String message) {
     return SequencerResponse.newBuilder()
         .setError(ErrorRecord.newBuilder().setCode(code.name()).setMessage(message))

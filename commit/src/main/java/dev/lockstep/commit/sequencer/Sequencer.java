@@ -3,6 +3,7 @@ package dev.lockstep.commit.sequencer;
 import dev.lockstep.commit.election.Candidate;
 import dev.lockstep.commit.election.Heartbeat;
 import dev.lockstep.commit.election.Lease;
+import dev.lockstep.commit.election.LeaseLocator;
 import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.outcome.FilterCache;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
@@ -16,6 +17,7 @@ import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,21 +38,32 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private final Scheduler scheduler;
   private final Candidate candidate;
   private final FilterCache filterCache;
+  private final StoreProbe storeProbe;
+  private final SequencerMonitor monitor;
+  private final AtomicReference<@Nullable Lease> failingLease = new AtomicReference<>();
   private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
 
   private volatile CompletableFuture<?> duty = CompletableFuture.completedFuture(true);
   private volatile @Nullable Term term;
+  private volatile @Nullable TermStore termStore;
 
-  public Sequencer(NodeIdentity identity, SequencerContext context) {
+  public Sequencer(
+      NodeIdentity identity,
+      SequencerContext context,
+      LeaseLocator locator,
+      SequencerTransport transport) {
     this.context = context;
     this.scheduler = context.scheduler();
     this.candidate = new Candidate(context.catalog(), identity, scheduler);
     this.filterCache = new FilterCache(context.store()::getRange, scheduler);
+    this.storeProbe = new StoreProbe(context.store(), scheduler);
+    this.monitor = new SequencerMonitor(identity, candidate, locator, transport, storeProbe);
   }
 
   /** Starts to compete for the epoch. Until then, every request is answered with "retry". */
   public void startDuty() {
     duty = CompletableFuture.runAsync(this::runDuty, scheduler);
+    scheduler.execute(this::runMonitor);
     scheduler.execute(this::runFilterPrefetch);
   }
 
@@ -61,12 +74,16 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   }
 
   @Override
-  public byte[] handleRequest(byte[] request) {
+  public byte[] handleRequest(byte[] encodedRequest) {
+    SequencerRequest request = Messages.parse(SequencerRequest.parser(), encodedRequest);
+    if (request.hasVoteOnEpoch()) {
+      return Responses.createVote(isEpochFailing(request.getVoteOnEpoch())).toByteArray();
+    }
     Term current = term;
     SequencerResponse response =
         current == null
             ? Responses.createRetry("the node is not the sequencer")
-            : current.handleRequest(Messages.parse(SequencerRequest.parser(), request));
+            : current.handleRequest(request);
     return response.toByteArray();
   }
 
@@ -81,22 +98,47 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     boolean mayHoldLease = true;
     while (!stopRequest.isDone()) {
       try {
-        Optional<Lease> lease =
-            mayHoldLease ? candidate.replaceOwnLease() : candidate.pollHeartbeat();
+        Optional<Lease> lease = mayHoldLease ? candidate.replaceOwnLease() : pollSequencer();
         if (lease.isPresent()) {
           mayHoldLease = runTerm(lease.get());
-          continue;
-        }
-        if (!mayHoldLease) {
+        } else if (mayHoldLease) {
+          mayHoldLease = false;
+        } else {
           scheduler.waitFor(stopRequest, candidate.getPollDelay());
         }
       } catch (RuntimeException e) {
         LOG.warn("cannot take part in the sequencer election: {}", e.getMessage());
+        // A takeover with an unknown result may have been applied.
+        mayHoldLease = true;
         scheduler.waitFor(stopRequest, candidate.getPollDelay());
       }
-      mayHoldLease = false;
     }
     candidate.close();
+  }
+
+  private Optional<Lease> pollSequencer() {
+    Lease failing = failingLease.getAndSet(null);
+    return failing == null ? candidate.pollHeartbeat() : candidate.replaceLease(failing);
+  }
+
+  private void runMonitor() {
+    while (!scheduler.waitFor(stopRequest, SequencerMonitor.PROBE_INTERVAL)) {
+      try {
+        if (candidate.isStandby() && termStore == null) {
+          monitor.probeSequencer().ifPresent(failingLease::set);
+        }
+      } catch (LockstepException e) {
+        LOG.debug("cannot probe the sequencer", e);
+      }
+    }
+  }
+
+  private boolean isEpochFailing(long epoch) {
+    TermStore store = termStore;
+    if (store == null || store.getEpoch() != epoch) {
+      return monitor.getSuspectedEpoch() == epoch;
+    }
+    return store.hasSlowCall() && storeProbe.isStoreUnreachable() && store.hasSlowCall();
   }
 
   private void runFilterPrefetch() {
@@ -112,31 +154,55 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
   }
 
-  /** Blocks until the term ends, and returns whether it had started. */
+  /** Blocks until the term ends, and returns whether this node should take the next epoch. */
   private boolean runTerm(Lease lease) {
     TermFence fence = new TermFence(context.catalog(), lease, scheduler);
     Heartbeat heartbeat = new Heartbeat(context.catalog(), lease);
+    TermStore store = new TermStore(context.store(), fence, scheduler);
+    termStore = store;
     fence.startDedicatedTask("heartbeat", () -> writeHeartbeats(heartbeat, fence));
-    Term started;
-    try {
-      started = Term.startTerm(context, fence, filterCache);
-    } catch (RuntimeException e) {
-      LOG.warn("cannot start epoch={}", lease.epoch(), e);
-      fence.endTerm("it could not start");
-      scheduler.waitFor(stopRequest, DELAY_AFTER_FAILED_START);
-      return false;
+    // Concurrent, so that a start that waits for the store does not delay a shutdown.
+    CompletableFuture<Term> start = scheduler.startTask(() -> startTerm(fence, store));
+    boolean hasStarted = waitForStart(start, fence);
+    if (hasStarted) {
+      term = scheduler.getResult(start);
     }
-    LOG.info("sequencer epoch={} started", lease.epoch());
-    term = started;
-    while (!fence.waitForEnd(Heartbeat.INTERVAL)) {
+    do {
       if (stopRequest.isDone()) {
-        started.drainRequests(DRAIN_TIMEOUT);
+        Optional.ofNullable(term).ifPresent(started -> started.drainRequests(DRAIN_TIMEOUT));
         fence.endTerm("the node is shutting down");
         heartbeat.releaseLease();
       }
-    }
+    } while (!fence.waitForEnd(Heartbeat.INTERVAL));
     term = null;
-    return true;
+    termStore = null;
+    if (hasStarted || fence.hasFailedTransaction()) {
+      return true;
+    }
+    scheduler.waitFor(stopRequest, DELAY_AFTER_FAILED_START);
+    return false;
+  }
+
+  private Term startTerm(TermFence fence, TermStore store) {
+    try {
+      Term started = Term.startTerm(context, fence, store, filterCache);
+      LOG.info("sequencer epoch={} started", fence.getEpoch());
+      return started;
+    } catch (RuntimeException e) {
+      LOG.warn("cannot start epoch={}", fence.getEpoch(), e);
+      fence.endTerm("it could not start");
+      throw e;
+    }
+  }
+
+  /** Returns whether {@code start} has succeeded before the term ended or a stop was requested. */
+  private boolean waitForStart(CompletableFuture<Term> start, TermFence fence) {
+    while (!scheduler.waitFor(start, Heartbeat.INTERVAL)) {
+      if (fence.hasEnded() || stopRequest.isDone()) {
+        return false;
+      }
+    }
+    return !start.isCompletedExceptionally();
   }
 
   private static void writeHeartbeats(Heartbeat heartbeat, TermFence fence) {

@@ -13,4 +13,8 @@ public record SequencerContext(
     NodeCache nodeCache,
     Scheduler scheduler,
     OutcomePolicy outcomePolicy,
-    SequencerHooks hooks) {}
+    SequencerHooks hooks) {
+  SequencerContext withStore(ObjectStore newStore) {
+    return new SequencerContext(catalog, newStore, nodeCache, scheduler, outcomePolicy, hooks);
+  }
+}

@@ -18,6 +18,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -52,22 +53,29 @@ final class Term {
     this.requestFinished = new Signal(scheduler);
   }
 
-  /** Loads the published state, publishes the epoch's first pack and starts the term's tasks. */
-  static Term startTerm(SequencerContext context, TermFence fence, FilterCache filterCache) {
+  /**
+   * Loads the published state, publishes the epoch's first pack and starts the term's tasks. A read
+   * that is retried continues from what the node's cache has loaded.
+   */
+  static Term startTerm(
+      SequencerContext nodeContext, TermFence fence, TermStore store, FilterCache filterCache) {
+    SequencerContext context = nodeContext.withStore(store);
     Scheduler scheduler = context.scheduler();
     NodeCache nodeCache = context.nodeCache();
-    RootEntry root = RootEntry.readLatest(context.catalog());
+    RootEntry root = store.callWithRetries(() -> RootEntry.readLatest(context.catalog()));
     CompletableFuture<List<Entry>> intentEntries =
-        scheduler.startTask(() -> context.catalog().listEntries(Intents.DIRECTORY));
+        store.startCall(() -> context.catalog().listEntries(Intents.DIRECTORY));
     CompletableFuture<Optional<PackId>> newerPack =
-        scheduler.startTask(
-            () -> PackHistory.findNewerPack(context.store(), root.pointer(), fence.getEpoch()));
+        store.startCall(() -> PackHistory.findNewerPack(store, root.pointer(), fence.getEpoch()));
 
-    Head head = Head.read(nodeCache, root.pointer());
-    fence.startTask("loading filters", () -> filterCache.prefetchFilters(nodeCache, head));
+    Head head = store.callWithRetries(() -> Head.read(nodeCache, root.pointer()));
+    fence.startTask("loading filters", () -> store.runWithRetries(() -> filterCache.prefetchFilters(nodeCache, head)));
     OutcomeWriter outcomeWriter =
-        new OutcomeWriter(nodeCache, head.outcomes(), context.outcomePolicy(), scheduler);
-    OutcomeIndex outcomes = new OutcomeIndex(nodeCache, filterCache, outcomeWriter.listRecent());
+        store.callWithRetries(
+            () ->
+                new OutcomeWriter(nodeCache, head.outcomes(), context.outcomePolicy(), scheduler));
+    OutcomeIndex outcomes =
+        new OutcomeIndex(nodeCache, filterCache, outcomeWriter.listRecent());
     IntentTable intents =
         new IntentTable(scheduler.getResult(intentEntries), fence, outcomes, scheduler);
     scheduler.getResult(newerPack).ifPresent(pack -> refuseOldCatalog(fence, pack));
@@ -78,7 +86,8 @@ final class Term {
         new BatchBuilder(context, fence.getEpoch(), outcomeWriter, reservations, publisher);
     fence.startDedicatedTask("publication", publisher::runPublications);
     // From here on, the object store alone shows that earlier epochs' unpublished packs are void.
-    fence.waitForResult(builder.sealPack());
+    CompletableFuture<RootPointer> firstPublication = builder.sealPack();
+    var _ = store.callWithRetries(() -> fence.waitForResult(firstPublication));
 
     SerialSection serial = new SerialSection(fence, builder, publisher, reservations, scheduler);
     CommitHandler commitHandler =
@@ -128,12 +137,8 @@ final class Term {
           resolveAttempt(
               request.getSubmit().getAttempt(),
               intent -> commitHandler.handleSubmit(intent, request.getSubmit()));
-      case DISCARD ->
-          resolveAttempt(
-              request.getDiscard(),
-              intent ->
-                  serialSection.submitProposal(intent, new Proposal.Discard(Responses.ABSENT)));
-      case CALL_NOT_SET ->
+      case DISCARD -> resolveAttempt(request.getDiscard(), this::discardAttempt);
+      case VOTE_ON_EPOCH, CALL_NOT_SET ->
           Responses.createError(ErrorCode.INTERNAL, "the sequencer does not know this request");
     };
   }
@@ -145,6 +150,12 @@ final class Term {
     return serialSection.isOverloaded()
         ? Responses.createError(ErrorCode.OVERLOADED, "the commit queue is full; retry later")
         : intents.openAttempt(request);
+  }
+
+  private SequencerResponse discardAttempt(OpenIntent intent) {
+    return intents.tryDiscard(intent)
+        ? Responses.ABSENT
+        : serialSection.submitProposal(intent, new Proposal.Discard(Responses.ABSENT));
   }
 
   private SequencerResponse resolveAttempt(

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Ties the catalog writes, tasks and waits of one {@link Term} to its epoch. Thread-safe.
  *
- * <p>There is one way to handle a failure: the term ends. Its memory is dropped, the next epoch
- * fences its transactions that are still in flight, and callers resend their requests.
+ * <p>A failure that {@link TermStore} does not retry ends the term. Its memory is dropped, the next
+ * epoch fences its transactions that are still in flight, and callers resend their requests.
  */
 final class TermFence {
   private static final Logger LOG = LoggerFactory.getLogger(TermFence.class);
@@ -34,6 +34,8 @@ final class TermFence {
   private final Scheduler scheduler;
   private final CompletableFuture<String> endCause = new CompletableFuture<>();
   private final Set<Runnable> endListeners = new LinkedHashSet<>();
+
+  private volatile boolean hasFailedTransaction;
 
   TermFence(Catalog catalog, Lease lease, Scheduler scheduler) {
     this.catalog = catalog;
@@ -47,6 +49,11 @@ final class TermFence {
 
   boolean hasEnded() {
     return endCause.isDone();
+  }
+
+  /** Returns whether a catalog transaction was rejected or had an unknown result. */
+  boolean hasFailedTransaction() {
+    return hasFailedTransaction;
   }
 
   /** Throws {@code UNAVAILABLE} if the term is known to have ended. */
@@ -128,6 +135,7 @@ final class TermFence {
     if (result instanceof Applied applied) {
       return applied;
     }
+    hasFailedTransaction = true;
     endTerm("a catalog transaction returned " + result);
     throw createEndedError();
   }

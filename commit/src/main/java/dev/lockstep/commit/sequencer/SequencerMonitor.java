@@ -1,0 +1,134 @@
+package dev.lockstep.commit.sequencer;
+
+import dev.lockstep.commit.election.Candidate;
+import dev.lockstep.commit.election.Lease;
+import dev.lockstep.commit.election.LeaseLocator;
+import dev.lockstep.commit.election.NodeIdentity;
+import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
+import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.format.Messages;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects, on a standby, a sequencer that writes heartbeats but cannot serve commits.
+ *
+ * <p>Either it reports that it has lost the store, or a majority of the standbys cannot reach it.
+ * The standbys vote directly, so the winner is connected to that majority, and one isolated standby
+ * deposes nobody. Only {@link #getSuspectedEpoch} is thread-safe.
+ */
+final class SequencerMonitor {
+  static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
+
+  private static final Logger LOG = LoggerFactory.getLogger(SequencerMonitor.class);
+
+  /** Longer than the heartbeat timeout, which handles a sequencer that is dead or paused. */
+  private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
+
+  private enum Vote {
+    KEEP,
+    REPLACE,
+    NO_RESPONSE
+  }
+
+  private record Outage(long epoch, Deadline timeout) {}
+
+  private final NodeIdentity identity;
+  private final Candidate candidate;
+  private final LeaseLocator locator;
+  private final SequencerTransport transport;
+  private final StoreProbe storeProbe;
+  private final Scheduler scheduler;
+
+  private @Nullable Outage outage;
+  private volatile long suspectedEpoch;
+
+  SequencerMonitor(
+      NodeIdentity identity,
+      Candidate candidate,
+      LeaseLocator locator,
+      SequencerTransport transport,
+      StoreProbe storeProbe) {
+    this.identity = identity;
+    this.candidate = candidate;
+    this.locator = locator;
+    this.transport = transport;
+    this.storeProbe = storeProbe;
+    this.scheduler = storeProbe.scheduler();
+  }
+
+  /** Returns the epoch whose holder has been unreachable for the timeout, or 0. */
+  long getSuspectedEpoch() {
+    return suspectedEpoch;
+  }
+
+  /** Probes the sequencer once, and returns its lease if this node should replace it. */
+  Optional<Lease> probeSequencer() {
+    Lease lease = locator.getLease(PROBE_INTERVAL);
+    if (!lease.hasHolder() || lease.holder().equals(identity)) {
+      return Optional.empty();
+    }
+    Vote ownVote = requestVote(lease.holder(), lease.epoch());
+    updateOutage(lease.epoch(), ownVote);
+    boolean isFailing =
+        ownVote == Vote.REPLACE || (suspectedEpoch == lease.epoch() && hasMajority(lease));
+    if (!isFailing || !storeProbe.isStoreResponsive()) {
+      return Optional.empty();
+    }
+    LOG.warn(
+        "replacing sequencer epoch={}: node={} {}",
+        lease.epoch(),
+        lease.holder().name(),
+        ownVote == Vote.REPLACE ? "cannot reach the store" : "is unreachable");
+    return Optional.of(lease);
+  }
+
+  private void updateOutage(long epoch, Vote vote) {
+    if (vote != Vote.NO_RESPONSE) {
+      outage = null;
+    } else if (outage == null || outage.epoch() != epoch) {
+      outage = new Outage(epoch, Deadline.createAfter(scheduler, UNREACHABLE_TIMEOUT));
+    }
+    suspectedEpoch = outage != null && outage.timeout().hasPassed() ? epoch : 0;
+  }
+
+  /** The voters are this node, the other standbys, and the sequencer, which votes for itself. */
+  private boolean hasMajority(Lease lease) {
+    List<CompletableFuture<Vote>> votes =
+        candidate.listStandbys().stream()
+            .filter(standby -> !standby.equals(identity) && !standby.equals(lease.holder()))
+            .map(standby -> scheduler.startTask(() -> requestVote(standby, lease.epoch())))
+            .toList();
+    Deadline deadline = Deadline.createAfter(scheduler, VOTE_TIMEOUT);
+    int replaceCount = 1;
+    for (CompletableFuture<Vote> vote : votes) {
+      if (scheduler.waitFor(vote, deadline.getRemaining())
+          && scheduler.getResult(vote) == Vote.REPLACE) {
+        replaceCount++;
+      }
+    }
+    return 2 * replaceCount > votes.size() + 2;
+  }
+
+  private Vote requestVote(NodeIdentity voter, long epoch) {
+    byte[] request = SequencerRequest.newBuilder().setVoteOnEpoch(epoch).build().toByteArray();
+    try {
+      byte[] response = transport.sendRequest(voter.address(), request);
+      return Messages.parse(SequencerResponse.parser(), response).getIsEpochFailing()
+          ? Vote.REPLACE
+          : Vote.KEEP;
+    } catch (RuntimeException e) {
+      LOG.debug("node={} did not vote on epoch={}: {}", voter.name(), epoch, e.getMessage());
+      return Vote.NO_RESPONSE;
+    }
+  }
+}
