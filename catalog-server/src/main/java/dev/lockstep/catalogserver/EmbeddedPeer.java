@@ -54,6 +54,12 @@ final class EmbeddedPeer implements AutoCloseable {
   /** A follower has 5 s to receive a snapshot. */
   private static final int INIT_LIMIT_TICKS = 25;
 
+  /**
+   * A member that can send but not receive can win an election. The others elect again after 0.8 s
+   * without a connection to it; the default is the whole init limit.
+   */
+  private static final int LEADER_CONNECT_LIMIT_TICKS = 4;
+
   private static final int MAX_SESSION_TIMEOUT_MILLIS = 60_000;
 
   /** Room for every client of a 1,000-node cluster to reconnect at once. */
@@ -137,6 +143,7 @@ final class EmbeddedPeer implements AutoCloseable {
             Map.entry("tickTime", TICK_MILLIS),
             Map.entry("syncLimit", SYNC_LIMIT_TICKS),
             Map.entry("initLimit", INIT_LIMIT_TICKS),
+            Map.entry("connectToLearnerMasterLimit", LEADER_CONNECT_LIMIT_TICKS),
             Map.entry("maxSessionTimeout", MAX_SESSION_TIMEOUT_MILLIS),
             Map.entry("maxClientCnxns", 0),
             Map.entry(QuorumAuth.QUORUM_SASL_AUTH_ENABLED, true),

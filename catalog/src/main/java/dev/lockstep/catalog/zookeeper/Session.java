@@ -26,10 +26,17 @@ import org.slf4j.LoggerFactory;
 final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
-  /** Grows by this much with each round over all servers, in case they are slow, not frozen. */
+  /** Grows by this much with each round in which all servers time out: they may just be slow. */
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Duration MAX_HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * The timeout also grows after this many rounds of any failures. Not sooner: during an election
+   * the live servers refuse at once, and a long wait for the frozen one would outlast the election.
+   */
+  private static final int ROUNDS_PER_TIMEOUT_INCREASE = 5;
+
   private static final Backoff RECONNECT_BACKOFF =
       new Backoff(Duration.ofMillis(50), Duration.ofMillis(400));
 
@@ -49,6 +56,7 @@ final class Session {
   // Only the session thread uses these.
   private SessionCredentials credentials = SessionCredentials.NEW_SESSION;
   private boolean replacementPending;
+  private int consecutiveTimeoutCount;
 
   // Guarded by this.
   private @Nullable Connection connection;
@@ -111,8 +119,12 @@ final class Session {
     try {
       while (!isClosed()) {
         int roundCount = failureCount / serverCount;
+        int increaseCount =
+            Math.max(
+                consecutiveTimeoutCount / serverCount, roundCount / ROUNDS_PER_TIMEOUT_INCREASE);
         Duration timeout =
-            Comparators.min(HANDSHAKE_TIMEOUT.multipliedBy(roundCount + 1), MAX_HANDSHAKE_TIMEOUT);
+            Comparators.min(
+                HANDSHAKE_TIMEOUT.multipliedBy(increaseCount + 1), MAX_HANDSHAKE_TIMEOUT);
         if (serveConnection(config.servers().get(serverIndex), timeout)) {
           failureCount = 0;
         } else {
@@ -135,6 +147,7 @@ final class Session {
       candidate = new Connection(server, credentials, config, clock);
       credentials = candidate.awaitSession(handshakeTimeout);
       initializer.initializeConnection(candidate);
+      consecutiveTimeoutCount = 0;
       publishConnection(candidate);
       String failure = recordFailure(server, candidate.awaitFailure());
       if (!isClosed()) {
@@ -142,6 +155,7 @@ final class Session {
       }
       return true;
     } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
+      consecutiveTimeoutCount = e instanceof TimeoutException ? consecutiveTimeoutCount + 1 : 0;
       LOG.debug("catalog connection failed: {}", recordFailure(server, e));
       return false;
     } finally {

@@ -1,19 +1,29 @@
 package dev.lockstep.chaos.record;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.chaos.history.Event.Audit;
 import dev.lockstep.chaos.history.Event.End;
+import dev.lockstep.chaos.history.Event.Exchange;
 import dev.lockstep.chaos.history.Event.Send;
 import dev.lockstep.chaos.history.Event.Start;
+import dev.lockstep.chaos.history.Event.Submission;
+import dev.lockstep.chaos.history.History;
 import dev.lockstep.chaos.history.HistoryWriter;
 import dev.lockstep.chaos.history.Selector;
 import dev.lockstep.chaos.model.Commit;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
 import dev.lockstep.chaos.model.Operation.ReplaceTable;
+import dev.lockstep.client.ClientConfig;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +42,7 @@ import java.util.function.Consumer;
  */
 public final class Recorder implements AutoCloseable {
   private static final int MAX_CLIENTS_PER_STREAM = 512;
+  private static final String SETUP_KEY_SUFFIX = "_setup";
   private static final int FINAL_LOOKUP_CONCURRENCY = 32;
   private static final double HOLDS_PER_SECOND = 1;
 
@@ -55,13 +66,44 @@ public final class Recorder implements AutoCloseable {
     this.rootRandom = new SplittableRandom(config.seed() * 31 + config.recorderName().hashCode());
   }
 
+  /**
+   * Appends a new final state to the history in {@code file}. The checker then compares it with all
+   * that the recorder was told before, so it detects a commit that was lost in between.
+   */
+  public static void appendFinalState(Path file, ClientConfig client) throws IOException {
+    History history = History.readFile(file);
+    List<Start> starts = history.listEvents(Start.class);
+    List<Submission> submissions = history.listEvents(Submission.class);
+    checkArgument(
+        !starts.isEmpty() && !submissions.isEmpty(), "%s is not the history of a recorder", file);
+    String setupKey = submissions.getFirst().key();
+    String runName = setupKey.substring(0, setupKey.length() - SETUP_KEY_SUFFIX.length());
+    Start start = starts.getFirst();
+    Duration retention = Duration.of(start.retentionMicros(), ChronoUnit.MICROS);
+    // The load is not started, so its seed and rates have no effect.
+    RecorderConfig config =
+        new RecorderConfig(client, runName, start.recorder(), 1, retention, 1, 1);
+    long lastTimeMicros =
+        history.listEvents(Exchange.class).stream()
+            .mapToLong(exchange -> exchange.call().endMicros())
+            .max()
+            .orElse(0);
+    try (HistoryWriter writer = HistoryWriter.openForAppend(file, lastTimeMicros);
+        Recorder recorder = new Recorder(config, writer)) {
+      history.events().forEach(recorder.session::observeEvent);
+      if (!recorder.session.selectLiveNodes(setupKey)) {
+        throw new LockstepException(
+            ErrorCode.UNAVAILABLE, "none of %s answers a key lookup".formatted(client.urls()));
+      }
+      recorder.recordFinalState();
+    }
+  }
+
   /** Creates the tables, unless another recorder of the run has, and starts the clients. */
   public void startLoad() {
     long retentionMicros = TimeUnit.MICROSECONDS.convert(config.retention());
     session.recordEvent(new Start(config.recorderName(), session.getTimeMicros(), retentionMicros));
-    Send setup =
-        httpWriter.submitCommit(
-            config.runName() + "_setup", workload.createSetupCommit(), rootRandom);
+    Send setup = httpWriter.submitCommit(getSetupKey(), workload.createSetupCommit(), rootRandom);
     if (!setup.call().isSuccess()) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "cannot create tables: " + setup.call());
     }
@@ -75,6 +117,7 @@ public final class Recorder implements AutoCloseable {
   /** Starts no more clients, and waits until those in progress have their outcomes. */
   public void stopLoad() {
     stopped.countDown();
+    session.selectLiveNodes(getSetupKey());
     streams.close();
   }
 
@@ -83,6 +126,7 @@ public final class Recorder implements AutoCloseable {
    * at any time, so those keys are looked up again after the read, until none of them has changed.
    */
   public void recordFinalState() {
+    session.selectLiveNodes(getSetupKey());
     Set<String> undecidedKeys = findUndecidedKeys(session.getKeys());
     int previousCount;
     do {
@@ -99,6 +143,10 @@ public final class Recorder implements AutoCloseable {
     streams.shutdownNow();
     javaWriter.close();
     session.close();
+  }
+
+  private String getSetupKey() {
+    return config.runName() + SETUP_KEY_SUFFIX;
   }
 
   /** Looks up {@code keys}, and returns those without a final outcome. */

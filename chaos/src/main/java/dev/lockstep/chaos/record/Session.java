@@ -10,13 +10,17 @@ import dev.lockstep.chaos.history.Event.Submission;
 import dev.lockstep.chaos.history.HistoryWriter;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.MonotonicClock;
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -40,9 +44,12 @@ final class Session implements AutoCloseable {
   /** Each version that was the highest so far, by the time at which it was received. */
   private final NavigableMap<Long, Long> versionByTime = new TreeMap<>();
 
+  private volatile List<URI> nodeUrls;
+
   Session(RecorderConfig config, HistoryWriter history) {
     this.config = config;
     this.history = history;
+    this.nodeUrls = config.client().urls();
     this.api = new ApiClient(config.client().token(), history);
   }
 
@@ -65,6 +72,10 @@ final class Session implements AutoCloseable {
 
   void recordEvent(Event event) {
     history.writeEvent(event);
+    observeEvent(event);
+  }
+
+  void observeEvent(Event event) {
     switch (event) {
       case Submission submission -> keys.add(submission.key());
       case Abandonment abandonment -> keys.add(abandonment.key());
@@ -81,6 +92,30 @@ final class Session implements AutoCloseable {
         .getValue();
   }
 
+  /**
+   * Restricts later requests to the nodes that answer a lookup of {@code key}, if there are any,
+   * and returns whether there are. The load itself uses all nodes, dead ones included.
+   */
+  @CanIgnoreReturnValue
+  boolean selectLiveNodes(String key) {
+    List<URI> allUrls = config.client().urls();
+    Set<URI> liveUrls = ConcurrentHashMap.newKeySet();
+    try (ExecutorService probes = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (URI url : allUrls) {
+        probes.execute(
+            () -> {
+              if (api.sendRequest(url, "GET", "/v1/commits/" + key, null, null)
+                  .call()
+                  .isSuccess()) {
+                liveUrls.add(url);
+              }
+            });
+      }
+    }
+    nodeUrls = liveUrls.isEmpty() ? allUrls : List.copyOf(liveUrls);
+    return !liveUrls.isEmpty();
+  }
+
   /** Sends one request to a random node. */
   ApiClient.Response sendRequest(
       RandomGenerator random,
@@ -88,8 +123,7 @@ final class Session implements AutoCloseable {
       String path,
       @Nullable String key,
       @Nullable JsonNode body) {
-    return api.sendRequest(
-        Workload.pickElement(config.client().urls(), random), method, path, key, body);
+    return api.sendRequest(Workload.pickElement(nodeUrls, random), method, path, key, body);
   }
 
   /** Repeats {@code action} with backoff until its result is final, and returns the last result. */

@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "chaos",
     description = "Run a new cluster under load and faults, and check every response.",
-    subcommands = {ChaosRecordCommand.class, ChaosCheckCommand.class})
+    subcommands = {ChaosRecordCommand.class, ChaosRereadCommand.class, ChaosCheckCommand.class})
 public final class ChaosCommand implements Callable<Integer> {
   private static final int PROCESSES_PER_ROLE = 3;
 

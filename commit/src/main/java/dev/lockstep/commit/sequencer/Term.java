@@ -69,13 +69,14 @@ final class Term {
         store.startCall(() -> PackHistory.findNewerPack(store, root.pointer(), fence.getEpoch()));
 
     Head head = store.callWithRetries(() -> Head.read(nodeCache, root.pointer()));
-    fence.startTask("loading filters", () -> store.runWithRetries(() -> filterCache.prefetchFilters(nodeCache, head)));
+    fence.startTask(
+        "loading filters",
+        () -> store.runWithRetries(() -> filterCache.prefetchFilters(nodeCache, head)));
     OutcomeWriter outcomeWriter =
         store.callWithRetries(
             () ->
                 new OutcomeWriter(nodeCache, head.outcomes(), context.outcomePolicy(), scheduler));
-    OutcomeIndex outcomes =
-        new OutcomeIndex(nodeCache, filterCache, outcomeWriter.listRecent());
+    OutcomeIndex outcomes = new OutcomeIndex(nodeCache, filterCache, outcomeWriter.listRecent());
     IntentTable intents =
         new IntentTable(scheduler.getResult(intentEntries), fence, outcomes, scheduler);
     scheduler.getResult(newerPack).ifPresent(pack -> refuseOldCatalog(fence, pack));
