@@ -7,6 +7,7 @@ import dev.lockstep.cli.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +38,47 @@ final class ChaosCommandTest {
 
     assertThat(check.exitCode()).isEqualTo(1);
     assertThat(check.output()).containsPattern("DURABILITY +\\d+ VIOLATIONS");
+  }
+
+  @Test
+  void rereadAppendsLookupsThatTheCheckerJudges() throws IOException {
+    Path history = directory.resolve("r0.jsonl");
+    Path cluster = directory.resolve("cluster");
+    assertThat(runCommand("cluster", "up", "--dir", cluster).exitCode()).isZero();
+    try {
+      CommandResult recording =
+          runCommand(
+              "chaos",
+              "record",
+              "--dir",
+              cluster,
+              "--run=run",
+              "--history",
+              history,
+              "--duration=2s",
+              "--commit-rate=4",
+              "--read-rate=4");
+      assertThat(recording.exitCode()).as(recording.output()).isZero();
+      int recordedLineCount = Files.readAllLines(history).size();
+
+      assertThat(runCommand("chaos", "reread", "--dir", cluster, history).exitCode()).isZero();
+
+      List<String> lines = Files.readAllLines(history);
+      assertThat(lines.subList(recordedLineCount, lines.size()))
+          .anyMatch(line -> line.contains("\"state\":\"committed\""))
+          .anyMatch(line -> line.startsWith("{\"type\":\"Read\""));
+      assertThat(runCommand("chaos", "check", history).output()).contains("\n0 violations");
+
+      // The same lookups fail the check if only the second ones have lost the outcomes.
+      lines
+          .subList(recordedLineCount, lines.size())
+          .replaceAll(line -> line.replace("\"state\":\"committed\"", "\"state\":\"absent\""));
+      Files.write(history, lines);
+      assertThat(runCommand("chaos", "check", history).output())
+          .containsPattern("DURABILITY +\\d+ VIOLATIONS");
+    } finally {
+      runCommand("cluster", "down", "--dir", cluster);
+    }
   }
 
   @Test

@@ -21,7 +21,9 @@ import dev.lockstep.simulation.runtime.StoreClient;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -35,6 +37,7 @@ public final class Cluster {
 
   private static final Link NODE_LINK =
       new Link(Duration.ofNanos(100_000), Duration.ofMillis(3), Duration.ofSeconds(6));
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(5);
 
@@ -49,6 +52,7 @@ public final class Cluster {
   private final NodeAdapter adapter;
   private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
   private final Map<Integer, Node> nodes = new HashMap<>();
+  private final Set<Integer> isolatedNodes = new HashSet<>();
 
   private Consumer<Node> startListener = _ -> {};
 
@@ -87,6 +91,11 @@ public final class Cluster {
     return requireNonNull(processes.get(nodeIndex));
   }
 
+  /** Cuts a node off from the other nodes. It still reaches the catalog, the store and clients. */
+  public void isolateNode(int nodeIndex) {
+    isolatedNodes.add(nodeIndex);
+  }
+
   public int chooseNode() {
     return loop.getRandom().nextInt(NODE_COUNT);
   }
@@ -110,6 +119,16 @@ public final class Cluster {
           }
           return handler.apply(node);
         });
+  }
+
+  private byte[] sendToSequencer(
+      int sourceIndex, SimulatedProcess source, int targetIndex, byte[] request) {
+    if (isolatedNodes.contains(sourceIndex) || isolatedNodes.contains(targetIndex)) {
+      source.sleep(SILENCE_TIMEOUT);
+      throw new LockstepException(ErrorCode.UNAVAILABLE, "the node is unreachable");
+    }
+    return sendRequest(
+        source, targetIndex, node -> node.commits().getSequencerService().handleRequest(request));
   }
 
   private void deliverTask(int nodeIndex, Runnable task) {
@@ -145,10 +164,7 @@ public final class Cluster {
         CommitConfig.of(
                 new NodeIdentity("node-" + nodeIndex, String.valueOf(nodeIndex)),
                 (address, request) ->
-                    sendRequest(
-                        process,
-                        Integer.parseInt(address),
-                        node -> node.commits().getSequencerService().handleRequest(request)))
+                    sendToSequencer(nodeIndex, process, Integer.parseInt(address), request))
             .withScheduler(scheduler)
             .withOutcomePolicy(OUTCOMES);
     try {

@@ -1,0 +1,244 @@
+package dev.lockstep.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.OpenResult;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.simulation.cluster.Cluster;
+import dev.lockstep.simulation.cluster.Node;
+import dev.lockstep.simulation.cluster.NodeAdapter;
+import dev.lockstep.simulation.cluster.Request;
+import dev.lockstep.simulation.runtime.SimulatedProcess;
+import dev.lockstep.simulation.workload.CommitEndpoint;
+import dev.lockstep.simulation.workload.Requests;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When the epoch moves and when it stays, and what that does to leases, in simulated time. */
+class FailoverTest {
+  private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(40);
+
+  private final World world = World.createWorld(1, new StoreFaultAdapter());
+
+  /** Runs on the calling process before each store request. */
+  private Consumer<Scheduler> storeFault = _ -> {};
+
+  @Test
+  void replacesSequencerThatOtherNodesCannotReach() {
+    world.runScript(
+        () -> {
+          long epoch = world.observer().getEpoch();
+          int writerIndex = findNode(false);
+          world.cluster().isolateNode(findNode(true));
+
+          assertThat(world.controller().waitFor(startCommit(writerIndex), TAKEOVER_TIMEOUT))
+              .isTrue();
+          world.controller().sleep(OBSERVATION_TIME);
+
+          assertThat(world.history().countCommits()).isEqualTo(1);
+          assertThat(world.observer().getEpoch()).isEqualTo(epoch + 1);
+        });
+  }
+
+  @Test
+  void keepsSequencerThatOnlyOneStandbyCannotReach() {
+    world.runScript(
+        () -> {
+          long epoch = world.observer().getEpoch();
+          world.cluster().isolateNode(findNode(false));
+          world.controller().sleep(OBSERVATION_TIME);
+
+          assertThat(world.observer().getEpoch()).isEqualTo(epoch);
+        });
+  }
+
+  @Test
+  void replacesSequencerThatAloneHasLostTheStore() {
+    world.runScript(
+        () -> {
+          SimulatedProcess sequencer = world.cluster().getProcess(findNode(true));
+          storeFault =
+              process -> {
+                if (process.equals(sequencer)) {
+                  failRequest(process);
+                }
+              };
+
+          assertThat(world.controller().waitFor(startCommit(findNode(false)), TAKEOVER_TIMEOUT))
+              .isTrue();
+          assertThat(world.history().countCommits()).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void keepsEpochAndDiscardsClientAttemptDuringStoreOutage() {
+    world.runScript(
+        () -> {
+          long epoch = world.observer().getEpoch();
+          Attempt abandoned = openClientAttempt();
+          int sequencerIndex = findNode(true);
+          SimulatedProcess sequencer = world.cluster().getProcess(sequencerIndex);
+          int writerIndex = findNode(false);
+          // The outage starts with the sequencer's first request, so the writer has stored its
+          // pack.
+          storeFault =
+              process -> {
+                if (process.equals(sequencer)) {
+                  storeFault = FailoverTest::failRequest;
+                  failRequest(process);
+                }
+              };
+          var _ = startCommit(writerIndex);
+
+          world.controller().sleep(Duration.ofSeconds(12));
+          assertThat(world.observer().getOpenAttemptIds())
+              .hasSize(1)
+              .doesNotContain(abandoned.getId());
+          world.controller().sleep(OBSERVATION_TIME);
+          assertThat(world.observer().getEpoch()).isEqualTo(epoch);
+          storeFault = _ -> {};
+
+          assertThat(world.waitUntil(() -> world.history().countCommits() == 1, TAKEOVER_TIMEOUT))
+              .isTrue();
+        });
+  }
+
+  @Test
+  void finishesStartOnStoreThatIsSlowForAllNodes() {
+    world.runScript(
+        () -> {
+          long epoch = world.observer().getEpoch();
+          storeFault = process -> process.sleep(Duration.ofSeconds(14));
+          int sequencerIndex = findNode(true);
+          world.cluster().getProcess(sequencerIndex).pauseProcess(Duration.ofMinutes(9));
+          List<Node> standbys =
+              IntStream.range(0, Cluster.NODE_COUNT)
+                  .filter(index -> index != sequencerIndex)
+                  .mapToObj(index -> callNode(index, Function.identity()))
+                  .toList();
+
+          assertThat(
+                  world.waitUntil(
+                      () -> standbys.stream().anyMatch(node -> node.commits().isSequencer()),
+                      Duration.ofMinutes(3)))
+              .isTrue();
+          assertThat(world.observer().getEpoch()).isEqualTo(epoch + 1);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5, 9})
+  void expiresLeaseAfter10To15SecondsDespiteFailover(int failoverDelaySeconds) {
+    world.runScript(
+        () -> {
+          SimulatedProcess sequencer = world.cluster().getProcess(findNode(true));
+          var _ = openClientAttempt();
+          long startNanos = world.controller().getNanos();
+          world.controller().sleep(Duration.ofSeconds(failoverDelaySeconds));
+          sequencer.pauseProcess(OBSERVATION_TIME);
+
+          assertThat(
+                  world.waitUntil(
+                      () -> world.observer().getOpenAttemptIds().isEmpty(), OBSERVATION_TIME))
+              .isTrue();
+          assertThat(world.controller().getElapsedSince(startNanos))
+              .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(15));
+        });
+  }
+
+  @Test
+  void letsLiveClientRenewAfterOutageLongerThanLease() {
+    world.runScript(
+        () -> {
+          Attempt attempt = openClientAttempt();
+          for (int index = 0; index < Cluster.NODE_COUNT; index++) {
+            world.cluster().getProcess(index).killProcess();
+          }
+          storeFault = FailoverTest::failRequest;
+          world.controller().sleep(OBSERVATION_TIME);
+          long epoch = world.observer().getEpoch();
+          storeFault = _ -> {};
+          assertThat(world.waitUntil(() -> world.observer().getEpoch() > epoch, OBSERVATION_TIME))
+              .isTrue();
+          world.controller().sleep(Duration.ofSeconds(5));
+
+          assertThat(world.observer().getOpenAttemptIds()).containsExactly(attempt.getId());
+          world.controller().sleep(Duration.ofSeconds(3));
+          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
+        });
+  }
+
+  private Attempt openClientAttempt() {
+    OpenResult result = callNode(0, node -> node.getCommitter().openClientAttempt("client"));
+    return ((OpenResult.Opened) result).attempt();
+  }
+
+  private CompletableFuture<Boolean> startCommit(int nodeIndex) {
+    Node node = callNode(nodeIndex, Function.identity());
+    CommitEndpoint endpoint = new CommitEndpoint(world.history(), node);
+    Request request = new Request("key", List.of(0), 0, false);
+    return node.scheduler()
+        .startTask(() -> Requests.tryRequest(() -> endpoint.commitRequest(request)));
+  }
+
+  private int findNode(boolean isSequencer) {
+    return IntStream.range(0, Cluster.NODE_COUNT)
+        .filter(index -> callNode(index, node -> node.commits().isSequencer() == isSequencer))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private <T> T callNode(int nodeIndex, Function<Node, T> handler) {
+    return world.cluster().sendRequest(world.controller(), nodeIndex, handler);
+  }
+
+  private static void failRequest(Scheduler process) {
+    process.sleep(Duration.ofSeconds(2));
+    throw new LockstepException(ErrorCode.UNAVAILABLE, "the store request timed out");
+  }
+
+  private final class StoreFaultAdapter implements NodeAdapter {
+    @Override
+    public ObjectStore adaptStore(ObjectStore store, Scheduler scheduler) {
+      return new ForwardingObjectStore(store) {
+        @Override
+        public void putIfAbsent(String key, byte[] content) {
+          storeFault.accept(scheduler);
+          super.putIfAbsent(key, content);
+        }
+
+        @Override
+        public byte[] getObject(String key) {
+          storeFault.accept(scheduler);
+          return super.getObject(key);
+        }
+
+        @Override
+        public byte[] getRange(String key, long offset, int length) {
+          storeFault.accept(scheduler);
+          return super.getRange(key, offset, length);
+        }
+
+        @Override
+        public OptionalLong findSize(String key) {
+          storeFault.accept(scheduler);
+          return super.findSize(key);
+        }
+      };
+    }
+  }
+}
