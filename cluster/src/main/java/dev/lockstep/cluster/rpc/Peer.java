@@ -28,6 +28,12 @@ final class Peer {
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * TCP doubles its retransmission timeout during a partition, so an old connection stays silent
+   * for up to as long again after the network heals, and then delivers abandoned requests.
+   */
+  private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(3);
+
   private final String address;
   private final ManagedChannel channel;
   private final byte[] credential;
@@ -38,6 +44,7 @@ final class Peer {
   private boolean hasFailed;
   private boolean isPinging;
   private long lastPingNanos;
+  private long lastReconnectNanos;
 
   Peer(String address, ManagedChannel channel, byte[] credential, MonotonicClock clock) {
     this.address = address;
@@ -45,6 +52,7 @@ final class Peer {
     this.credential = credential;
     this.clock = clock;
     this.lastPingNanos = clock.getNanos() - PING_INTERVAL.toNanos();
+    this.lastReconnectNanos = clock.getNanos();
   }
 
   /** Starts a call. Cancelling the future cancels the call. */
@@ -89,6 +97,10 @@ final class Peer {
       isPinging = true;
       lastPingNanos = clock.getNanos();
     }
+    if (startReconnect()) {
+      // Calls in flight keep the old connection, which closes after the last of them.
+      channel.enterIdle();
+    }
     // gRPC's reconnect backoff grows to two minutes, which would hide a restarted node.
     channel.resetConnectBackoff();
     var _ =
@@ -98,6 +110,15 @@ final class Peer {
 
   void close() {
     channel.shutdown();
+  }
+
+  private synchronized boolean startReconnect() {
+    boolean isDue =
+        isSilentFor(RECONNECT_TIMEOUT) && clock.hasElapsed(lastReconnectNanos, RECONNECT_TIMEOUT);
+    if (isDue) {
+      lastReconnectNanos = clock.getNanos();
+    }
+    return isDue;
   }
 
   private synchronized void finishPing() {

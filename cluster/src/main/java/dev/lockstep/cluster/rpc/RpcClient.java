@@ -14,6 +14,7 @@ import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -34,6 +35,9 @@ public final class RpcClient implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
+  /** Allows one retransmitted SYN. Later ones back off, which would prolong a partition. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
   private final LoadingCache<String, Peer> peers;
 
   public RpcClient(RpcSecurity security, MonotonicClock clock) {
@@ -49,6 +53,10 @@ public final class RpcClient implements AutoCloseable {
                         address,
                         NettyChannelBuilder.forTarget(address, channelCredentials)
                             .directExecutor()
+                            .withOption(
+                                ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                            // Closing a connection drops its unsent requests, which nobody awaits.
+                            .withOption(ChannelOption.SO_LINGER, 0)
                             .disableRetry()
                             .disableServiceConfigLookUp()
                             .proxyDetector(_ -> null)

@@ -2,6 +2,7 @@ package dev.lockstep.cluster.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -76,6 +78,26 @@ class RpcTest {
           .isInstanceOf(PeerUnavailableException.class)
           .hasMessageContaining("no response for");
       assertThat(client.isResponsive(frozenAddress)).isFalse();
+    }
+  }
+
+  @Test
+  void opensNewConnectionToASilentPeer() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
+      String frozenAddress = "127.0.0.1:" + frozen.getLocalPort();
+      frozen.setSoTimeout(Math.toIntExact(TIMEOUT.toMillis()));
+      Thread caller =
+          Thread.startVirtualThread(
+              () ->
+                  catchThrowable(
+                      () -> client.call(frozenAddress, ECHO, PAYLOAD, TIMEOUT, TIMEOUT)));
+
+      try (Socket first = frozen.accept();
+          Socket second = frozen.accept()) {
+        assertThat(second.getPort()).isNotEqualTo(first.getPort());
+      } finally {
+        caller.interrupt();
+      }
     }
   }
 
