@@ -106,11 +106,6 @@ public final class CommitService implements AutoCloseable {
     return Optional.of(locator.getLease(LEASE_MAX_AGE)).filter(Lease::hasHolder).map(Lease::holder);
   }
 
-  /** Like {@link #findSequencer}, but without I/O, so the answer can be of any age. */
-  public Optional<NodeIdentity> findCachedSequencer() {
-    return locator.findCachedLease().filter(Lease::hasHolder).map(Lease::holder);
-  }
-
   public List<Intent> listIntents() {
     return Intents.listIntents(catalog);
   }

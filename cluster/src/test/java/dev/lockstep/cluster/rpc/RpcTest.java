@@ -2,7 +2,6 @@ package dev.lockstep.cluster.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
@@ -89,8 +88,9 @@ class RpcTest {
       Thread caller =
           Thread.startVirtualThread(
               () ->
-                  catchThrowable(
-                      () -> client.call(frozenAddress, ECHO, PAYLOAD, TIMEOUT, TIMEOUT)));
+                  assertThatThrownBy(
+                          () -> client.call(frozenAddress, ECHO, PAYLOAD, TIMEOUT, TIMEOUT))
+                      .isInstanceOf(LockstepException.class));
 
       try (Socket first = frozen.accept();
           Socket second = frozen.accept()) {

@@ -3,7 +3,6 @@ package dev.lockstep.commit.election;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.runtime.Scheduler;
 import java.time.Duration;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Caches which node is the sequencer. The cached epoch never decreases. Thread-safe. */
@@ -29,11 +28,6 @@ public final class LeaseLocator {
       refreshedAtNanos = scheduler.getNanos();
     }
     return offerLease(Lease.fromEntry(catalog.readStale(Lease.PATH)));
-  }
-
-  /** Returns the cached lease without I/O. */
-  public synchronized Optional<Lease> findCachedLease() {
-    return Optional.ofNullable(cachedLease);
   }
 
   /** Reads the lease linearizably. */
