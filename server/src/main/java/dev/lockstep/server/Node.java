@@ -54,6 +54,7 @@ public final class Node implements AutoCloseable {
     shutdown.add(services.membership()).start(services.commits()::isSequencer);
     if (warmsUp) {
       shutdown.add(WarmUp.start(config, services));
+      shutdown.add(HeapPrefault.start());
     }
   }
 

@@ -23,7 +23,10 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
   /** Keep these, too, equal to those in bin/lockstep; see journal/node-runtime.md. */
   private static final List<String> NODE_JVM_OPTIONS =
       List.of(
-          "-XX:InitialRAMPercentage=10", "-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=1");
+          "-XX:InitialRAMPercentage=25",
+          "-XX:MaxHeapFreeRatio=100",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:MaxTenuringThreshold=1");
 
   static final String NODE_GLIBC_TUNABLES =
       "glibc.malloc.tcache_count=512:glibc.malloc.trim_threshold=268435456"

@@ -1,0 +1,119 @@
+package dev.lockstep.server;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import java.util.regex.Pattern;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has Linux allocate the pages that the old generation is about to grow into.
+ *
+ * <p>Otherwise the collector takes those page faults during its pauses, which on a virtual machine
+ * makes them ten times as long. {@code -XX:+AlwaysPreTouch} would delay the start by many seconds
+ * instead, and make the whole heap of an idle node resident. See journal/node-runtime.md.
+ */
+final class HeapPrefault implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HeapPrefault.class);
+
+  /** Faults pages in without changing their content. Linux has it since 5.14. */
+  private static final int MADV_POPULATE_WRITE = 23;
+
+  /** Each call holds the lock on the address space. */
+  private static final long CHUNK_BYTES = 2 << 20;
+
+  /** Also covers the young generation of the serial collector in a heap of 1 GiB. */
+  private static final long LEAD_BYTES = 400 << 20;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Pattern ADDRESS = Pattern.compile("0x\\p{XDigit}{16}");
+
+  private final Thread thread =
+      Thread.ofPlatform().name("heap-prefault").daemon().unstarted(HeapPrefault::followHeap);
+
+  private HeapPrefault() {}
+
+  static HeapPrefault start() {
+    HeapPrefault prefault = new HeapPrefault();
+    if ("Linux".equals(System.getProperty("os.name"))) {
+      prefault.thread.start();
+    }
+    return prefault;
+  }
+
+  /** G1 takes old regions from the start of the heap. */
+  private static void followHeap() {
+    try {
+      LongSummaryStatistics addresses = readHeapAddresses();
+      long address = addresses.getMin();
+      while (address < addresses.getMax()) {
+        long limit = addresses.getMin() + readOldGenerationBytes() + LEAD_BYTES;
+        address = populateRange(address, Math.min(limit, addresses.getMax()));
+        Thread.sleep(POLL_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      // The node is stopping.
+    } catch (Throwable e) {
+      LOG.warn("prefaulting the heap failed, so collections will be slower while it grows", e);
+    }
+  }
+
+  /** Returns the addresses in the report of {@code jcmd GC.heap_info}; ZGC reports none. */
+  static LongSummaryStatistics readHeapAddresses() throws JMException {
+    ObjectName commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
+    Object report =
+        ManagementFactory.getPlatformMBeanServer().invoke(commands, "gcHeapInfo", null, null);
+    return ADDRESS
+        .matcher(report.toString())
+        .results()
+        .mapToLong(match -> Long.decode(match.group()))
+        .summaryStatistics();
+  }
+
+  /** Of the heap's pools, only the old generation supports a usage threshold. */
+  private static long readOldGenerationBytes() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .filter(MemoryPoolMXBean::isUsageThresholdSupported)
+        .mapToLong(pool -> pool.getUsage().getUsed())
+        .sum();
+  }
+
+  /**
+   * Returns the address reached, which is before {@code end} if the heap is not committed there.
+   */
+  static long populateRange(long start, long end) throws Throwable {
+    long address = start;
+    while (address + CHUNK_BYTES <= end
+        && (int) Native.MADVISE.invokeExact(address, CHUNK_BYTES, MADV_POPULATE_WRITE) == 0) {
+      address += CHUNK_BYTES;
+    }
+    return address;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  /** Linked on first use, which happens only on Linux. */
+  private static final class Native {
+    @SuppressWarnings("restricted") // The launchers enable native access.
+    static final MethodHandle MADVISE =
+        Linker.nativeLinker()
+            .downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  }
+}
