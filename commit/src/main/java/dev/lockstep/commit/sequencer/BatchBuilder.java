@@ -1,25 +1,35 @@
 package dev.lockstep.commit.sequencer;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.OutcomeUpdate;
 import dev.lockstep.commit.outcome.OutcomeWriter;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.runtime.CallerRunsPool;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ConflictScreen;
 import dev.lockstep.format.edit.ChangeRefusedException;
 import dev.lockstep.format.edit.HeadEditor;
+import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import dev.lockstep.format.edit.SealedPack;
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides proposals in order and collects them into batches. Every answer that depends on an
  * unpublished version, a refusal too, waits for that version's publication. Not thread-safe.
  */
 final class BatchBuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchBuilder.class);
+  private static final int MAX_WORKER_COUNT = 5;
   private static final int MAX_BATCH_INTENTS = 256;
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
@@ -29,6 +39,7 @@ final class BatchBuilder {
   private final Reservations reservations;
   private final Publisher publisher;
 
+  private final CallerRunsPool pool;
   private Batch batch = new Batch();
   private HeadEditor editor;
 
@@ -46,6 +57,7 @@ final class BatchBuilder {
     this.outcomeWriter = outcomeWriter;
     this.reservations = reservations;
     this.publisher = publisher;
+    this.pool = new CallerRunsPool(context.scheduler(), MAX_WORKER_COUNT);
     RootPointer root = publisher.getPublishedPointer();
     this.editor = HeadEditor.open(context.nodeCache(), root, epoch);
     this.latestPublication = CompletableFuture.completedFuture(root);
@@ -81,6 +93,75 @@ final class BatchBuilder {
     }
   }
 
+  /**
+   * Commits those of {@code group} that need no other answer, each on its own thread if cores are
+   * idle, and returns the rest for {@link #decideProposal}.
+   *
+   * @param group commits whose independent datasets are disjoint
+   */
+  List<Submission> commitConcurrently(List<Submission> group) {
+    NodeReader source = context.nodeCache().getCachedOnlyReader();
+    List<Submission> accepted = new ArrayList<>();
+    long version;
+    try {
+      for (Submission submission : screenConcurrently(group)) {
+        OpenIntent intent = submission.intent;
+        if (intent.startCommitting()) {
+          accepted.add(submission);
+        }
+      }
+      version =
+          editor.applyAll(
+              accepted.stream()
+                  .map(submission -> toKeyedChanges(submission.intent, getCommit(submission)))
+                  .toList(),
+              context.scheduler().getWallTime(),
+              source,
+              pool::runAll);
+    } catch (RuntimeException e) {
+      // A refusal or a cache miss, which decideProposal attributes to its commit.
+      LOG.debug("applying {} commits one by one", group.size(), e);
+      accepted.forEach(submission -> submission.intent.cancelDeciding());
+      return group;
+    }
+    for (Submission submission : accepted) {
+      submission.answerWith(recordCommit(submission.intent, getCommit(submission), version++));
+    }
+    return group.stream().filter(submission -> !accepted.contains(submission)).toList();
+  }
+
+  /** Returns the members of {@code group} that have no row conflict. */
+  private List<Submission> screenConcurrently(List<Submission> group) {
+    Set<Submission> undecided = Sets.newConcurrentHashSet();
+    pool.runAll(
+        group.stream()
+            .filter(submission -> !getCommit(submission).changeSet().readSet().reads().isEmpty())
+            .<Runnable>map(
+                submission ->
+                    () -> {
+                      if (isUndecided(getCommit(submission))) {
+                        undecided.add(submission);
+                      }
+                    })
+            .toList());
+    return group.stream().filter(submission -> !undecided.contains(submission)).toList();
+  }
+
+  private static Proposal.Commit getCommit(Submission submission) {
+    return (Proposal.Commit) submission.proposal;
+  }
+
+  private static KeyedChanges toKeyedChanges(OpenIntent intent, Proposal.Commit commit) {
+    ChangeSet changeSet = commit.changeSet();
+    return new KeyedChanges(changeSet, changeSet.isMaintenance() ? "" : intent.getIntent().key());
+  }
+
+  private boolean isUndecided(Proposal.Commit commit) {
+    return !ConflictScreen.findUndecided(
+            editor.getSnapshot(commit.nodeSource()), commit.changeSet(), commit.screenedVersion())
+        .isEmpty();
+  }
+
   /** Hands the batch to the publisher. A batch that only discards attempts needs no pack. */
   void sealBatch() {
     if (batch.listOutcomes().isEmpty()) {
@@ -108,10 +189,7 @@ final class BatchBuilder {
   private CompletableFuture<SequencerResponse> decideCommit(
       OpenIntent intent, Proposal.Commit commit) {
     ChangeSet changeSet = commit.changeSet();
-    String key = intent.getIntent().key();
-    if (!ConflictScreen.findUndecided(
-            editor.getSnapshot(commit.nodeSource()), changeSet, commit.screenedVersion())
-        .isEmpty()) {
+    if (isUndecided(commit)) {
       intent.cancelDeciding();
       reservations.recordRound(intent.getIntent(), changeSet, commit.validatedVersion());
       return latestPublication.thenApply(Responses::createNeedsValidation);
@@ -119,11 +197,11 @@ final class BatchBuilder {
     long version;
     try {
       version =
-          editor.apply(
-              changeSet,
-              changeSet.isMaintenance() ? "" : key,
+          editor.applyAll(
+              List.of(toKeyedChanges(intent, commit)),
               context.scheduler().getWallTime(),
-              commit.nodeSource());
+              commit.nodeSource(),
+              pool::runAll);
     } catch (ChangeRefusedException e) {
       long baseVersion = changeSet.readSet().baseVersion();
       if (commit.recordsSchemaConflict()
@@ -138,6 +216,11 @@ final class BatchBuilder {
           ? recordConflict(intent, e.getMessage())
           : discardAttempt(intent, Responses.createError(e.getCode(), e.getMessage()));
     }
+    return recordCommit(intent, commit, version);
+  }
+
+  private CompletableFuture<SequencerResponse> recordCommit(
+      OpenIntent intent, Proposal.Commit commit, long version) {
     latestPublication = batch.getPublication();
     batch.addUpload(commit.upload());
     return recordOutcome(intent, new Outcome.Committed(version));

@@ -19,6 +19,7 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.storage.ObjectStore;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,7 +150,8 @@ final class CommitHandler {
                 screenedVersion,
                 request.getRecordsSchemaConflict(),
                 upload,
-                source));
+                source,
+                missCount == 0 ? changeSet.findIndependentDatasets().orElse(Set.of()) : Set.of()));
       } catch (NodeNotCachedException e) {
         LOG.debug("attempt={} left the serial section", intent.getIntent().getAttemptId(), e);
       }

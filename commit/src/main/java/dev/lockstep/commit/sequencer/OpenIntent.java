@@ -126,6 +126,11 @@ final class OpenIntent {
     return wasOpen;
   }
 
+  /** Like {@link #startDeciding}, but also returns false if the intent holds a refusal. */
+  synchronized boolean startCommitting() {
+    return intent.refusal() == null && startDeciding();
+  }
+
   /** Reverts {@link #startDeciding}, if no batch holds the intent. */
   synchronized void cancelDeciding() {
     state = State.OPEN;

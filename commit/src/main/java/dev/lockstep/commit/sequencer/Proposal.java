@@ -3,6 +3,7 @@ package dev.lockstep.commit.sequencer;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.pack.NodeReader;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** How a request asks the serial section to resolve an intent. */
@@ -13,6 +14,7 @@ sealed interface Proposal {
    * @param screenedVersion no row conflicts up to this version; at least {@code validatedVersion}
    * @param upload completes when the data pack is durable
    * @param nodeSource normally reads only the cache, so that a miss stalls nobody else
+   * @param independentDatasets empty unless it may be applied concurrently with other commits
    */
   record Commit(
       ChangeSet changeSet,
@@ -20,7 +22,8 @@ sealed interface Proposal {
       long screenedVersion,
       boolean recordsSchemaConflict,
       CompletableFuture<?> upload,
-      NodeReader nodeSource)
+      NodeReader nodeSource,
+      Set<String> independentDatasets)
       implements Proposal {}
 
   /** Records a conflict as the key's outcome. */

@@ -5,7 +5,13 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
@@ -27,8 +33,8 @@ final class SerialSection {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
-  private record Submission(
-      OpenIntent intent, Proposal proposal, CompletableFuture<SequencerResponse> response) {}
+  /** Bounds the search for commits to different datasets, and so the size of a group. */
+  private static final int MAX_GROUP_SEARCH_LENGTH = 64;
 
   private final TermFence fence;
   private final BatchBuilder builder;
@@ -69,13 +75,13 @@ final class SerialSection {
 
   /** Queues {@code proposal} and returns its future answer. Thread-safe. */
   CompletableFuture<SequencerResponse> queueProposal(OpenIntent intent, Proposal proposal) {
-    Submission submission = new Submission(intent, proposal, new CompletableFuture<>());
+    Submission submission = new Submission(intent, proposal);
     if (!queue.offer(submission)) {
       return CompletableFuture.completedFuture(
           Responses.createRetry("the sequencer's queue is full"));
     }
     changed.wakeWaiters();
-    return submission.response();
+    return submission.response;
   }
 
   /** Blocks until the term ends. */
@@ -84,8 +90,11 @@ final class SerialSection {
       for (int count = deferred.size(); count > 0 && !builder.isFull(); count--) {
         decideSubmission(deferred.remove());
       }
-      for (int count = queue.size(); count > 0 && !builder.isFull(); count--) {
-        decideSubmission(queue.remove());
+      for (int count = queue.size(); count > 0 && canDecide(); ) {
+        List<Submission> group = removeGroup();
+        count -= group.size();
+        (group.size() == 1 ? group : builder.commitConcurrently(group))
+            .forEach(this::decideSubmission);
       }
       if (canSeal()) {
         sealedAtNanos = scheduler.getNanos();
@@ -103,22 +112,46 @@ final class SerialSection {
     }
   }
 
-  private void decideSubmission(Submission submission) {
-    OpenIntent intent = submission.intent();
-    if (submission.proposal() instanceof Proposal.Commit commit
+  /**
+   * Removes the first submission, and later ones that commute with it and with all that they
+   * overtake. Groups grow with the queue, so a sequencer that keeps up uses one thread.
+   */
+  private List<Submission> removeGroup() {
+    List<Submission> group = new ArrayList<>();
+    Set<String> seenDatasets = new HashSet<>();
+    Iterator<Submission> submissions = queue.iterator();
+    for (int count = 0; count < MAX_GROUP_SEARCH_LENGTH && submissions.hasNext(); count++) {
+      Submission submission = submissions.next();
+      if (!(submission.proposal instanceof Proposal.Commit commit)
+          || commit.independentDatasets().isEmpty()
+          || mustDefer(submission)) {
+        break;
+      }
+      if (Collections.disjoint(seenDatasets, commit.independentDatasets())) {
+        submissions.remove();
+        group.add(submission);
+      }
+      seenDatasets.addAll(commit.independentDatasets());
+    }
+    return group.isEmpty() ? List.of(queue.remove()) : group;
+  }
+
+  private boolean mustDefer(Submission submission) {
+    OpenIntent intent = submission.intent;
+    return submission.proposal instanceof Proposal.Commit commit
         && intent.isOpen()
-        && reservations.mustDefer(intent.getIntent().key(), commit.changeSet())
-        && intent.tryDefer(MAX_DEFERRAL)) {
+        && reservations.mustDefer(intent.getIntent().key(), commit.changeSet());
+  }
+
+  private void decideSubmission(Submission submission) {
+    if (mustDefer(submission) && submission.intent.tryDefer(MAX_DEFERRAL)) {
       deferred.add(submission);
       return;
     }
     try {
-      var _ =
-          builder
-              .decideProposal(intent, submission.proposal())
-              .thenAccept(submission.response()::complete);
+      submission.answerWith(builder.decideProposal(submission.intent, submission.proposal));
     } catch (RuntimeException e) {
-      submission.response().completeExceptionally(e);
+      submission.response.completeExceptionally(e);
     }
   }
 

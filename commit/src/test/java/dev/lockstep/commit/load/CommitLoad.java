@@ -32,7 +32,7 @@ import java.util.function.Function;
 public final class CommitLoad {
   private static final int TABLE_COUNT = 2000;
   private static final int TABLES_PER_COMMIT = 20;
-  private static final int WARM_UP_SECONDS = 10;
+  private static final int WARM_UP_SECONDS = 20;
 
   private final CountingObjectStore store =
       new CountingObjectStore(new LatencyStore(new InMemoryObjectStore()));

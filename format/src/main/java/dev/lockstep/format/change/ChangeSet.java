@@ -5,7 +5,12 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.ChangeProtos;
+import dev.lockstep.format.schema.Identifiers;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** All that one commit does and depends on. Rebasing it writes metadata only. */
 public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
@@ -28,6 +33,22 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
         .map(change -> ((Change.OnTable) change).target())
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns the normalized names of the datasets that the commit reads or changes, if it only adds
+   * and removes entries. Such commits commute when their datasets are disjoint.
+   */
+  public Optional<Set<String>> findIndependentDatasets() {
+    if (!changes.stream()
+        .allMatch(
+            change -> change instanceof Change.WriteRows || change instanceof Change.Compact)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Stream.concat(listTargets().stream(), readSet.reads().stream().map(TableRead::target))
+            .map(target -> Identifiers.normalize(target.name().dataset()))
+            .collect(Collectors.toSet()));
   }
 
   /** Returns the row writes to the table {@code tableId}, in order. */

@@ -56,12 +56,13 @@ final class CommitEditor {
   private @Nullable NodeRef droppedTables;
   private @Nullable NodeRef outcomes;
 
-  CommitEditor(PackWriter pack, NodeReader source, BatchState base, LedgerEditor ledger) {
+  CommitEditor(
+      PackWriter pack, NodeReader source, BatchState base, long version, LedgerEditor ledger) {
     this.pack = pack;
     this.source = source;
     this.writer = pack.openScope(PackWriter.SHARED_SCOPE, source);
     this.base = base;
-    this.version = base.version() + 1;
+    this.version = version;
     this.namespace =
         new NamespaceEditor(pack, source, writer.read(base.root(), RootManifest.CODEC).datasets());
     this.root = new RootEditor(namespace, version);
@@ -72,9 +73,12 @@ final class CommitEditor {
   }
 
   /**
-   * Returns the state after the commit. {@code storedHead} is the head that the batch started from.
+   * Applies the changes and writes everything below the dataset tree. For a change set with {@link
+   * ChangeSet#findIndependentDatasets independent datasets}, it writes to their scopes only.
+   *
+   * @param storedHead the head that the batch started from
    */
-  BatchState apply(ChangeSet changeSet, String key, Instant now, @Nullable NodeRef storedHead) {
+  void applyChanges(ChangeSet changeSet, @Nullable NodeRef storedHead) {
     root.checkReads(changeSet.readSet());
     for (Change change : changeSet.changes()) {
       switch (change) {
@@ -85,7 +89,19 @@ final class CommitEditor {
         default -> root.apply(change);
       }
     }
-    NodeRef datasets = root.writeDatasets();
+    root.writeTables();
+  }
+
+  /**
+   * Writes the root and returns the state after the commit.
+   *
+   * @param previous the base, followed by any commits to other datasets
+   */
+  BatchState writeRoot(BatchState previous, ChangeSet changeSet, String key, Instant now) {
+    if (previous.version() != base.version()) {
+      namespace.rebase(writer.read(previous.root(), RootManifest.CODEC).datasets());
+    }
+    NodeRef datasets = namespace.writeDatasetTree();
     if (!ledger.addReferences(writer, root.addedEntries, 1, version)) {
       throw new ChangeRefusedException("the version to restore", "has expired");
     }
@@ -96,7 +112,7 @@ final class CommitEditor {
             dropped.put(Value.ofLong(tableId).bytes(), linkDroppedTable(manifest)));
     droppedTables = DROPPED_TABLES.update(writer, droppedTables, dropped);
 
-    long timestampMicros = Math.max(base.timestampMicros(), Timestamps.toMicros(now));
+    long timestampMicros = Math.max(previous.timestampMicros(), Timestamps.toMicros(now));
     CommitInfo commit =
         new CommitInfo(
             version,
@@ -105,7 +121,7 @@ final class CommitEditor {
             changeSet.message(),
             changeSet.isMaintenance(),
             List.copyOf(root.changedTables));
-    writer.supersede(base.root());
+    writer.supersede(previous.root());
     NodeRef rootRef = writer.write(RootManifest.CODEC, new RootManifest(commit, datasets));
     return new BatchState(version, timestampMicros, rootRef, versionIndex, droppedTables, outcomes);
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.format.edit;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -23,13 +24,13 @@ import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.Timestamps;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * gets the next version. Not thread-safe.
  */
 public final class HeadEditor {
+  /** A commit. {@code key} is its idempotency key, or empty for maintenance. */
+  public record KeyedChanges(ChangeSet changeSet, String key) {}
+
   private final NodeReader reader;
   private final PackWriter pack;
   private final @Nullable RootPointer basePointer;
@@ -45,7 +49,7 @@ public final class HeadEditor {
   private final NavigableMap<ByteString, Optional<VersionIndex.VersionRecord>> newVersions =
       VersionIndex.TREE.createEdits();
   private final Map<String, Optional<Dataset>> changedDatasets = new LinkedHashMap<>();
-  private final Set<TableName> changedTables = new LinkedHashSet<>();
+  private final List<ChangeSet> changeSets = new ArrayList<>();
   private BatchState state;
 
   private HeadEditor(
@@ -150,20 +154,68 @@ public final class HeadEditor {
    * @throws ChangeRefusedException if a change does not fit the latest version
    */
   public long apply(ChangeSet changeSet, String key, Instant now, NodeReader source) {
+    return applyAll(
+        List.of(new KeyedChanges(changeSet, key)),
+        now,
+        source,
+        tasks -> tasks.forEach(Runnable::run));
+  }
+
+  /**
+   * Applies all of {@code commits} or none, as consecutive versions, and returns the first. Several
+   * commits must have disjoint {@link ChangeSet#findIndependentDatasets independent datasets}.
+   *
+   * @param taskRunner runs tasks, concurrently if it can, and returns or throws after all have
+   *     ended
+   */
+  public long applyAll(
+      List<KeyedChanges> commits,
+      Instant now,
+      NodeReader source,
+      Consumer<List<Runnable>> taskRunner) {
+    long firstVersion = state.version() + 1;
+    NodeRef storedHead = basePointer == null ? null : basePointer.head();
     PackWriter.Mark mark = pack.createMark();
-    LedgerEditor commitLedger = ledger.openNested();
+    LedgerEditor nestedLedger = ledger.openNested();
+    Map<String, Optional<Dataset>> datasets = new LinkedHashMap<>();
+    List<BatchState> states = new ArrayList<>();
     try {
-      CommitEditor commit = new CommitEditor(pack, source, state, commitLedger);
-      state = commit.apply(changeSet, key, now, basePointer == null ? null : basePointer.head());
-      changedDatasets.putAll(commit.getChangedDatasets());
+      List<CommitEditor> editors = new ArrayList<>();
+      List<Runnable> tasks = new ArrayList<>();
+      for (KeyedChanges commit : commits) {
+        var editor =
+            new CommitEditor(pack, source, state, firstVersion + editors.size(), nestedLedger);
+        editors.add(editor);
+        tasks.add(() -> editor.applyChanges(commit.changeSet, storedHead));
+      }
+      taskRunner.accept(tasks);
+      for (int index = 0; index < commits.size(); index++) {
+        CommitEditor editor = editors.get(index);
+        KeyedChanges commit = commits.get(index);
+        editor
+            .getChangedDatasets()
+            .forEach(
+                (name, dataset) ->
+                    checkArgument(
+                        datasets.put(name, dataset) == null,
+                        "two commits change dataset=%s",
+                        name));
+        states.add(
+            editor.writeRoot(
+                index == 0 ? state : states.getLast(), commit.changeSet, commit.key, now));
+      }
     } catch (RuntimeException e) {
       pack.rollBack(mark);
       throw e;
     }
-    commitLedger.mergeIntoParent();
-    changeSet.listTargets().forEach(target -> changedTables.add(target.name()));
-    indexVersion();
-    return state.version();
+    nestedLedger.mergeIntoParent();
+    changedDatasets.putAll(datasets);
+    commits.forEach(commit -> changeSets.add(commit.changeSet));
+    for (BatchState next : states) {
+      state = next;
+      indexVersion();
+    }
+    return firstVersion;
   }
 
   private void indexVersion() {
@@ -212,7 +264,6 @@ public final class HeadEditor {
     }
     RootPointer pointer =
         new RootPointer(state.version(), state.root(), writer.write(Head.CODEC, head));
-    return new SealedPack(
-        pack, new PackSummary(pointer, basePointer), changedDatasets, changedTables);
+    return new SealedPack(pack, new PackSummary(pointer, basePointer), changedDatasets, changeSets);
   }
 }

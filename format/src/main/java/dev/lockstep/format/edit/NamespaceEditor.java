@@ -134,15 +134,24 @@ final class NamespaceEditor {
     }
   }
 
-  /** Writes all edits and returns the new dataset tree. Call it once. */
-  @Nullable NodeRef writeTrees() {
+  /** Writes the relation trees, each in the scope of its dataset. */
+  void writeRelationTrees() {
     List.copyOf(relationEdits.keySet()).forEach(this::writeRelations);
+  }
+
+  /** Moves the edits onto a later dataset tree, in which the edited datasets are unchanged. */
+  void rebase(@Nullable NodeRef laterDatasets) {
+    datasets = laterDatasets;
+  }
+
+  /** Returns the new dataset tree. Call it once, after {@link #writeRelationTrees}. */
+  @Nullable NodeRef writeDatasetTree() {
     return Dataset.TREE.update(sharedWriter, datasets, datasetEdits);
   }
 
   /**
-   * Returns, after {@link #writeTrees}, the changed datasets by normalized name; a dropped one is
-   * empty.
+   * Returns, after {@link #writeRelationTrees}, the changed datasets by normalized name; a dropped
+   * one is empty.
    */
   Map<String, Optional<Dataset>> getChangedDatasets() {
     Map<String, Optional<Dataset>> changed = new LinkedHashMap<>();

@@ -33,11 +33,12 @@ public final class ProvisionalSnapshots {
     long version = base.getVersion() + 1;
     PackWriter pack = new PackWriter(PROVISIONAL_EPOCH, base.getRootRef().pack().sequence() + 1);
     RootManifest baseRoot = base.getRootManifest();
-    RootEditor editor =
-        new RootEditor(new NamespaceEditor(pack, base.getReader(), baseRoot.datasets()), version);
+    NamespaceEditor namespace = new NamespaceEditor(pack, base.getReader(), baseRoot.datasets());
+    RootEditor editor = new RootEditor(namespace, version);
     editor.checkReads(changeSet.readSet());
     changeSet.changes().forEach(editor::apply);
-    NodeRef datasets = editor.writeDatasets();
+    editor.writeTables();
+    NodeRef datasets = namespace.writeDatasetTree();
     CommitInfo commit =
         new CommitInfo(
             version,

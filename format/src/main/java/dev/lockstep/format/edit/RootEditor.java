@@ -79,15 +79,15 @@ final class RootEditor {
     }
   }
 
-  /** Writes the manifests of the changed tables and returns the new dataset tree. Call it once. */
-  @Nullable NodeRef writeDatasets() {
+  /** Writes the manifests of the changed tables and their relation trees. Call it once. */
+  void writeTables() {
     for (OpenTable table : openTables.values()) {
       Relation link = new Relation.TableLink(table.name.name(), table.editor.writeManifest());
       if (!link.equals(table.storedLink)) {
         namespace.putRelation(table.name, link);
       }
     }
-    return namespace.writeTrees();
+    namespace.writeRelationTrees();
   }
 
   private OpenTable open(TableTarget target) {

@@ -1,6 +1,8 @@
 package dev.lockstep.format.edit;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeBatch;
 import dev.lockstep.format.pack.NodeRef;
@@ -15,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -26,17 +27,17 @@ public final class SealedPack {
   private final PackWriter pack;
   private final PackSummary summary;
   private final Map<String, Optional<Dataset>> changedDatasets;
-  private final Set<TableName> changedTables;
+  private final List<ChangeSet> changeSets;
 
   SealedPack(
       PackWriter pack,
       PackSummary summary,
       Map<String, Optional<Dataset>> changedDatasets,
-      Set<TableName> changedTables) {
+      List<ChangeSet> changeSets) {
     this.pack = pack;
     this.summary = summary;
     this.changedDatasets = changedDatasets;
-    this.changedTables = changedTables;
+    this.changeSets = changeSets;
   }
 
   /**
@@ -75,7 +76,10 @@ public final class SealedPack {
   public List<DatasetUpdate> listDatasetUpdates() {
     Map<String, NodeBatch> nodesByScope = pack.getNodesByScope();
     Map<String, List<TableName>> tablesByDataset =
-        changedTables.stream()
+        changeSets.stream()
+            .flatMap(changeSet -> changeSet.listTargets().stream())
+            .map(TableTarget::name)
+            .distinct()
             .collect(Collectors.groupingBy(table -> Identifiers.normalize(table.dataset())));
     return changedDatasets.entrySet().stream()
         .map(

@@ -1,35 +1,42 @@
 package dev.lockstep.format.pack;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the nodes of one metadata pack and of its companion checkpoint. A node's reference is
- * final as soon as it is written. Not thread-safe while it is being written.
+ * final as soon as it is written.
+ *
+ * <p>Different threads may write to different scopes concurrently. All other methods require that
+ * no thread is writing.
  */
 public final class PackWriter {
   /** A state that {@link #rollBack} returns to. */
-  public record Mark(int eventCount, int packBytes, int checkpointBytes) {}
+  public record Mark(int generation, int packBytes, int checkpointBytes) {}
 
   // `node` is null for a node that was superseded rather than written.
-  private record Event(String scope, NodeRef ref, @Nullable Node node) {}
+  private record Event(int generation, NodeRef ref, @Nullable Node node) {}
 
   /** The scope of nodes that belong to no dataset. */
   public static final String SHARED_SCOPE = "";
 
   private final PackId pack;
   private final PackId checkpoint;
-  private final List<Event> events = new ArrayList<>();
-  private final Map<NodeRef, Node> nodes = new HashMap<>();
-  private int packBytes;
-  private int checkpointBytes;
+  private final Map<String, List<Event>> eventsByScope = new ConcurrentHashMap<>();
+  private final Map<NodeRef, Node> nodes = new ConcurrentHashMap<>();
+  private final AtomicInteger packBytes = new AtomicInteger();
+  private final AtomicInteger checkpointBytes = new AtomicInteger();
+
+  /** The number of marks so far. */
+  private int generation;
 
   public PackWriter(long epoch, long sequence) {
     this.pack = new PackId(false, epoch, sequence);
@@ -45,11 +52,11 @@ public final class PackWriter {
   }
 
   public int getPackBytes() {
-    return packBytes;
+    return packBytes.get();
   }
 
   public int getCheckpointBytes() {
-    return checkpointBytes;
+    return checkpointBytes.get();
   }
 
   /**
@@ -65,7 +72,7 @@ public final class PackWriter {
 
       @Override
       public void supersede(NodeRef ref) {
-        events.add(new Event(scope, ref, null));
+        addEvent(scope, ref, null);
       }
 
       @Override
@@ -83,64 +90,64 @@ public final class PackWriter {
 
   NodeRef append(String scope, Node node, boolean toCheckpoint) {
     ByteString bytes = node.toBytes();
-    NodeRef ref;
-    if (toCheckpoint) {
-      ref = NodeRef.create(checkpoint, checkpointBytes, bytes, node.getChildren());
-      checkpointBytes = Math.addExact(checkpointBytes, bytes.size());
-    } else {
-      ref = NodeRef.create(pack, packBytes, bytes, node.getChildren());
-      packBytes = Math.addExact(packBytes, bytes.size());
-    }
-    events.add(new Event(scope, ref, node));
+    int offset =
+        (toCheckpoint ? checkpointBytes : packBytes).getAndAccumulate(bytes.size(), Math::addExact);
+    NodeRef ref =
+        NodeRef.create(toCheckpoint ? checkpoint : pack, offset, bytes, node.getChildren());
+    addEvent(scope, ref, node);
     nodes.put(ref, node);
     return ref;
   }
 
+  private void addEvent(String scope, NodeRef ref, @Nullable Node node) {
+    eventsByScope
+        .computeIfAbsent(scope, _ -> new ArrayList<>())
+        .add(new Event(generation, ref, node));
+  }
+
   public Mark createMark() {
-    return new Mark(events.size(), packBytes, checkpointBytes);
+    return new Mark(++generation, packBytes.get(), checkpointBytes.get());
   }
 
   /** Discards everything written since {@code mark}. */
   public void rollBack(Mark mark) {
-    while (events.size() > mark.eventCount) {
-      Event event = events.removeLast();
-      if (event.node != null) {
-        nodes.remove(event.ref);
+    for (List<Event> events : eventsByScope.values()) {
+      while (!events.isEmpty() && events.getLast().generation >= mark.generation) {
+        Event event = events.removeLast();
+        if (event.node != null) {
+          nodes.remove(event.ref);
+        }
       }
     }
-    packBytes = mark.packBytes;
-    checkpointBytes = mark.checkpointBytes;
+    packBytes.set(mark.packBytes);
+    checkpointBytes.set(mark.checkpointBytes);
   }
 
   /** Returns the content of the object {@code id}, the pack or its checkpoint. */
   public byte[] toBytes(PackId id, ByteString trailerPayload) {
-    int nodeBytes = id.checkpoint() ? checkpointBytes : packBytes;
+    int nodeBytes = id.checkpoint() ? getCheckpointBytes() : getPackBytes();
     byte[] trailer = PackTrailer.encode(trailerPayload);
     byte[] content = new byte[nodeBytes + trailer.length];
-    for (Event event : events) {
-      if (event.node != null && event.ref.pack().equals(id)) {
-        event.node.toBytes().copyTo(content, event.ref.offset());
-      }
-    }
+    nodes.forEach(
+        (ref, node) -> {
+          if (ref.pack().equals(id)) {
+            node.toBytes().copyTo(content, ref.offset());
+          }
+        });
     System.arraycopy(trailer, 0, content, nodeBytes, trailer.length);
     return content;
   }
 
-  /** Returns a view of the nodes. Any thread may read it once nothing more is written. */
   public Map<NodeRef, Node> getNodesByRef() {
     return Collections.unmodifiableMap(nodes);
   }
 
   public NodeBatch getNodes() {
-    return toBatch(events);
+    return toBatch(eventsByScope.values().stream().flatMap(List::stream).toList());
   }
 
   public Map<String, NodeBatch> getNodesByScope() {
-    return events.stream()
-        .collect(
-            Collectors.groupingBy(
-                Event::scope,
-                Collectors.collectingAndThen(Collectors.toList(), PackWriter::toBatch)));
+    return Map.copyOf(Maps.transformValues(eventsByScope, PackWriter::toBatch));
   }
 
   private static NodeBatch toBatch(List<Event> batchEvents) {
