@@ -2,14 +2,19 @@ package dev.lockstep.input;
 
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.staging.ColumnReader;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
+import java.util.Optional;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of Arrow record batches that are already in memory. */
 public final class ArrowBatch implements RowSource {
+  /** For smaller batches, setting up threads and buffers costs more than it gains. */
+  private static final int MIN_BULK_ROW_COUNT = 20_000;
+
   private final VectorSchemaRoot batch;
   private final DictionaryProvider dictionaries;
 
@@ -45,12 +50,17 @@ public final class ArrowBatch implements RowSource {
   }
 
   @Override
+  public Optional<ColumnReader> openColumnReader(TableSchema schema) {
+    ArrowCursor cursor = new ArrowCursor(batch, dictionaries);
+    return cursor.getRowCount() < MIN_BULK_ROW_COUNT
+        ? Optional.empty()
+        : Optional.of(new ArrowColumnReader(cursor, () -> null, schema, InputOptions.DEFAULT));
+  }
+
+  @Override
   public void updateFingerprint(Hasher hasher) {
     RowFingerprint fingerprint = new RowFingerprint(hasher);
-    ArrowCursor cursor = new ArrowCursor(batch, dictionaries);
-    for (NamedRow row = cursor.readRow(); row != null; row = cursor.readRow()) {
-      fingerprint.addRow(row);
-    }
+    ArrowFingerprints.addBatch(new ArrowCursor(batch, dictionaries), fingerprint);
     fingerprint.finish();
   }
 }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ArrowCursor {
   private static final int MAX_VALUE_BYTES = 64 << 20;
 
+  private final VectorSchemaRoot batch;
   private final List<String> names;
   private final List<FieldVector> vectors;
   private final DictionaryProvider dictionaries;
@@ -37,11 +38,35 @@ final class ArrowCursor {
   private int rowNumber;
 
   ArrowCursor(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
+    this.batch = batch;
     this.vectors = batch.getFieldVectors();
     this.names = vectors.stream().map(FieldVector::getName).map(Strings::nullToEmpty).toList();
     this.dictionaries = dictionaries;
     // Rows without columns take no space, so their number is not limited by the input's size.
     this.rowCount = vectors.isEmpty() ? 0 : batch.getRowCount();
+  }
+
+  /** Returns an independent cursor whose next row has the index {@code rowIndex}. */
+  ArrowCursor copyAt(int rowIndex) {
+    ArrowCursor copy = new ArrowCursor(batch, dictionaries);
+    copy.skipRows(rowIndex);
+    return copy;
+  }
+
+  void skipRows(int count) {
+    rowNumber += count;
+  }
+
+  List<String> getNames() {
+    return names;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  FieldVector getVector(int columnIndex) {
+    return vectors.get(columnIndex);
   }
 
   /** Returns the number of rows that have been read. */
@@ -65,7 +90,7 @@ final class ArrowCursor {
     return new NamedRow(names, values);
   }
 
-  private @Nullable Object decodeValue(ValueVector vector, int index) {
+  @Nullable Object decodeValue(ValueVector vector, int index) {
     if (vector.isNull(index)) {
       return null;
     }
@@ -108,7 +133,7 @@ final class ArrowCursor {
   }
 
   /** Checks the length first, because Arrow allocates whatever a damaged offset implies. */
-  private static byte[] readBytes(ValueVector vector, int index) {
+  static byte[] readBytes(ValueVector vector, int index) {
     VariableWidthFieldVector values = (VariableWidthFieldVector) vector;
     if (values.getValueLength(index) > MAX_VALUE_BYTES) {
       throw new InvalidInputException(

@@ -2,14 +2,20 @@ package dev.lockstep.input;
 
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.staging.ColumnReader;
 import dev.lockstep.staging.InvalidInputException;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** An Arrow IPC stream or file. */
 record ArrowFileRows(InputFile file, InputOptions options) implements RowSource {
+  /** For smaller files, setting up threads and buffers costs more than it gains. */
+  private static final long MIN_BULK_BYTES = 1 << 20;
+
   @Override
   public RowReader openReader(TableSchema schema) {
     return new NamedRowReader(schema, options) {
@@ -27,15 +33,33 @@ record ArrowFileRows(InputFile file, InputOptions options) implements RowSource 
     };
   }
 
+  @Override
+  public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
+    if (Files.size(file.path()) < MIN_BULK_BYTES) {
+      return Optional.empty();
+    }
+    ArrowStream stream = new ArrowStream(file);
+    ColumnReader reader = null;
+    try {
+      ArrowCursor firstBatch = stream.readBatch();
+      if (firstBatch != null && !firstBatch.getNames().isEmpty()) {
+        reader = new ArrowColumnReader(firstBatch, stream, schema, options);
+      }
+      return Optional.ofNullable(reader);
+    } finally {
+      if (reader == null) {
+        stream.close();
+      }
+    }
+  }
+
   /** Hashes values, because batch boundaries and padding vary between encodings of one table. */
   @Override
   public void updateFingerprint(Hasher hasher) {
     RowFingerprint fingerprint = new RowFingerprint(hasher);
     ArrowStream stream = new ArrowStream(file);
     try (stream) {
-      for (NamedRow row = stream.readRow(); row != null; row = stream.readRow()) {
-        fingerprint.addRow(row);
-      }
+      stream.addBatches(fingerprint);
     } catch (InvalidInputException e) {
       throw e.withPosition(stream.describePosition());
     } catch (IOException e) {

@@ -1,8 +1,9 @@
 package dev.lockstep.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.staging.InvalidInputException;
-import java.io.Closeable;
 import java.io.IOException;
 import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.memory.BufferAllocator;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the rows of an Arrow IPC stream, holding one record batch in memory. */
-final class ArrowStream implements Closeable {
+final class ArrowStream implements ArrowColumnReader.Batches {
   private static final long MAX_BATCH_BYTES = 1L << 30;
 
   private static final Logger LOG = LoggerFactory.getLogger(ArrowStream.class);
@@ -31,23 +32,56 @@ final class ArrowStream implements Closeable {
   }
 
   @Nullable NamedRow readRow() throws IOException {
+    return translateErrors(
+        () -> {
+          NamedRow row = cursor == null ? null : cursor.readRow();
+          while (row == null && readBatch() != null) {
+            row = requireNonNull(cursor).readRow();
+          }
+          return row;
+        });
+  }
+
+  @Override
+  public @Nullable ArrowCursor readBatch() throws IOException {
+    return translateErrors(
+        () -> {
+          if (reader == null) {
+            reader =
+                new ArrowStreamReader(
+                    new ArrowMessageReader(file.openStream(), allocator),
+                    allocator,
+                    CommonsCompressionFactory.INSTANCE);
+          }
+          if (!reader.loadNextBatch()) {
+            return null;
+          }
+          earlierRowCount = getRowNumber();
+          cursor = null;
+          ValueVectorUtility.validate(reader.getVectorSchemaRoot());
+          cursor = new ArrowCursor(reader.getVectorSchemaRoot(), reader);
+          return cursor;
+        });
+  }
+
+  /** Adds all remaining batches to {@code fingerprint}. */
+  void addBatches(RowFingerprint fingerprint) throws IOException {
+    translateErrors(
+        () -> {
+          for (ArrowCursor batch = readBatch(); batch != null; batch = readBatch()) {
+            ArrowFingerprints.addBatch(batch, fingerprint);
+          }
+          return null;
+        });
+  }
+
+  private interface Read<T> {
+    @Nullable T run() throws IOException;
+  }
+
+  private static <T> @Nullable T translateErrors(Read<T> read) throws IOException {
     try {
-      if (reader == null) {
-        reader =
-            new ArrowStreamReader(
-                new ArrowMessageReader(file.openStream(), allocator),
-                allocator,
-                CommonsCompressionFactory.INSTANCE);
-      }
-      NamedRow row = cursor == null ? null : cursor.readRow();
-      while (row == null && reader.loadNextBatch()) {
-        earlierRowCount = getRowNumber();
-        cursor = null;
-        ValueVectorUtility.validate(reader.getVectorSchemaRoot());
-        cursor = new ArrowCursor(reader.getVectorSchemaRoot(), reader);
-        row = cursor.readRow();
-      }
-      return row;
+      return read.run();
     } catch (LockstepException e) {
       throw e;
     } catch (OutOfMemoryException e) {

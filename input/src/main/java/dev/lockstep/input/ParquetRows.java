@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.staging.ColumnMatcher;
+import dev.lockstep.staging.ColumnReader;
 import dev.lockstep.staging.InvalidInputException;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowReader;
@@ -24,12 +25,26 @@ import org.jspecify.annotations.Nullable;
 
 /** A Parquet file. */
 record ParquetRows(InputFile file, InputOptions options) implements RowSource {
-  /** For smaller files, setting up a SQL statement costs more than converting them here. */
+  /** For smaller files, setting up threads or a SQL statement costs more than it gains. */
   private static final long MIN_BULK_ROW_COUNT = 20_000;
 
   @Override
   public RowReader openReader(TableSchema schema) {
     return new FileReader(schema);
+  }
+
+  @Override
+  public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
+    if (file.isCompressed()) {
+      return Optional.empty();
+    }
+    ParquetFooter footer;
+    try (FileChannel channel = FileChannel.open(file.path())) {
+      footer = ParquetFooter.read(channel);
+    }
+    return footer.getRowCount() < MIN_BULK_ROW_COUNT
+        ? Optional.empty()
+        : Optional.of(new ParquetColumnReader(file.path(), footer, schema, options));
   }
 
   @Override

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import dev.lockstep.format.schema.Identifiers;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
@@ -24,8 +26,30 @@ final class RowFingerprint {
   private int[] sortedIndexes = new int[0];
 
   RowFingerprint(Hasher hasher) {
+    this(Funnels.asOutputStream(hasher));
+  }
+
+  /** Writes the bytes that would be hashed to {@code sink}. */
+  RowFingerprint(OutputStream sink) {
     // A hasher is slow for single values, so they go through a buffer.
-    this.output = CodedOutputStream.newInstance(Funnels.asOutputStream(hasher));
+    this.output = CodedOutputStream.newInstance(sink);
+  }
+
+  /** Adds rows that another instance has written to its sink. */
+  void addEncodedRows(ByteString rows) {
+    try {
+      output.writeRawBytes(rows);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void flush() {
+    try {
+      output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void addRow(NamedRow row) {

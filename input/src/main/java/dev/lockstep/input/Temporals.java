@@ -1,5 +1,6 @@
 package dev.lockstep.input;
 
+import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.staging.InvalidInputException;
 import java.time.Instant;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Temporals {
   private static final Instant MIN_INSTANT = Instant.parse("-290000-01-01T00:00:00Z");
   private static final Instant MAX_INSTANT = Instant.parse("+290000-01-01T00:00:00Z");
+
+  private static final long MIN_MICROS = Timestamps.toMicros(MIN_INSTANT);
+  private static final long MAX_MICROS = Timestamps.toMicros(MAX_INSTANT);
 
   private Temporals() {}
 
@@ -47,6 +51,14 @@ final class Temporals {
     return kind == TypeKind.TIMESTAMPTZ
         ? instant
         : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
+  }
+
+  /** Returns {@code micros}, a time since the epoch, if the timestamp types can hold it. */
+  static long checkMicros(long micros) {
+    if (micros < MIN_MICROS || micros > MAX_MICROS) {
+      throw new InvalidInputException("it is out of range");
+    }
+    return micros;
   }
 
   private static Instant checkRange(Instant instant) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableSchema;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,11 @@ public final class ColumnMatcher {
       indexes[i] = index;
     }
     return indexes;
+  }
+
+  /** Like {@link #matchColumns}, but returns the columns instead of their indexes. */
+  public List<Column> getColumns(List<String> names) {
+    return Arrays.stream(matchColumns(names)).mapToObj(schema.columns()::get).toList();
   }
 
   private @Nullable Integer findIndex(String name) {

@@ -20,7 +20,7 @@ public final class InvalidInputException extends LockstepException {
     return new InvalidInputException(position + ": " + getMessage(), getCause());
   }
 
-  static InvalidInputException forNullValue(Column column) {
+  public static InvalidInputException forNullValue(Column column) {
     return new InvalidInputException(
         "column '%s' is NOT NULL, but the value is missing".formatted(column.name()));
   }

@@ -2,15 +2,13 @@ package dev.lockstep.staging;
 
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.staging.parquet.ParquetEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts rows into row groups that fit in memory, checks NOT NULL and deduplicates keys. */
 final class RowGroupReader {
-  /** DuckDB's own row group size, which is its unit of parallelism. */
-  static final int MAX_ROW_COUNT = 122_880;
-
   private static final long MAX_HEAP_BYTES = 32 << 20;
   private static final int HEAP_BYTES_PER_VALUE = 32;
 
@@ -29,7 +27,9 @@ final class RowGroupReader {
   List<@Nullable Object[]> readRowGroup() {
     List<@Nullable Object[]> rows = new ArrayList<>();
     long heapBytes = 0;
-    while (!exhausted && rows.size() < MAX_ROW_COUNT && heapBytes < MAX_HEAP_BYTES) {
+    while (!exhausted
+        && rows.size() < ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT
+        && heapBytes < MAX_HEAP_BYTES) {
       @Nullable Object[] row = reader.readRow();
       if (row == null) {
         exhausted = true;

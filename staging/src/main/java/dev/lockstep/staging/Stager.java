@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.data.StagingPrefix;
@@ -11,9 +12,11 @@ import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.staging.parquet.ColumnPipeline;
 import dev.lockstep.staging.parquet.ParquetEncoder;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,8 +25,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stages the files of one commit attempt. Thread-safe.
@@ -33,8 +41,13 @@ import org.jspecify.annotations.Nullable;
  * attempt's files exist.
  */
 public final class Stager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Stager.class);
+
   /** A large input continues in a new file once the current one has reached this size. */
   private static final int TARGET_FILE_BYTES = 32 << 20;
+
+  /** Uploads overlap the encoding of later files, and each keeps its file on the scratch disk. */
+  private static final int MAX_CONCURRENT_UPLOADS = 4;
 
   /** Bounds the memory of one attempt. Files that no longer fit are uploaded one by one. */
   private static final int MAX_PACK_BYTES = 32 << 20;
@@ -82,6 +95,74 @@ public final class Stager {
    *     replaces rows of an earlier one, so the files must be committed in this order.
    */
   public List<StagedFile> stageRows(TableSchema schema, RowSource source) {
+    // Only the row path deduplicates keys.
+    if (!schema.hasPrimaryKey()) {
+      try (ColumnReader reader = source.openColumnReader(schema).orElse(null)) {
+        if (reader != null) {
+          return stageColumns(schema, new ColumnPipeline(schema.columns(), reader));
+        }
+      } catch (IOException | InvalidInputException e) {
+        // The row path names the row of a bad value, and ignores unused dictionary entries.
+        // The message can quote a value, so it is not logged.
+        LOGGER.info("loading row by row after {}", e.getClass().getSimpleName());
+      }
+    }
+    return stageRowByRow(schema, source);
+  }
+
+  private List<StagedFile> stageColumns(TableSchema schema, ColumnPipeline rowGroups)
+      throws IOException {
+    List<Future<DataFile>> uploads = new ArrayList<>();
+    try (ExecutorService uploader = Executors.newVirtualThreadPerTaskExecutor()) {
+      while (rowGroups.hasRowGroup()) {
+        if (uploads.size() >= MAX_CONCURRENT_UPLOADS) {
+          Futures.await(uploads.get(uploads.size() - MAX_CONCURRENT_UPLOADS));
+        }
+        ParquetEncoder encoder = new ParquetEncoder(schema.columns());
+        Path file = writeScratchFile(rowGroups, encoder);
+        uploads.add(uploader.submit(() -> describeFile(schema, encoder, moveFile(file))));
+      }
+    }
+    return uploads.stream()
+        .map(upload -> new StagedFile(Futures.await(upload), Optional.empty()))
+        .toList();
+  }
+
+  private Path writeScratchFile(ColumnPipeline rowGroups, ParquetEncoder encoder)
+      throws IOException {
+    Path file = createScratchFile();
+    try (OutputStream output = Files.newOutputStream(file)) {
+      do {
+        rowGroups.writeRowGroup(encoder);
+        encoder.drainTo(output);
+      } while (encoder.getSize() < TARGET_FILE_BYTES && rowGroups.hasRowGroup());
+      output.write(encoder.finish());
+      return file;
+    } catch (IOException | RuntimeException e) {
+      Files.delete(file);
+      throw e;
+    }
+  }
+
+  private Path createScratchFile() throws IOException {
+    return Files.createTempFile(scratchDirectory, "lockstep-staging-", ".parquet");
+  }
+
+  private FileLocation moveFile(Path file) throws IOException {
+    try {
+      return packOrUploadFile(file);
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  private FileLocation packOrUploadFile(Path file) throws IOException {
+    return Files.size(file) <= ParquetTail.MAX_WHOLE_FILE_BYTES
+        ? addFile(Files.readAllBytes(file))
+        : uploadFile(file);
+  }
+
+  private List<StagedFile> stageRowByRow(TableSchema schema, RowSource source) {
     List<StagedFile> files = new ArrayList<>();
     try (RowReader reader = source.openReader(schema)) {
       RowGroupReader rowGroups = new RowGroupReader(schema, reader);
@@ -113,8 +194,13 @@ public final class Stager {
   }
 
   private DataFile finishFile(TableSchema schema, ParquetEncoder encoder) {
+    return describeFile(schema, encoder, addFile(encoder.finish()));
+  }
+
+  private static DataFile describeFile(
+      TableSchema schema, ParquetEncoder encoder, FileLocation location) {
     return new DataFile(
-        addFile(encoder.finish()),
+        location,
         encoder.getRowCount(),
         schema.id(),
         schema.getColumnIds(),
@@ -144,10 +230,7 @@ public final class Stager {
   private StagedFile adoptFile(TableSchema schema, Path file, boolean mayPack) {
     try {
       AdoptedFile adopted = AdoptedFile.inspect(schema, file);
-      FileLocation location =
-          mayPack && Files.size(file) <= ParquetTail.MAX_WHOLE_FILE_BYTES
-              ? addFile(Files.readAllBytes(file))
-              : uploadFile(file);
+      FileLocation location = mayPack ? packOrUploadFile(file) : uploadFile(file);
       return new StagedFile(
           new DataFile(
               location,
@@ -197,7 +280,7 @@ public final class Stager {
       }
     }
     try {
-      Path file = Files.createTempFile(scratchDirectory, "lockstep-staging-", ".parquet");
+      Path file = createScratchFile();
       try {
         return uploadFile(Files.write(file, content));
       } finally {

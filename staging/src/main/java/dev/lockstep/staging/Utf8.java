@@ -7,9 +7,13 @@ public final class Utf8 {
   private Utf8() {}
 
   public static String decode(byte[] bytes) {
-    if (!com.google.common.base.Utf8.isWellFormed(bytes)) {
+    checkWellFormed(bytes, 0, bytes.length);
+    return new String(bytes, UTF_8);
+  }
+
+  public static void checkWellFormed(byte[] bytes, int offset, int length) {
+    if (!com.google.common.base.Utf8.isWellFormed(bytes, offset, length)) {
       throw new InvalidInputException("the value is not valid UTF-8");
     }
-    return new String(bytes, UTF_8);
   }
 }

@@ -10,6 +10,7 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.staging.parquet.ParquetEncoder;
 import dev.lockstep.storage.ObjectSummary;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -111,7 +112,7 @@ class StagerTest extends StagingTestBase {
   void rollsKeyedInputIntoFilesWithUniqueKeys() throws Exception {
     Random random = new Random(1);
     List<Object[]> rows =
-        IntStream.range(0, 2 * RowGroupReader.MAX_ROW_COUNT + 5)
+        IntStream.range(0, 2 * ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT + 5)
             .mapToObj(
                 _ -> new Object[] {random.nextLong(150_000), Long.toString(random.nextLong())})
             .toList();

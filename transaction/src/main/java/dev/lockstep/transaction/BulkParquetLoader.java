@@ -23,7 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Converts a large Parquet upload with DuckDB, which is vectorized, instead of row by row. */
+/** Deduplicates a large Parquet upload to a keyed table with DuckDB, instead of row by row. */
 final class BulkParquetLoader {
   private static final Duration TIMEOUT = Duration.ofHours(6);
 
@@ -83,9 +83,6 @@ final class BulkParquetLoader {
                 SqlLiterals.quote(file.toString()),
                 start,
                 start + TableSession.MAX_FILE_ROW_COUNT);
-    if (!schema.hasPrimaryKey()) {
-      return rows;
-    }
     return """
     (FROM %1$s WHERE file_row_number IN (SELECT max(file_row_number) FROM %1$s GROUP BY %2$s))\
     """

@@ -51,7 +51,9 @@ final class RowLoader {
   }
 
   private List<StagedFile> stageRows(BoundTable table, RowSource source) {
-    Optional<LocalParquet> parquet = source.findLocalParquet(table.schema());
+    // Without keys to deduplicate, the stager's columnar path is faster than DuckDB.
+    Optional<LocalParquet> parquet =
+        table.schema().hasPrimaryKey() ? source.findLocalParquet(table.schema()) : Optional.empty();
     if (parquet.isPresent()) {
       try {
         return BulkParquetLoader.stageFile(workspace, table, parquet.get());

@@ -7,9 +7,10 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputFiles;
-import dev.lockstep.staging.LocalParquet;
+import dev.lockstep.staging.ColumnReader;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -48,8 +49,8 @@ class BulkParquetTest extends WarehouseTestBase {
           }
 
           @Override
-          public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
-            return file.findLocalParquet(schema);
+          public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
+            return file.openColumnReader(schema);
           }
         };
     // The node remembers the table from this commit, and binds the next one without a snapshot.

@@ -72,7 +72,8 @@ final class ByteSink extends OutputStream {
     size = 0;
   }
 
-  private void reserve(int length) {
+  /** Makes room for {@code length} more bytes. */
+  void reserve(int length) {
     if (length > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), 2 * bytes.length));
     }

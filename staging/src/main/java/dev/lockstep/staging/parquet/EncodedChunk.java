@@ -1,24 +1,19 @@
 package dev.lockstep.staging.parquet;
 
 import dev.lockstep.format.filter.ColumnBounds;
-import dev.lockstep.format.schema.Column;
-import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
-import org.jspecify.annotations.Nullable;
 
 /** One column of one row group. The offsets in {@code metadata} are relative to {@code pages}. */
 record EncodedChunk(int columnId, ByteSink pages, ColumnMetaData metadata, ColumnBounds bounds) {
-  static EncodedChunk encodeColumn(Column column, List<@Nullable Object[]> rows, int columnIndex) {
-    ColumnChunkEncoder encoder = new ColumnChunkEncoder(column, rows, columnIndex);
-    ByteSink pages = new ByteSink(rows.size());
+  static EncodedChunk encodeColumn(ColumnBuffer values) {
+    ColumnChunkEncoder encoder = new ColumnChunkEncoder(values);
+    ByteSink pages = new ByteSink(values.getRowCount());
     ColumnMetaData metadata = encoder.writeChunk(new PageWriter(pages));
-    return new EncodedChunk(column.id(), pages, metadata, encoder.getBounds());
+    return new EncodedChunk(values.getColumn().id(), pages, metadata, encoder.computeBounds());
   }
 
-  /** Appends the pages to {@code file}, and returns the metadata with offsets in that file. */
-  ColumnMetaData appendTo(ByteSink file) {
-    int offset = file.getSize();
-    file.write(pages.getArray(), 0, pages.getSize());
+  /** Returns the metadata for a file in which the pages start at {@code offset}. */
+  ColumnMetaData describeAt(int offset) {
     ColumnMetaData moved =
         metadata.deepCopy().setData_page_offset(offset + metadata.getData_page_offset());
     return metadata.isSetDictionary_page_offset()

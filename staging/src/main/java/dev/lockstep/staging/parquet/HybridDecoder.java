@@ -37,4 +37,11 @@ final class HybridDecoder {
     index++;
     return value;
   }
+
+  /** Skips at most {@code maxCount} repeats of the last value in its run, and returns how many. */
+  int skipRepeats(int maxCount) {
+    int count = isRepeated ? (int) Math.min(maxCount, runLength - index) : 0;
+    index += count;
+    return count;
+  }
 }

@@ -1,13 +1,32 @@
 package dev.lockstep.staging.parquet;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** Writes levels or dictionary indexes as one run: repeated if all are equal, else bit-packed. */
 final class HybridEncoder {
   private HybridEncoder() {}
 
-  /** Writes the first {@code count} of {@code values}, which each fit in {@code bitWidth} bits. */
-  static void writeRun(int[] values, int count, int bitWidth, ByteSink output) {
+  /** Writes the levels of a version 1 data page, with their length prefix. */
+  static void writeDefinitionLevels(BitSet nullRows, int rowCount, ByteSink output) {
+    ByteSink run = new ByteSink(Long.BYTES);
+    if (nullRows.isEmpty() || nullRows.cardinality() == rowCount) {
+      writeVarint(rowCount << 1, run);
+      run.write(nullRows.isEmpty() ? 1 : 0);
+    } else {
+      BitSet levels = (BitSet) nullRows.clone();
+      levels.flip(0, rowCount);
+      int groupCount = Math.ceilDiv(rowCount, Byte.SIZE);
+      writeVarint(groupCount << 1 | 1, run);
+      run.write(Arrays.copyOf(levels.toByteArray(), groupCount));
+    }
+    output.writeInt(run.getSize());
+    output.write(run.getArray(), 0, run.getSize());
+  }
+
+  /** Writes {@code values}, which each fit in {@code bitWidth} bits. */
+  static void writeRun(int[] values, int bitWidth, ByteSink output) {
+    int count = values.length;
     if (count == 0) {
       return;
     }

@@ -38,6 +38,12 @@ final class PageBytes {
   /** Returns element {@code index} of the bit-packed values in {@code packed}, low bits first. */
   static long getPackedValue(ByteBuffer packed, long index, int bitWidth) {
     long bitOffset = index * bitWidth;
+    long byteOffset = bitOffset >>> 3;
+    if (bitWidth <= Integer.SIZE && byteOffset <= packed.limit() - Long.BYTES) {
+      long word = packed.getLong((int) byteOffset);
+      word = packed.order() == ByteOrder.LITTLE_ENDIAN ? word : Long.reverseBytes(word);
+      return word >>> (bitOffset & 7) & ((1L << bitWidth) - 1);
+    }
     long value = 0;
     for (int bitCount = 0; bitCount < bitWidth; ) {
       int skippedBits = (int) (bitOffset + bitCount) & 7;

@@ -19,7 +19,9 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.UUID;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
 /** A column of a Parquet file from any writer. */
@@ -113,6 +115,10 @@ public final class ParquetColumn {
 
   public SchemaElement getElement() {
     return element;
+  }
+
+  public ColumnMetaData getChunk(RowGroup rowGroup) {
+    return rowGroup.getColumns().get(index).getMeta_data();
   }
 
   Annotation getAnnotation() {

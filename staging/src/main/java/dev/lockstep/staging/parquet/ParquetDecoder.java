@@ -1,11 +1,7 @@
 package dev.lockstep.staging.parquet;
 
 import dev.lockstep.staging.InvalidInputException;
-import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.Iterator;
 import java.util.List;
@@ -20,13 +16,7 @@ import org.jspecify.annotations.Nullable;
  * instead.
  */
 public final class ParquetDecoder {
-  /** The bytes of a file. A stream is valid until the next one is opened. */
-  @FunctionalInterface
-  interface Source {
-    InputStream openStream(long offset) throws IOException;
-  }
-
-  private final Source source;
+  private final ByteSource source;
   private final List<ParquetColumn> columns;
   private final Iterator<RowGroup> rowGroups;
   private List<ColumnChunkDecoder> chunks = List.of();
@@ -34,24 +24,29 @@ public final class ParquetDecoder {
 
   /** Reads {@code columns} of {@code file}, which the caller closes. */
   public ParquetDecoder(FileChannel file, ParquetFooter footer, List<ParquetColumn> columns) {
-    this(
-        offset -> new BufferedInputStream(Channels.newInputStream(file.position(offset))),
-        footer,
-        columns);
+    this(ByteSource.ofFile(file), footer, columns);
   }
 
   /** Reads {@code columns} of a file that is in memory. */
   public ParquetDecoder(byte[] content, ParquetFooter footer, List<ParquetColumn> columns) {
-    this(
-        offset -> new ByteArrayInputStream(content, (int) offset, content.length - (int) offset),
-        footer,
-        columns);
+    this(ByteSource.ofRange(content, 0), footer, columns);
   }
 
-  private ParquetDecoder(Source source, ParquetFooter footer, List<ParquetColumn> columns) {
+  private ParquetDecoder(ByteSource source, ParquetFooter footer, List<ParquetColumn> columns) {
     this.source = source;
     this.columns = List.copyOf(columns);
     this.rowGroups = footer.getRowGroups().iterator();
+  }
+
+  /**
+   * Returns the entries of the dictionary of one column chunk, given {@code page}, the bytes from
+   * the start of the chunk to at least the end of its first page.
+   */
+  public static List<Object> readDictionary(byte[] page, RowGroup rowGroup, ParquetColumn column)
+      throws IOException {
+    long offset = ParquetFooter.getChunkOffset(column.getChunk(rowGroup));
+    return new ColumnChunkDecoder(ByteSource.ofRange(page, offset), rowGroup, column)
+        .readDictionary();
   }
 
   /** Returns the next row, with values of the closest column type, or null at the end. */

@@ -7,6 +7,7 @@ import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.staging.RowReader;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * journal/parquet-encoding.md.
  */
 public final class ParquetEncoder {
+  /** DuckDB's own row group size, which is its unit of parallelism. */
+  public static final int MAX_ROW_GROUP_ROW_COUNT = 122_880;
+
   static final byte[] MAGIC = {'P', 'A', 'R', '1'};
 
   /** parquet-java ignores string statistics unless it can parse the writer's name and version. */
@@ -46,6 +50,7 @@ public final class ParquetEncoder {
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final Map<Integer, ColumnBounds> bounds = new HashMap<>();
   private long rowCount;
+  private int drainedBytes;
 
   public ParquetEncoder(List<Column> columns) {
     this.columns = List.copyOf(columns);
@@ -55,29 +60,51 @@ public final class ParquetEncoder {
   /** Writes {@code rows}, which have the form of {@link RowReader#readRow} and are not empty. */
   public void writeRowGroup(List<@Nullable Object[]> rows) {
     checkArgument(!rows.isEmpty(), "rows is empty");
-    int offset = output.getSize();
+    writeChunks(encodeChunks(rows));
+  }
+
+  /** Writes a row group, given the chunk of each column. */
+  void writeChunks(List<EncodedChunk> encodedChunks) {
+    long groupRowCount = encodedChunks.getFirst().metadata().getNum_values();
+    int offset = getSize();
     List<ColumnChunk> chunks = new ArrayList<>();
     long uncompressedBytes = 0;
-    for (EncodedChunk chunk : encodeChunks(rows)) {
-      chunks.add(new ColumnChunk(0).setMeta_data(chunk.appendTo(output)));
+    for (EncodedChunk chunk : encodedChunks) {
+      chunks.add(new ColumnChunk(0).setMeta_data(chunk.describeAt(getSize())));
+      output.write(chunk.pages().getArray(), 0, chunk.pages().getSize());
       uncompressedBytes += chunk.metadata().getTotal_uncompressed_size();
       bounds.merge(chunk.columnId(), chunk.bounds(), ColumnBounds::union);
     }
     rowGroups.add(
-        new RowGroup(chunks, uncompressedBytes, rows.size())
+        new RowGroup(chunks, uncompressedBytes, groupRowCount)
             .setFile_offset(offset)
-            .setTotal_compressed_size(output.getSize() - offset));
-    rowCount += rows.size();
+            .setTotal_compressed_size(getSize() - offset));
+    rowCount += groupRowCount;
   }
 
   private List<EncodedChunk> encodeChunks(List<@Nullable Object[]> rows) {
     IntStream indexes = IntStream.range(0, columns.size());
     return (rows.size() < MIN_PARALLEL_ROW_COUNT ? indexes : indexes.parallel())
-        .mapToObj(index -> EncodedChunk.encodeColumn(columns.get(index), rows, index))
+        .mapToObj(index -> EncodedChunk.encodeColumn(extractColumn(rows, index)))
         .toList();
   }
 
-  /** Writes the footer and returns the file. */
+  private ColumnBuffer extractColumn(List<@Nullable Object[]> rows, int columnIndex) {
+    ColumnBuffer values = new ColumnBuffer(columns.get(columnIndex), rows.size());
+    for (@Nullable Object[] row : rows) {
+      values.addObject(row[columnIndex]);
+    }
+    return values;
+  }
+
+  /** Moves the bytes so far to {@code target}, so that they take no memory. */
+  public void drainTo(OutputStream target) throws IOException {
+    target.write(output.getArray(), 0, output.getSize());
+    drainedBytes = getSize();
+    output.clear();
+  }
+
+  /** Writes the footer and returns the file, without the bytes that were drained. */
   public byte[] finish() {
     List<SchemaElement> schema = new ArrayList<>();
     schema.add(new SchemaElement("table").setNum_children(columns.size()));
@@ -98,7 +125,7 @@ public final class ParquetEncoder {
   }
 
   public int getSize() {
-    return output.getSize();
+    return drainedBytes + output.getSize();
   }
 
   public long getRowCount() {

@@ -162,8 +162,7 @@ public final class ParquetFooter {
     boolean hasTypeOrder =
         column.getIndex() < metadata.getColumn_ordersSize()
             && metadata.getColumn_orders().get(column.getIndex()).isSetTYPE_ORDER();
-    return new StatisticsReader(column, type, hasTypeOrder)
-        .readBounds(rowGroup.getColumns().get(column.getIndex()).getMeta_data());
+    return new StatisticsReader(column, type, hasTypeOrder).readBounds(column.getChunk(rowGroup));
   }
 
   /** Returns the row groups that have rows. */

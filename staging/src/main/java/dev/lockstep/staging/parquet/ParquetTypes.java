@@ -42,6 +42,11 @@ final class ParquetTypes {
     };
   }
 
+  static boolean isBinary(Column column) {
+    Type type = getPhysicalType(column.type());
+    return type == Type.BYTE_ARRAY || type == Type.FIXED_LEN_BYTE_ARRAY;
+  }
+
   static SchemaElement createSchemaElement(Column column) {
     ColumnType type = column.type();
     SchemaElement element =
