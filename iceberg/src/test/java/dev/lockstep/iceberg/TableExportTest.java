@@ -7,6 +7,7 @@ import static org.apache.iceberg.expressions.Expressions.lessThan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.ExportPrefix;
@@ -135,6 +136,34 @@ final class TableExportTest {
             "13: l: optional date",
             "14: m: optional timestamp",
             "15: n: optional timestamptz");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.0, false, false", "-0.0, false, true", "0.0, true, false", "-0.0, true, true"})
+  void rewritesOnlyFilesWithNegativeZeroInDictionary(
+      String zero, boolean isImported, boolean isRewritten) throws Exception {
+    String name = createTable("speed DOUBLE, note VARCHAR");
+    String rows =
+        "(SELECT ['%s', '7'][i %% 2 + 1]::DOUBLE AS speed, md5(i::VARCHAR) AS note FROM range(%d) t(i))"
+            .formatted(zero, STANDALONE_ROW_COUNT);
+    if (isImported) {
+      importQuery(name, rows, "");
+    } else {
+      warehouse.commitSql("INSERT INTO %s FROM %s".formatted(name, rows));
+    }
+
+    Table table = loadTable(name);
+
+    String file = Iterables.getOnlyElement(planFiles(table, Expressions.alwaysTrue()));
+    assertThat(file.contains(ExportPrefix.ROOT)).isEqualTo(isRewritten);
+    assertThat(queryFiles(table, "SELECT min(#1)::VARCHAR FROM %s")).containsExactly(zero);
+    assertThat(
+            queryFiles(
+                table,
+                """
+                SELECT dictionary_page_offset IS NULL AND bloom_filter_offset IS NULL
+                FROM parquet_metadata(%s) WHERE column_id = 0"""))
+        .containsOnly(Boolean.toString(isRewritten));
   }
 
   @Test

@@ -187,7 +187,7 @@ final class SparkReadTest extends SparkTestBase {
             Stream.concat(
                     Stream.of(
                         "speed > 5",
-                        "abs(speed) = 0",
+                        "speed = 0",
                         "speed = 'NaN'::DOUBLE",
                         "speed <> 1",
                         "device > '80000000-0000-0000-0000-000000000000'"),
@@ -200,6 +200,48 @@ final class SparkReadTest extends SparkTestBase {
                                     version,
                                     "SELECT count(*) FROM %s WHERE %s"
                                         .formatted(table, condition)))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "100, '-0.0', /exports/",
+    "80000, '-0.0', /exports/",
+    "80000, '0.0', /data/",
+  })
+  void filtersFindNegativeZero(int rowCount, String zero, String expectedDirectory) {
+    String table = createDataset() + ".readings";
+    commitSql("CREATE TABLE %s (narrow FLOAT, wide DOUBLE, note VARCHAR)".formatted(table));
+    long version =
+        commitSql(
+            """
+            INSERT INTO %s SELECT x::FLOAT, x::DOUBLE, md5(i::VARCHAR)
+            FROM (SELECT i, ['%s', '-1', '-2'][i %% 3 + 1] AS x FROM range(%d) t(i))"""
+                .formatted(table, zero, rowCount));
+    useWarehouse(version);
+
+    for (String column : List.of("narrow", "wide")) {
+      for (String condition : List.of("= 0", ">= 0", "IN (0, 7)", "<> 0", "< 0", "<= 0")) {
+        assertSameRows(
+            version, "SELECT count(*) FROM %s WHERE %s %s".formatted(table, column, condition));
+      }
+    }
+    assertThat(queryStrings("SELECT string(max(wide)) FROM " + table, 0)).containsExactly(zero);
+    assertThat(listDataFiles(table)).singleElement().asString().contains(expectedDirectory);
+  }
+
+  /** Shows the Iceberg behavior that exports avoid, on a table that Lockstep never touches. */
+  @Test
+  void plainIcebergMissesNegativeZeroInDictionary(@TempDir Path directory) {
+    spark.conf().set("spark.sql.catalog.plain", "org.apache.iceberg.spark.SparkCatalog");
+    spark.conf().set("spark.sql.catalog.plain.type", "hadoop");
+    spark.conf().set("spark.sql.catalog.plain.warehouse", directory.toString());
+    spark.sql(
+        """
+        CREATE TABLE plain.d.readings USING iceberg AS
+        SELECT double(array('-1', '-0.0', '1', '2')[id % 4]) AS x FROM range(0, 100, 1, 1)""");
+
+    assertThat(spark.table("plain.d.readings").where("abs(x) = 0").count()).isEqualTo(25);
+    assertThat(spark.table("plain.d.readings").where("x = 0").count()).isZero();
   }
 
   private static UUID createUuid(int seed) {

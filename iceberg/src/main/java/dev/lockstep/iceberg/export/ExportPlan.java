@@ -37,10 +37,9 @@ record ExportPlan(List<DataFile> referencedFiles, List<List<FileEntry>> rewrites
   /**
    * Plans the export of a table from all of its {@code entries}, without I/O.
    *
-   * @param unmappableEntryIds the imported files that Iceberg would misread
+   * @param misreadEntryIds the standalone files that Iceberg would misread
    */
-  static ExportPlan create(
-      TableSchema schema, List<FileEntry> entries, Set<Long> unmappableEntryIds) {
+  static ExportPlan create(TableSchema schema, List<FileEntry> entries, Set<Long> misreadEntryIds) {
     List<Removal> removals =
         entries.stream()
             .flatMap(
@@ -55,7 +54,7 @@ record ExportPlan(List<DataFile> referencedFiles, List<List<FileEntry>> rewrites
       if (entry.content() instanceof EntryContent.Rows(DataFile file) && file.rowCount() > 0) {
         if (file.location().isPacked()
             || hasConvertedColumn(schema, file)
-            || unmappableEntryIds.contains(entry.id())
+            || misreadEntryIds.contains(entry.id())
             || removals.stream().anyMatch(removal -> removal.mayAffect(entry))) {
           inputs.add(entry);
         } else {

@@ -1,5 +1,9 @@
 package dev.lockstep.iceberg.export;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
@@ -12,6 +16,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.staging.parquet.ParquetColumn;
 import dev.lockstep.staging.parquet.ParquetFooter;
 import dev.lockstep.storage.ObjectStore;
@@ -57,11 +62,48 @@ final class Materializer {
         return Optional.empty();
       }
       String key = prefix.getKey(UUID.randomUUID() + ".parquet");
-      store.putFileIfAbsent(key, output.file());
-      return Optional.of(describeFile(key, output.file(), schema, columns));
+      Path file = output.file();
+      DataFile description = describeFile(key, file, schema, columns);
+      if (hidesNegativeZero(schema, description, file)) {
+        file = copyWithoutDictionaries(session, file, columns);
+        description = describeFile(key, file, schema, columns);
+      }
+      store.putFileIfAbsent(key, file);
+      return Optional.of(description);
     } finally {
       permits.release();
     }
+  }
+
+  private static boolean hidesNegativeZero(TableSchema schema, DataFile description, Path file) {
+    ByteSource content = MoreFiles.asByteSource(file);
+    try (FileChannel channel = FileChannel.open(file)) {
+      return NegativeZeros.mayBeSkipped(
+          schema,
+          description,
+          ParquetFooter.read(channel),
+          (offset, length) -> content.slice(offset, length).read());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the footer of " + file, e);
+    }
+  }
+
+  /** DuckDB cannot turn dictionaries off for one column. It writes no Bloom filter without one. */
+  private static Path copyWithoutDictionaries(
+      InternalSession session, Path file, List<Column> columns) {
+    Path copy = session.createTemporaryPath();
+    session.execute(
+        """
+        COPY (FROM read_parquet(%s, hive_partitioning = false)) TO %s \
+        (FORMAT parquet, COMPRESSION zstd, DICTIONARY_SIZE_LIMIT 0, FIELD_IDS {%s})\
+        """
+            .formatted(
+                SqlLiterals.quote(file.toString()),
+                SqlLiterals.quote(copy.toString()),
+                columns.stream()
+                    .map(column -> column.getPhysicalName() + ": " + column.id())
+                    .collect(joining(", "))));
+    return copy;
   }
 
   private static DataFile describeFile(

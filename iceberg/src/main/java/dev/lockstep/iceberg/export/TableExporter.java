@@ -35,7 +35,7 @@ public final class TableExporter {
 
   private final ObjectStore store;
   private final Materializer materializer;
-  private final ImportedFileChecker importChecker;
+  private final FileChecker fileChecker;
 
   /** Also lets concurrent and retried requests wait for one export. Failures are not cached. */
   private final AsyncCache<ExportPrefix, TableExport> exports =
@@ -47,7 +47,7 @@ public final class TableExporter {
   public TableExporter(ObjectStore store, QueryEngine engine) {
     this.store = store;
     this.materializer = new Materializer(store, engine);
-    this.importChecker = new ImportedFileChecker(store);
+    this.fileChecker = new FileChecker(store);
   }
 
   /** Returns the export of {@code table}. The caller holds a lease on {@code snapshot}. */
@@ -86,9 +86,7 @@ public final class TableExporter {
     List<FileEntry> entries = table.listEntries(Filter.all());
     ExportPlan plan =
         ExportPlan.create(
-            table.getSchema(),
-            entries,
-            importChecker.findUnmappableEntries(table.getSchema(), entries));
+            table.getSchema(), entries, fileChecker.findMisreadEntries(table.getSchema(), entries));
     List<DataFile> files = new ArrayList<>(plan.referencedFiles());
     for (List<List<FileEntry>> batch :
         Lists.partition(plan.rewrites(), Materializer.MAX_CONCURRENT_REWRITES)) {
