@@ -88,6 +88,16 @@ def test_resends_identical_commit_after_lost_response(node: ScriptedNode) -> Non
     assert pa.ipc.open_stream(node.requests[0].parse_parts()[1]).read_all().num_rows == 2
 
 
+def test_sends_large_and_small_buffers_in_order(node: ScriptedNode) -> None:
+    node.responses.append(COMMITTED)
+    table = pa.table({"id": range(50_000), "flag": [True, None] * 25_000}).slice(3)
+
+    lockstep.Client(node.url, "t").commit("k", [lockstep.Append("d.t", table)] * 2)
+
+    parts = node.requests[0].parse_parts()[1:]
+    assert [pa.ipc.open_stream(part).read_all() for part in parts] == [table, table]
+
+
 def test_fails_over_from_unreachable_node(node: ScriptedNode) -> None:
     with socket.socket() as closed_port:
         closed_port.bind(("127.0.0.1", 0))

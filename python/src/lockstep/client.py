@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import http.client
 import json
 import math
 import ssl
@@ -18,8 +19,6 @@ import pyarrow as pa
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
 from lockstep.operations import ARROW_STREAM, Operation, Read, encode_commit
 from lockstep.transport import RetriesExhaustedError, Transport, compute_backoff
-
-_END_OF_STREAM = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 
 
 @dataclass(frozen=True)
@@ -178,16 +177,35 @@ class Client:
             "timestamp": _encode_parameter(timestamp),
         }
         body = json.dumps(_drop_none_values(request)).encode()
-        response = self._transport.send_request("POST", "/v1/query", body, {"Accept": ARROW_STREAM})
-        # pyarrow takes the end of the input for the end of the result.
-        if not response.body.endswith(_END_OF_STREAM):
-            raise LockstepError("UNAVAILABLE", "the result stream ended before its last batch")
-        table = pa.ipc.open_stream(response.body).read_all()
-        return QueryResult(int(response.headers["Lockstep-Version"]), table)
+        response = self._transport.send_request(
+            "POST", "/v1/query", [body], {"Accept": ARROW_STREAM}, _read_table
+        )
+        return QueryResult(int(response.headers["Lockstep-Version"]), response.body)
 
     def open_snapshot(self) -> Snapshot:
         """Returns the latest version, which stays readable for the retention period."""
         return Snapshot(self, self.query("SELECT 1").version)
+
+
+class _CompleteStream:
+    """Fails at the end of its input, which pyarrow would take for the end of the result."""
+
+    closed = False
+
+    def __init__(self, response: http.client.HTTPResponse) -> None:
+        self._response = response
+
+    def read(self, byte_count: int) -> bytes:
+        data = self._response.read(byte_count)
+        if len(data) < byte_count:
+            raise LockstepError("UNAVAILABLE", "the result stream ended before its last batch")
+        return data
+
+
+def _read_table(response: http.client.HTTPResponse) -> pa.Table:
+    table = pa.ipc.open_stream(pa.PythonFile(_CompleteStream(response), mode="r")).read_all()
+    response.read()  # Closing a socket with unread bytes would reset the connection.
+    return table
 
 
 def _drop_none_values(fields: dict[str, Any]) -> dict[str, Any]:

@@ -10,6 +10,8 @@ import pyarrow as pa
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
 
+_MIN_SEPARATE_CHUNK_BYTES = 32 << 10
+
 
 class ArrowStreamExportable(Protocol):
     """A pyarrow table, batch or reader, a pandas or Polars DataFrame, or similar."""
@@ -68,28 +70,54 @@ class Read:
 Operation: TypeAlias = Append | Upsert | Overwrite | Delete | Sql
 
 
-def encode_commit(fields: Mapping[str, Any], operations: Sequence[Operation]) -> tuple[str, bytes]:
-    """Returns the content type and body of a commit request with the top-level ``fields``."""
+class _Body:
+    """A sink that keeps large buffers without copying them, and joins small ones."""
+
+    closed = False
+
+    def __init__(self) -> None:
+        self.chunks: list[Any] = []
+
+    def write(self, data: Any) -> None:
+        if len(data) >= _MIN_SEPARATE_CHUNK_BYTES:
+            self.chunks.append(data)
+        elif self.chunks and isinstance(self.chunks[-1], bytearray):
+            self.chunks[-1].extend(memoryview(data))
+        else:
+            self.chunks.append(bytearray(data))
+
+
+def encode_commit(
+    fields: Mapping[str, Any], operations: Sequence[Operation]
+) -> tuple[str, list[Any]]:
+    """Returns the content type and body chunks of a commit with the top-level ``fields``."""
     descriptions = []
     data_parts = []
     for index, operation in enumerate(operations):
         description = _describe_operation(operation)
         if isinstance(operation, Append | Upsert | Overwrite):
             description["part"] = f"operation-{index}"
-            data_parts.append((description["part"], ARROW_STREAM, _encode_data(operation.data)))
+            data_parts.append((description["part"], operation.data))
         descriptions.append(description)
     commit = json.dumps({**fields, "operations": descriptions}).encode()
 
     boundary = secrets.token_hex(16)
-    chunks = []
-    for name, content_type, content in [("commit", "application/json", commit), *data_parts]:
-        headers = (
+    body = _Body()
+
+    def start_part(name: str, content_type: str) -> None:
+        body.write(
             f'--{boundary}\r\nContent-Disposition: form-data; name="{name}"\r\n'
-            f"Content-Type: {content_type}\r\n\r\n"
+            f"Content-Type: {content_type}\r\n\r\n".encode()
         )
-        chunks += [headers.encode(), content, b"\r\n"]
-    chunks.append(f"--{boundary}--\r\n".encode())
-    return f"multipart/form-data; boundary={boundary}", b"".join(chunks)
+
+    start_part("commit", "application/json")
+    body.write(commit + b"\r\n")
+    for name, data in data_parts:
+        start_part(name, ARROW_STREAM)
+        _write_data(data, body)
+        body.write(b"\r\n")
+    body.write(f"--{boundary}--\r\n".encode())
+    return f"multipart/form-data; boundary={boundary}", body.chunks
 
 
 def _describe_operation(operation: Operation) -> dict[str, str]:
@@ -107,15 +135,13 @@ def _describe_operation(operation: Operation) -> dict[str, str]:
     raise TypeError(f"expected Append, Upsert, Overwrite, Delete or Sql, got {operation!r}")
 
 
-def _encode_data(data: Any) -> Any:
+def _write_data(data: Any, body: _Body) -> None:
     if hasattr(data, "iloc"):
         # A named pandas index level holds data, often the key. An unnamed one holds row numbers.
         named_levels = [name for name in data.index.names if name is not None]
         frame = data.reset_index(level=named_levels) if named_levels else data
         data = pa.Table.from_pandas(frame, preserve_index=False)
     reader = pa.RecordBatchReader.from_stream(data)
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, reader.schema) as writer:
+    with pa.ipc.new_stream(pa.PythonFile(body, mode="w"), reader.schema) as writer:
         for batch in reader:
             writer.write_batch(batch)
-    return sink.getvalue()

@@ -7,7 +7,7 @@ import json
 import random
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import SplitResult, urlsplit
@@ -24,7 +24,7 @@ _RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
 @dataclass(frozen=True)
 class Response:
     headers: http.client.HTTPMessage
-    body: bytes
+    body: Any
 
     def parse_json(self) -> Any:
         return json.loads(self.body)
@@ -60,13 +60,18 @@ class Transport:
         self,
         method: str,
         path: str,
-        body: bytes | None = None,
+        body_chunks: Sequence[Any] = (),
         headers: Mapping[str, str] | None = None,
+        read_body: Callable[[http.client.HTTPResponse], object] = http.client.HTTPResponse.read,
     ) -> Response:
-        """Returns the first successful response, moving to the next node after each failure."""
+        """Returns the first successful response, moving to the next node after each failure.
+
+        ``body_chunks`` are bytes-like. ``read_body`` consumes the body of a successful response.
+        """
         all_headers = {
             "Authorization": f"Bearer {self._token}",
             "Content-Type": "application/json",
+            "Content-Length": str(sum(map(len, body_chunks))),
             **(headers or {}),
         }
         deadline = time.monotonic() + self._retry_timeout_s
@@ -76,7 +81,9 @@ class Transport:
             delay_s = compute_backoff(retry_count // len(self._nodes))
             failure: Exception
             try:
-                status, response = self._exchange(node, method, path, body, all_headers)
+                status, response = self._exchange(
+                    node, method, path, body_chunks, all_headers, read_body
+                )
             except ssl.SSLCertVerificationError:
                 raise
             except (OSError, http.client.HTTPException) as error:
@@ -105,8 +112,9 @@ class Transport:
         node: SplitResult,
         method: str,
         path: str,
-        body: bytes | None,
+        body_chunks: Sequence[Any],
         headers: Mapping[str, str],
+        read_body: Callable[[http.client.HTTPResponse], object],
     ) -> tuple[int, Response]:
         connection = (
             http.client.HTTPSConnection(
@@ -120,9 +128,10 @@ class Transport:
             connection.sock.settimeout(self._request_timeout_s)
             # A node that refuses a large request early closes the connection after its answer.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
-                connection.request(method, node.path.rstrip("/") + path, body, headers)
+                connection.request(method, node.path.rstrip("/") + path, body_chunks, headers)
             response = connection.getresponse()
-            return response.status, Response(response.headers, response.read())
+            body = read_body(response) if response.status < 300 else response.read()
+            return response.status, Response(response.headers, body)
         finally:
             connection.close()
 

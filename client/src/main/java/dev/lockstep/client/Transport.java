@@ -38,6 +38,9 @@ final class Transport implements AutoCloseable {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2));
   private static final int MAX_QUOTED_LENGTH = 200;
 
+  /** The HTTP client would wake the reader of a stream for every 16 KiB. */
+  private static final int STREAM_BUFFER_BYTES = 256 << 10;
+
   /** 502 and 504 come from a load balancer in front of the nodes. */
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 502, 503, 504);
 
@@ -60,6 +63,8 @@ final class Transport implements AutoCloseable {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
+            // No body handler blocks, so a second thread would only add a handoff for each read.
+            .executor(Runnable::run)
             .connectTimeout(CONNECT_TIMEOUT);
     if (config.trustedCertificate() != null) {
       builder.sslContext(PemFiles.createClientSslContext(config.trustedCertificate()));
@@ -92,7 +97,7 @@ final class Transport implements AutoCloseable {
     return sendWithRetries(
         request,
         accept,
-        BodyHandlers.ofInputStream(),
+        BodyHandlers.buffering(BodyHandlers.ofInputStream(), STREAM_BUFFER_BYTES),
         config.requestTimeout(),
         config.retryTimeout());
   }

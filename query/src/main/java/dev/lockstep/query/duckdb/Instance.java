@@ -18,6 +18,9 @@ final class Instance implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Instance.class);
   private static final int MAX_IDLE_CONNECTIONS = 64;
 
+  /** Threads stall when a streamed result fills its buffer, which has 1 MB by default. */
+  private static final String PARALLEL_STREAM_BUFFER_SIZE = "16MiB";
+
   /** A connection and the value of its {@code max_execution_time}. */
   record Lease(Instance instance, DuckDBConnection connection, Duration timeout) {
     /** Interrupts a running statement and waits for it. */
@@ -27,6 +30,7 @@ final class Instance implements AutoCloseable {
   }
 
   private final DuckDBConnection root;
+  private final int threadCount;
   private final BlockingDeque<Lease> idleConnections =
       new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS);
 
@@ -36,6 +40,7 @@ final class Instance implements AutoCloseable {
       int threadCount,
       long memoryLimitBytes,
       RowSourceFunction rowSources) {
+    this.threadCount = threadCount;
     Properties properties = new Properties();
     properties.putAll(
         Map.of(
@@ -69,7 +74,7 @@ final class Instance implements AutoCloseable {
           SET disabled_optimizers = '%s';
           SET allowed_directories = [%s];
           SET enable_external_access = false;
-          SET allowed_configs = ['max_execution_time'];
+          SET allowed_configs = ['max_execution_time', 'streaming_buffer_size'];
           SET lock_configuration = true
           """
               .formatted(
@@ -90,6 +95,11 @@ final class Instance implements AutoCloseable {
     DuckDBConnection connection = root.duplicate();
     // Nothing else stops a statement that is between two batches of its result.
     Jdbc.execute(connection, "SET SESSION max_execution_time = " + Math.max(1, timeout.toMillis()));
+    if (threadCount > 1) {
+      Jdbc.execute(
+          connection,
+          "SET SESSION streaming_buffer_size = " + SqlLiterals.quote(PARALLEL_STREAM_BUFFER_SIZE));
+    }
     return new Lease(this, connection, timeout);
   }
 

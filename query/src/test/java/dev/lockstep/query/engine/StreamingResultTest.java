@@ -4,6 +4,7 @@ import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -17,17 +18,22 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamingResultTest extends EngineTestBase {
   private static final String ENDLESS = "SELECT sum(range) FROM range(1000000000000)";
@@ -64,6 +70,42 @@ class StreamingResultTest extends EngineTestBase {
     assertThat(countArrowRows("SELECT v, range FROM f.t, range(100000)")).isEqualTo(100_000);
     assertThat(countArrowRows("FROM f.t WHERE v = 'b'")).isZero();
     assertThat(countArrowRows("EXPLAIN FROM f.t")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VARCHAR", "ENUM('even', 'odd')"})
+  void writesArrowValuesInOrder(String type) throws IOException {
+    int rowCount = 700_000;
+    String sql =
+        "SELECT range, if(range %% 2 = 0, 'even', 'odd')::%s FROM range(%d)"
+            .formatted(type, rowCount);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+    engine.writeArrow(createContext(), sql, List.of(), output);
+
+    List<String> rows = new ArrayList<>();
+    try (BufferAllocator allocator = new RootAllocator();
+        ArrowReader reader =
+            new ArrowStreamReader(new ByteArrayInputStream(output.toByteArray()), allocator)) {
+      VectorSchemaRoot batch = reader.getVectorSchemaRoot();
+      while (reader.loadNextBatch()) {
+        for (int index = 0; index < batch.getRowCount(); index++) {
+          Object label = batch.getVector(1).getObject(index);
+          if (label instanceof Number entry) {
+            label =
+                Iterables.getOnlyElement(reader.getDictionaryVectors().values())
+                    .getVector()
+                    .getObject(entry.intValue());
+          }
+          rows.add(batch.getVector(0).getObject(index) + " " + label);
+        }
+      }
+    }
+    assertThat(rows)
+        .isEqualTo(
+            IntStream.range(0, rowCount)
+                .mapToObj(index -> index + (index % 2 == 0 ? " even" : " odd"))
+                .toList());
   }
 
   private long countArrowRows(String sql) throws IOException {

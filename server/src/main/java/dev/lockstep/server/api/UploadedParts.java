@@ -10,8 +10,10 @@ import dev.lockstep.input.InputOptions;
 import dev.lockstep.server.http.MultipartReader;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.staging.RowSource;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -25,6 +27,9 @@ import java.util.UUID;
  * commit starts, and Parquet is read from its end. Closing deletes them. Not thread-safe.
  */
 final class UploadedParts implements AutoCloseable {
+  /** The multipart parser yields 4 KiB at a time. */
+  private static final int SPOOL_BUFFER_BYTES = 256 << 10;
+
   private record Upload(Path file, InputFormat format, String displayName) {}
 
   private final Path directory;
@@ -45,7 +50,10 @@ final class UploadedParts implements AutoCloseable {
     if (uploadsByName.putIfAbsent(part.name(), upload) != null) {
       throw createError("two parts are named '%s'".formatted(part.name()));
     }
-    Files.copy(content, upload.file());
+    try (OutputStream output =
+        new BufferedOutputStream(Files.newOutputStream(upload.file()), SPOOL_BUFFER_BYTES)) {
+      content.transferTo(output);
+    }
   }
 
   RowSource openPart(String name, InputOptions options) {

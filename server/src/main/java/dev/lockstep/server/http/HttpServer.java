@@ -34,6 +34,8 @@ public final class HttpServer implements AutoCloseable {
             .port(listenAddress.getPort())
             .backlog(ACCEPT_BACKLOG)
             .shutdownHook(false)
+            // Helidon's NIO sockets write 8 KiB per system call; see journal/bulk-transfer.md.
+            .useNio(false)
             .connectionOptions(options -> options.tcpNoDelay(true).readTimeout(READ_TIMEOUT))
             .routing(routing -> routing.any(this::handleRequest));
     if (tls != null) {
