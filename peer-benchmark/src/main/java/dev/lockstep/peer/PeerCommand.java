@@ -67,9 +67,8 @@ public final class PeerCommand implements Callable<Integer> {
 
   @Option(
       names = "--cache-mib",
-      required = true,
       description = "The size of the queries' file cache.")
-  private long cacheMib;
+  private long cacheMib = 256;
 
   @Option(
       names = "--compaction-files",
