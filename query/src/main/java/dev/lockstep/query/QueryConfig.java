@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param threadCount the cores that statements may use
  * @param memoryLimitBytes DuckDB's memory, in-memory tables included; larger operators spill
  * @param hotTableBytes the share of {@code memoryLimitBytes} for in-memory tables; 0 disables them
- * @param decodedFileBytes heap for decoded small files; 0 leaves all merging to DuckDB
+ * @param decodedFileBytes heap for decoded columns; 0 leaves all merging to DuckDB
  * @param resultCacheBytes heap for cached results; 0 disables the result cache
  * @param pruningEnabled false reads every file; only for checking that pruning changes no result
  */
@@ -48,7 +48,7 @@ public record QueryConfig(
         2L << 30,
         8L << 30,
         768L << 20,
-        Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 16),
+        Runtime.getRuntime().maxMemory() / 8,
         64L << 20,
         Duration.ofMinutes(5),
         true);

@@ -7,7 +7,6 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
@@ -18,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has Linux allocate the pages that the old generation is about to grow into.
+ * Has Linux allocate the pages that the heap is about to grow into.
  *
  * <p>Otherwise the collector takes those page faults during its pauses, which on a virtual machine
  * makes them ten times as long. {@code -XX:+AlwaysPreTouch} would delay the start by many seconds
@@ -33,7 +32,6 @@ final class HeapPrefault implements AutoCloseable {
   /** Each call holds the lock on the address space. */
   private static final long CHUNK_BYTES = 2 << 20;
 
-  /** Also covers the young generation of the serial collector in a heap of 1 GiB. */
   private static final long LEAD_BYTES = 400 << 20;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -52,15 +50,20 @@ final class HeapPrefault implements AutoCloseable {
     return prefault;
   }
 
-  /** G1 takes old regions from the start of the heap. */
+  /** G1 takes old regions from the start of the heap, and young ones from its end. */
   private static void followHeap() {
     try {
       LongSummaryStatistics addresses = readHeapAddresses();
-      long address = addresses.getMin();
-      while (address < addresses.getMax()) {
-        long limit = addresses.getMin() + readOldGenerationBytes() + LEAD_BYTES;
-        address = populateRange(address, Math.min(limit, addresses.getMax()));
-        Thread.sleep(POLL_INTERVAL);
+      long lower = addresses.getMin();
+      long upper = addresses.getMax();
+      while (lower < upper) {
+        long lowerTarget = addresses.getMin() + readPeakBytes(/* isOld= */ true) + LEAD_BYTES;
+        long upperTarget = addresses.getMax() - readPeakBytes(/* isOld= */ false) - LEAD_BYTES;
+        boolean advancesLower = lower < lowerTarget && populateChunk(lower);
+        boolean advancesUpper = upper > upperTarget && populateChunk(upper - CHUNK_BYTES);
+        lower += advancesLower ? CHUNK_BYTES : 0;
+        upper -= advancesUpper ? CHUNK_BYTES : 0;
+        Thread.sleep(advancesLower || advancesUpper ? Duration.ZERO : POLL_INTERVAL);
       }
     } catch (InterruptedException _) {
       // The node is stopping.
@@ -82,24 +85,17 @@ final class HeapPrefault implements AutoCloseable {
   }
 
   /** Of the heap's pools, only the old generation supports a usage threshold. */
-  private static long readOldGenerationBytes() {
+  private static long readPeakBytes(boolean isOld) {
     return ManagementFactory.getMemoryPoolMXBeans().stream()
         .filter(pool -> pool.getType() == MemoryType.HEAP)
-        .filter(MemoryPoolMXBean::isUsageThresholdSupported)
-        .mapToLong(pool -> pool.getUsage().getUsed())
+        .filter(pool -> pool.isUsageThresholdSupported() == isOld)
+        .mapToLong(pool -> pool.getPeakUsage().getUsed())
         .sum();
   }
 
-  /**
-   * Returns the address reached, which is before {@code end} if the heap is not committed there.
-   */
-  static long populateRange(long start, long end) throws Throwable {
-    long address = start;
-    while (address + CHUNK_BYTES <= end
-        && (int) Native.MADVISE.invokeExact(address, CHUNK_BYTES, MADV_POPULATE_WRITE) == 0) {
-      address += CHUNK_BYTES;
-    }
-    return address;
+  /** Returns false if the memory at {@code address} is not committed. */
+  static boolean populateChunk(long address) throws Throwable {
+    return (int) Native.MADVISE.invokeExact(address, CHUNK_BYTES, MADV_POPULATE_WRITE) == 0;
   }
 
   @Override

@@ -25,12 +25,9 @@ class HeapPrefaultTest {
   @Test
   void leavesTheContentOfPagesUnchanged() throws Throwable {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment segment = arena.allocate(6 << 20, 1 << 20).fill((byte) 7);
+      MemorySegment segment = arena.allocate(2 << 20, 1 << 20).fill((byte) 7);
 
-      long endAddress =
-          HeapPrefault.populateRange(segment.address(), segment.address() + segment.byteSize());
-
-      assertThat(endAddress).isEqualTo(segment.address() + segment.byteSize());
+      assertThat(HeapPrefault.populateChunk(segment.address())).isTrue();
       assertThat(segment.toArray(ValueLayout.JAVA_BYTE)).containsOnly(7);
     }
   }

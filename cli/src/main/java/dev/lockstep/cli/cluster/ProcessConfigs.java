@@ -25,6 +25,7 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
       List.of(
           "-XX:InitialRAMPercentage=25",
           "-XX:MaxHeapFreeRatio=100",
+          "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
           "-XX:MaxTenuringThreshold=1");
 

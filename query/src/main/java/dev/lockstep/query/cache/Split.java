@@ -42,7 +42,7 @@ public record Split(
     return splits.stream().mapToLong(Split::byteCount).sum();
   }
 
-  boolean isWholeFile() {
+  public boolean isWholeFile() {
     return rowGroupIndex == WHOLE_FILE;
   }
 }

@@ -3,15 +3,8 @@ package dev.lockstep.query.duckdb;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.TypeKind;
-import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,18 +13,16 @@ import java.util.stream.LongStream;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkWriter;
 import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBTableFunction;
 import org.duckdb.DuckDBTableFunctionBindInfo;
 import org.duckdb.DuckDBTableFunctionBuilder;
 import org.duckdb.DuckDBTableFunctionCallInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
-import org.duckdb.DuckDBWritableVector;
-import org.jspecify.annotations.Nullable;
 
 /** The table function through which DuckDB reads a {@link RowSource}. */
 final class RowSourceFunction
-    implements DuckDBTableFunction<
-        RowSourceFunction.Registration, Iterator<List<@Nullable Object>>, Object> {
+    implements DuckDBTableFunction<RowSourceFunction.Registration, RowSource.Cursor, Object> {
   private static final String NAME = ErrorTranslator.INTERNAL_PREFIX + "rows";
 
   record Registration(RowSource source, Execution execution) {}
@@ -61,61 +52,49 @@ final class RowSourceFunction
     Registration registration =
         requireNonNull(
             registrations.get(info.getParameter(0).getLong()), "the statement has ended");
-    for (Column column : registration.source().columns()) {
-      TypeKind kind = column.type().kind();
-      info.addResultColumn(
-          column.name(),
-          kind == TypeKind.TIMESTAMPTZ
-              ? DuckDBColumnType.TIMESTAMP_WITH_TIME_ZONE
-              : DuckDBColumnType.valueOf(kind.name()));
-    }
+    registration.source().columns().forEach(column -> addColumn(info, column));
     info.setCardinality(registration.source().estimatedRowCount(), false);
     return registration;
   }
 
+  private static void addColumn(DuckDBTableFunctionBindInfo info, Column column) {
+    switch (column.type().kind()) {
+      case TIMESTAMPTZ ->
+          info.addResultColumn(column.name(), DuckDBColumnType.TIMESTAMP_WITH_TIME_ZONE);
+      case DECIMAL -> {
+        try (DuckDBLogicalType type =
+            DuckDBLogicalType.decimal(column.type().precision(), column.type().scale())) {
+          info.addResultColumn(column.name(), type);
+        } catch (SQLException e) {
+          throw new IllegalStateException("DuckDB refuses type=" + column.type(), e);
+        }
+      }
+      default ->
+          info.addResultColumn(
+              column.name(), DuckDBColumnType.valueOf(column.type().kind().name()));
+    }
+  }
+
   @Override
-  public Iterator<List<@Nullable Object>> init(DuckDBTableFunctionInitInfo info) {
+  public RowSource.Cursor init(DuckDBTableFunctionInitInfo info) {
     info.setMaxThreads(1);
     return info.<Registration>getBindData().source().opener().get();
   }
 
   @Override
   public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) {
-    Iterator<List<@Nullable Object>> rows = info.getInitData();
-    List<DuckDBWritableVector> vectors =
-        LongStream.range(0, output.columnCount()).mapToObj(output::vector).toList();
+    RowSource.Cursor cursor = info.getInitData();
+    List<VectorWriter> vectors =
+        LongStream.range(0, output.columnCount())
+            .mapToObj(output::vector)
+            .map(VectorWriter::new)
+            .toList();
     try {
-      long capacity = output.capacity();
-      long rowIndex = 0;
-      for (; rowIndex < capacity && rows.hasNext(); rowIndex++) {
-        List<@Nullable Object> row = rows.next();
-        for (int i = 0; i < row.size(); i++) {
-          writeValue(vectors.get(i), rowIndex, row.get(i));
-        }
-      }
-      return rowIndex;
+      return cursor.writeRows(vectors, Math.toIntExact(output.capacity()));
     } catch (RuntimeException e) {
       // DuckDB would keep only the message of the exception, not its error code.
       info.<Registration>getBindData().execution().abort(e);
       throw e;
-    }
-  }
-
-  private static void writeValue(
-      DuckDBWritableVector vector, long rowIndex, @Nullable Object value) {
-    switch (value) {
-      case null -> vector.setNull(rowIndex);
-      case Boolean bool -> vector.setBoolean(rowIndex, bool);
-      case Short number -> vector.setShort(rowIndex, number);
-      case Integer number -> vector.setInt(rowIndex, number);
-      case Long number -> vector.setLong(rowIndex, number);
-      case Float number -> vector.setFloat(rowIndex, number);
-      case Double number -> vector.setDouble(rowIndex, number);
-      case LocalDate date -> vector.setDate(rowIndex, date);
-      case LocalDateTime time -> vector.setTimestamp(rowIndex, time);
-      case Instant instant -> vector.setOffsetDateTime(rowIndex, instant.atOffset(ZoneOffset.UTC));
-      case BigDecimal number -> vector.setString(rowIndex, number.toPlainString());
-      default -> vector.setString(rowIndex, value.toString());
     }
   }
 }

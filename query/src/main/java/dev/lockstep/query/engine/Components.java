@@ -12,6 +12,7 @@ import dev.lockstep.query.bind.Compiler;
 import dev.lockstep.query.cache.FileCache;
 import dev.lockstep.query.duckdb.Database;
 import dev.lockstep.query.duckdb.Execution;
+import dev.lockstep.query.heap.BackgroundDecoder;
 import dev.lockstep.query.heap.DecodedFiles;
 import dev.lockstep.query.hot.HotTables;
 import dev.lockstep.query.hot.LookupColumns;
@@ -31,6 +32,7 @@ record Components(
     Compiler compiler,
     FileCache files,
     DecodedFiles decodedFiles,
+    BackgroundDecoder decoder,
     LookupColumns lookupColumns,
     HotTables hotTables,
     Prefetcher prefetcher,
@@ -50,6 +52,7 @@ record Components(
     Database database = new Database(directory, config.threadCount(), config.memoryLimitBytes());
     FileCache files =
         new FileCache(store, directory.resolve("files"), config.diskCacheBytes(), clock);
+    DecodedFiles decodedFiles = new DecodedFiles(config.decodedFileBytes());
     LookupColumns lookupColumns = new LookupColumns();
     HotTables hotTables =
         new HotTables(database, files, lookupColumns, clock, config.hotTableBytes());
@@ -59,7 +62,8 @@ record Components(
         database,
         new Compiler(wallClock, config.pruningEnabled()),
         files,
-        new DecodedFiles(config.decodedFileBytes()),
+        decodedFiles,
+        new BackgroundDecoder(decodedFiles, database, files, config.threadCount()),
         lookupColumns,
         hotTables,
         new Prefetcher(hotTables, files, clock),

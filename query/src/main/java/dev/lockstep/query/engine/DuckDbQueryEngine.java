@@ -235,7 +235,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   /** Returns whether a prefetch, or a load of an in-memory table, is running. */
   public boolean hasBackgroundWork() {
-    return components.prefetcher().isBusy() || components.hotTables().isBusy();
+    return components.prefetcher().isBusy()
+        || components.hotTables().isBusy()
+        || components.decoder().isBusy();
   }
 
   @Override
@@ -256,5 +258,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
   @Override
   public void close() {
     components.database().close();
+    components.decoder().close();
   }
 }

@@ -19,11 +19,13 @@ import dev.lockstep.query.heap.HeapRows;
 import dev.lockstep.query.heap.HeapScan;
 import dev.lockstep.query.hot.HotTable;
 import dev.lockstep.query.hot.HotTables;
+import dev.lockstep.query.hot.LookupColumns;
 import dev.lockstep.query.scan.FileScan;
 import dev.lockstep.query.scan.ScanPlan;
 import dev.lockstep.query.scan.StreamingReader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +41,12 @@ final class ScanSources {
   /** One thread scans this many rows in about 50 ms. */
   private static final long MAX_SERIAL_ROWS = 2_000_000;
 
-  /** Passing this many values from Java to DuckDB takes about as long as opening a few files. */
-  private static final int MAX_HEAP_VALUES = 20_000;
+  /**
+   * Passing this many values from Java to DuckDB takes about as long as it takes to scan a file.
+   */
+  private static final int HEAP_VALUES_PER_FILE = 30_000;
+
+  private static final int MAX_HEAP_VALUES = 500_000;
 
   private final Components components;
   private final Execution execution;
@@ -71,10 +77,10 @@ final class ScanSources {
    */
   Function<BoundScan, String> open(Map<BoundScan, ScanPlan> plans, boolean mayRunInParallel) {
     Map<BoundScan, Supplier<String>> sources = new HashMap<>();
-    if (mayRunInParallel) {
-      openHeapScans(plans, sources);
-    }
-    openHotTables(Maps.filterKeys(plans, scan -> !sources.containsKey(scan)), sources);
+    Set<BoundScan> pendingScans = mayRunInParallel ? openHeapScans(plans, sources) : Set.of();
+    openHotTables(
+        Maps.filterKeys(plans, scan -> !sources.containsKey(scan) && !pendingScans.contains(scan)),
+        sources);
     List<BoundScan> remaining =
         plans.keySet().stream().filter(scan -> !sources.containsKey(scan)).toList();
     List<FileScan> fileScans = createFileScans(remaining, plans);
@@ -104,27 +110,56 @@ final class ScanSources {
         .toList();
   }
 
-  private void openHeapScans(
+  /** Returns the scans that can run on the heap only once their splits have been decoded. */
+  private Set<BoundScan> openHeapScans(
       Map<BoundScan, ScanPlan> plans, Map<BoundScan, Supplier<String>> sources) {
-    Map<BoundScan, ScanPlan> small = Maps.filterValues(plans, components.decodedFiles()::accepts);
+    Map<BoundScan, ScanPlan> accepted =
+        new LinkedHashMap<>(Maps.filterValues(plans, components.decodedFiles()::accepts));
+    loader.loadFooters(
+        accepted.values().stream().flatMap(plan -> plan.listFiles().stream()).toList());
+    Map<BoundScan, HeapScan> readyScans = new LinkedHashMap<>();
+    Set<BoundScan> pendingScans = new HashSet<>();
+    accepted.forEach(
+        (scan, plan) -> {
+          HeapScan heapScan = new HeapScan(plan, scan.columns(), components.decodedFiles(), loader);
+          // Without a lookup, the filter is unlikely to remove most of the rows.
+          if (!heapScan.fitsCache()
+              || (LookupColumns.findLookup(plan.filter()).isEmpty()
+                  && heapScan.countInputValues() > MAX_HEAP_VALUES)) {
+            return;
+          }
+          if (heapScan.prepareSplits(components.decoder())) {
+            readyScans.put(scan, heapScan);
+          } else {
+            pendingScans.add(scan);
+            recordCheapUse(scan);
+          }
+        });
     // One pass for all scans fetches the files of one data pack with one request.
     loader.loadUncached(
-        small.values().stream()
-            .flatMap(plan -> components.decodedFiles().listUndecodedFiles(plan).stream())
-            .toList());
-    small.forEach(
-        (scan, plan) ->
-            new HeapScan(plan, components.decodedFiles(), loader)
-                .readRows(scan.columns(), MAX_HEAP_VALUES)
+        readyScans.values().stream().flatMap(scan -> scan.listUndecodedFiles().stream()).toList());
+    readyScans.forEach(
+        (scan, heapScan) ->
+            heapScan
+                .readRows(getMaxHeapValues(requireNonNull(plans.get(scan))))
                 .ifPresent(
                     rows -> {
                       String from = rows.register(execution);
                       sources.put(scan, () -> from);
                       components.heapScanCount().increment();
-                      if (!snapshot.isProvisional()) {
-                        components.prefetcher().recordUse(scan.table(), scan.columns(), false);
-                      }
+                      recordCheapUse(scan);
                     }));
+    return pendingScans;
+  }
+
+  private static long getMaxHeapValues(ScanPlan plan) {
+    return Math.min(MAX_HEAP_VALUES, (1L + plan.rows().size()) * HEAP_VALUES_PER_FILE);
+  }
+
+  private void recordCheapUse(BoundScan scan) {
+    if (!snapshot.isProvisional()) {
+      components.prefetcher().recordUse(scan.table(), scan.columns(), false);
+    }
   }
 
   private void openHotTables(
@@ -168,12 +203,12 @@ final class ScanSources {
   private boolean openAppendedTable(BoundScan scan, Map<BoundScan, Supplier<String>> sources) {
     HotTables.Appended appended =
         components.hotTables().findAppended(scan.table(), scan.filter(), execution).orElse(null);
-    if (appended == null || !components.decodedFiles().accepts(appended.plan())) {
+    if (appended == null || !components.decodedFiles().acceptsInline(appended.plan())) {
       return false;
     }
     HeapRows rows =
-        new HeapScan(appended.plan(), components.decodedFiles(), loader)
-            .readRows(scan.columns(), MAX_HEAP_VALUES)
+        new HeapScan(appended.plan(), scan.columns(), components.decodedFiles(), loader)
+            .readRows(getMaxHeapValues(appended.plan()))
             .orElse(null);
     if (rows == null) {
       return false;

@@ -82,9 +82,10 @@ final class Session implements InternalSession {
       Table table, Collection<FileEntry> entries) {
     ScanPlan plan = ScanPlan.create(table, entries);
     // These files are about to be replaced, so their columns stay out of the shared cache.
-    return decodedFiles.accepts(plan)
-        ? new HeapScan(plan, DecodedFiles.UNCACHED, sources.getLoader())
-            .readRows(table.getSchema().columns(), MAX_HEAP_VALUES)
+    return decodedFiles.acceptsInline(plan)
+        ? new HeapScan(
+                plan, table.getSchema().columns(), DecodedFiles.UNCACHED, sources.getLoader())
+            .readRows(MAX_HEAP_VALUES)
             .map(HeapRows::toArrays)
         : Optional.empty();
   }

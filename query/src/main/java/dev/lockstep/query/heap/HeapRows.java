@@ -2,13 +2,13 @@ package dev.lockstep.query.heap;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.Lists;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.duckdb.RowSource;
 import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.query.duckdb.VectorWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class HeapRows {
   /** The driver cannot write these types to a vector, so they pass through text. */
   private static final Set<TypeKind> TEXT_KINDS =
-      Set.of(TypeKind.DECIMAL, TypeKind.UUID, TypeKind.JSON, TypeKind.BLOB);
+      Set.of(TypeKind.UUID, TypeKind.JSON, TypeKind.BLOB);
 
-  /** The selected rows of one file. */
+  /** The selected rows of one split; at least one. */
   static final class Chunk {
     private final List<ColumnVector> vectors;
     private final int[] rowIndexes;
@@ -77,11 +77,7 @@ public final class HeapRows {
             .toList();
     long rowCount = chunks.stream().mapToLong(chunk -> chunk.rowIndexes.length).sum();
     String source =
-        execution.registerRowSource(
-            new RowSource(
-                transported,
-                rowCount,
-                () -> Lists.transform(toArrays(), HeapRows::wrapRow).iterator()));
+        execution.registerRowSource(new RowSource(transported, rowCount, ChunkCursor::new));
     if (columns.stream().noneMatch(HeapRows::isText)) {
       return source;
     }
@@ -96,8 +92,55 @@ public final class HeapRows {
         .collect(joining(", ", "(SELECT ", " FROM " + source + ")"));
   }
 
-  private static List<@Nullable Object> wrapRow(@Nullable Object[] row) {
-    return Arrays.asList(row);
+  /** Fills DuckDB's vectors a column at a time. */
+  private final class ChunkCursor implements RowSource.Cursor {
+    private int chunkIndex;
+    private int position;
+
+    @Override
+    public int writeRows(List<VectorWriter> outputs, int capacity) {
+      List<Chunk> slices = new ArrayList<>();
+      int rowCount = 0;
+      while (rowCount < capacity && chunkIndex < chunks.size()) {
+        Chunk chunk = chunks.get(chunkIndex);
+        int end = Math.min(chunk.rowIndexes.length, position + capacity - rowCount);
+        slices.add(new Chunk(chunk.vectors, Arrays.copyOfRange(chunk.rowIndexes, position, end)));
+        rowCount += end - position;
+        position = end % chunk.rowIndexes.length;
+        chunkIndex += position == 0 ? 1 : 0;
+      }
+      for (int i = 0; rowCount > 0 && i < columns.size(); i++) {
+        if (columns.get(i).type().kind() == TypeKind.VARCHAR) {
+          outputs.get(i).writeTexts(collectTexts(slices, i, rowCount));
+        } else {
+          writeValues(slices, i, outputs.get(i));
+        }
+      }
+      return rowCount;
+    }
+  }
+
+  @SuppressWarnings("NullAway") // It cannot express null elements in an array of arrays.
+  private static byte[][] collectTexts(List<Chunk> slices, int columnIndex, int rowCount) {
+    byte[][] texts = new byte[rowCount][];
+    int outputIndex = 0;
+    for (Chunk slice : slices) {
+      DictionaryVector vector = (DictionaryVector) slice.vectors.get(columnIndex);
+      for (int rowIndex : slice.rowIndexes) {
+        texts[outputIndex++] = vector.getUtf8(rowIndex);
+      }
+    }
+    return texts;
+  }
+
+  private static void writeValues(List<Chunk> slices, int columnIndex, VectorWriter output) {
+    int outputIndex = 0;
+    for (Chunk slice : slices) {
+      ColumnVector vector = slice.vectors.get(columnIndex);
+      for (int rowIndex : slice.rowIndexes) {
+        output.writeValue(outputIndex++, vector.getValue(rowIndex));
+      }
+    }
   }
 
   private static boolean isText(Column column) {

@@ -52,7 +52,8 @@ public final class LookupColumns {
         .toList();
   }
 
-  private static Optional<Integer> findLookup(Filter filter) {
+  /** Returns the id of a column that {@code filter} restricts to single values. */
+  public static Optional<Integer> findLookup(Filter filter) {
     return switch (filter) {
       case Filter.And(var operands) ->
           operands.stream().flatMap(operand -> findLookup(operand).stream()).findFirst();

@@ -82,7 +82,7 @@ public final class StreamingReader implements FileScan.Reader {
     long rowCount = files.listSplits().stream().mapToLong(Split::rowCount).sum();
     String source =
         execution.registerRowSource(
-            new RowSource(transported, rowCount, () -> new BatchIterator(files, selectList)));
+            RowSource.ofRows(transported, rowCount, () -> new BatchIterator(files, selectList)));
     return "(SELECT %s, %s FROM %s)"
         .formatted(
             files.columns().stream()

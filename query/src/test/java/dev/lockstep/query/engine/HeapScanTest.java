@@ -3,10 +3,15 @@ package dev.lockstep.query.engine;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.query.QueryContext;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -104,19 +109,60 @@ class HeapScanTest extends EngineTestBase {
     openHeapEngine();
     warehouse.createTable("f.t", "n INTEGER");
     warehouse.insert(
-        "f.t", IntStream.range(0, 60_000).mapToObj(n -> row(1)).toArray(Object[][]::new));
+        "f.t", IntStream.range(0, 150_000).mapToObj(n -> row(1)).toArray(Object[][]::new));
     String sql = "SELECT sum(n) FROM f.t";
-    query(sql);
-    query(sql);
-    awaitBackgroundWork(engine);
+    // The file is decoded first, and then proves to have too many matching rows for the heap.
+    repeatQuery(sql, 4);
     warehouse.insert("f.t", row(2));
     QueryContext beforeDelete = createContext();
 
-    assertThat(query(sql)).isEqualTo("60002");
+    assertThat(query(sql)).isEqualTo("150002");
     delete("f.t", "n = 1");
     warehouse.insert("f.t", row(1));
     assertThat(query(sql)).isEqualTo("3");
-    assertThat(query(beforeDelete, sql)).isEqualTo("60002");
+    assertThat(query(beforeDelete, sql)).isEqualTo("150002");
     assertThat(engine.getMetrics().hotTableScanCount()).isEqualTo(3);
+  }
+
+  @Test
+  void mergesDecodedRowGroupsWithNewerChanges() throws InterruptedException {
+    warehouse.createTable(
+        "f.t", "tenant VARCHAR, id BIGINT, amount DECIMAL(14,2), note VARCHAR", "tenant", "id");
+    TableSchema schema = warehouse.getTable("f.t").getSchema();
+    Random random = new Random(1);
+    List<Object[]> rows =
+        IntStream.range(0, 90_000)
+            .mapToObj(
+                id ->
+                    row(
+                        "t\u00e9" + (10 + id / 7_000),
+                        (long) id,
+                        id % 9 == 0 ? null : BigDecimal.valueOf(random.nextInt(), 2),
+                        id % 7 == 0 ? null : Long.toHexString(random.nextLong())))
+            .toList();
+    DataFile file = warehouse.stageFile(schema, schema.columns(), rows, 20_000);
+    assertThat(file.location().tail()).isNotNull();
+    warehouse.write("f.t", new EntryContent.Rows(file));
+    delete("f.t", "id >= 19990 AND id < 20010");
+    warehouse.insert("f.t", row("t\u00e912", 20_500L, new BigDecimal("-0.01"), ""));
+    String sql = "FROM f.t WHERE tenant = 't\u00e912' AND id > 14500 ORDER BY id";
+    String expected = query(sql);
+    openHeapEngine();
+
+    repeatQuery(sql, 2);
+    assertThat(engine.getMetrics().heapScanCount()).isZero();
+    warehouse.store.resetCounts();
+
+    assertThat(query(sql)).isEqualTo(expected).contains("20500,-0.01,;").doesNotContain(",20000,");
+    assertThat(engine.getMetrics().heapScanCount()).isOne();
+    assertThat(engine.getMetrics().hotTableBytes()).isZero();
+    assertThat(warehouse.store.getRequestCount()).isZero();
+  }
+
+  private void repeatQuery(String sql, int count) throws InterruptedException {
+    for (int i = 0; i < count; i++) {
+      query(sql);
+      awaitBackgroundWork(engine);
+    }
   }
 }
