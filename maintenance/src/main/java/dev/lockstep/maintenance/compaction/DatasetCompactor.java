@@ -27,7 +27,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -49,9 +53,11 @@ public final class DatasetCompactor {
   private final MaintenanceDuties duties;
   private final MaintenanceMetrics metrics;
 
-  /** Leaves most cores to queries. Fair, so that no dataset starves. */
-  private final Semaphore cpuPermits =
-      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), true);
+  /**
+   * Platform threads, because a virtual thread queues behind a saturated node's requests each time
+   * it wakes, and late compaction makes those requests more expensive. See journal/overload.md.
+   */
+  private final Executor rewritePool = createRewritePool();
 
   public DatasetCompactor(
       MaintenanceContext context,
@@ -64,6 +70,20 @@ public final class DatasetCompactor {
     this.scratchDirectory = scratchDirectory;
     this.duties = duties;
     this.metrics = metrics;
+  }
+
+  private static Executor createRewritePool() {
+    int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    var pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("compaction-", 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /**
@@ -132,10 +152,14 @@ public final class DatasetCompactor {
           new Stager(
               context.store(), attempt.getStagingPrefix(), scratchDirectory, scheduler.getRandom());
       List<Change> changes =
-          scheduler
-              .mapConcurrently(plans, plan -> rewriteTable(plan, queryContext, stager))
+          plans.stream()
+              .map(
+                  plan ->
+                      CompletableFuture.supplyAsync(
+                          () -> rewriteTable(plan, queryContext, stager), rewritePool))
+              .toList()
               .stream()
-              .flatMap(List::stream)
+              .flatMap(rewrite -> scheduler.getResult(rewrite).stream())
               .toList();
       duties.offerFiles(
           Identifiers.normalize(plans.getFirst().table().getName().dataset()),
@@ -162,11 +186,8 @@ public final class DatasetCompactor {
   }
 
   private List<Change> rewriteTable(CompactionPlan plan, QueryContext queryContext, Stager stager) {
-    cpuPermits.acquireUninterruptibly();
     try (InternalSession session = engine.openSession(queryContext)) {
       return TableRewriter.rewrite(plan, queryContext.snapshot().getVersion(), session, stager);
-    } finally {
-      cpuPermits.release();
     }
   }
 }
