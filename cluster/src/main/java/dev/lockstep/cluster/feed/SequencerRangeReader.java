@@ -13,8 +13,11 @@ import java.util.function.Supplier;
  * store.
  */
 public final class SequencerRangeReader implements RangeReader {
-  /** About as long as the slowest GETs, which bounds what a stalled sequencer can add. */
-  private static final Duration TIMEOUT = Duration.ofMillis(100);
+  /**
+   * Generous, because a late response usually means that this node is short of CPU time, and a GET
+   * costs it several times as much. A stalled sequencer is detected sooner, by its silence.
+   */
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final RecentPacks localPacks;
   private final RpcClient rpcClient;
@@ -51,7 +54,7 @@ public final class SequencerRangeReader implements RangeReader {
             .setLength(length)
             .build();
     try {
-      return Optional.of(rpcClient.call(address, FeedMethods.READ_RANGE, request, TIMEOUT, TIMEOUT))
+      return Optional.of(rpcClient.call(address, FeedMethods.READ_RANGE, request, TIMEOUT, RpcClient.SUSPICION_TIMEOUT))
           .filter(bytes -> bytes.length == length);
     } catch (PeerUnavailableException e) {
       return Optional.empty();

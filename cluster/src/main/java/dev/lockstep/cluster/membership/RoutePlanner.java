@@ -27,8 +27,14 @@ final class RoutePlanner {
   /** Keeps the view within one catalog transaction. Colder datasets use plain rendezvous. */
   private static final int MAX_ROUTES = 4096;
 
-  /** Below this utilization queries rarely queue, so spreading would only add feed traffic. */
+  /**
+   * Below this utilization queries rarely queue on a large node, so spreading would only add feed
+   * traffic. Loads count only DuckDB's time, which is about a third of a node's CPU time.
+   */
   private static final double MIN_UTILIZATION_BOUND = 0.25;
+
+  /** Queries queue sooner on few cores: a node with this many gets half of that bound. */
+  private static final double HALF_BOUND_CORE_COUNT = 2;
 
   private static final double BOUND_OVER_MEAN = 1.25;
   private static final double HYSTERESIS_FACTOR = 1.5;
@@ -43,9 +49,11 @@ final class RoutePlanner {
     this.members = members;
     this.rendezvous = new Rendezvous(members);
     int totalCoreCount = members.stream().mapToInt(Member::coreCount).sum();
-    this.utilizationBound =
-        Math.max(MIN_UTILIZATION_BOUND, BOUND_OVER_MEAN * totalLoad / totalCoreCount);
     this.meanCoreCount = (double) totalCoreCount / members.size();
+    this.utilizationBound =
+        Math.max(
+            MIN_UTILIZATION_BOUND * meanCoreCount / (meanCoreCount + HALF_BOUND_CORE_COUNT),
+            BOUND_OVER_MEAN * totalLoad / totalCoreCount);
     members.forEach(member -> loadsByMember.put(member, 0.0));
   }
 
