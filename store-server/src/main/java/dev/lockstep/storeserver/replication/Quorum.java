@@ -1,11 +1,13 @@
 package dev.lockstep.storeserver.replication;
 
+import com.google.common.collect.Queues;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.storeserver.proto.ReplicaRequest;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
 import dev.lockstep.storeserver.proto.ReplicaResponse.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +15,14 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends requests to all replicas of one shard and waits for the fastest majority. */
 final class Quorum {
   private static final Logger LOG = LoggerFactory.getLogger(Quorum.class);
+  private static final Duration LAST_RESPONSE_TIMEOUT = Duration.ofMillis(100);
 
   /** The outcome of one broadcast. */
   sealed interface Result {}
@@ -47,14 +51,26 @@ final class Quorum {
     return Map.copyOf(sessionIds);
   }
 
+  int getMajoritySize() {
+    return members.size() / 2 + 1;
+  }
+
   Result broadcastRequest(ReplicaRequest.Builder request, Map<Member, Long> sessions) {
+    return broadcastRequest(request, sessions, _ -> true);
+  }
+
+  /** Also waits briefly for the last replica if the majority's responses are not conclusive. */
+  Result broadcastRequest(
+      ReplicaRequest.Builder request,
+      Map<Member, Long> sessions,
+      Predicate<List<ReplicaResponse>> isConclusive) {
     BlockingQueue<ReplicaResponse> responses = new LinkedBlockingQueue<>();
     for (Member member : members) {
       ReplicaRequest memberRequest =
           request.setShardIndex(shardIndex).setSessionId(sessions.getOrDefault(member, 0L)).build();
       Thread.startVirtualThread(() -> responses.add(sendRequest(member, memberRequest)));
     }
-    int majoritySize = members.size() / 2 + 1;
+    int majoritySize = getMajoritySize();
     List<ReplicaResponse> successes = new ArrayList<>();
     int failureCount = 0;
     while (successes.size() < majoritySize) {
@@ -66,6 +82,11 @@ final class Quorum {
         // A refusal ends the wait: the remaining replica may be frozen, and a retry is cheap.
         return new NoMajority(response.getRegister().getPromised().getRound());
       }
+    }
+    if (successes.size() + failureCount < members.size() && !isConclusive.test(successes)) {
+      List<ReplicaResponse> lateResponses = new ArrayList<>();
+      Queues.drainUninterruptibly(responses, lateResponses, 1, LAST_RESPONSE_TIMEOUT);
+      lateResponses.stream().filter(late -> late.getStatus() == Status.OK).forEach(successes::add);
     }
     return new Majority(successes);
   }

@@ -1,6 +1,8 @@
 package dev.lockstep.storeserver.replication;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Backoff;
@@ -26,6 +28,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +52,8 @@ final class ReplicatedShard implements Shard {
   private final MonotonicClock clock;
   private final InstantSource wallClock;
   private final RandomGenerator random;
+  private final Map<ByteString, CompletableFuture<ObjectVersion>> repairsByKey =
+      new ConcurrentHashMap<>();
 
   ReplicatedShard(
       Quorum quorum,
@@ -64,8 +71,22 @@ final class ReplicatedShard implements Shard {
   @Override
   public ObjectVersion readVersion(ByteString key) {
     var read = ReplicaRequest.newBuilder().setRead(ReplicaRequest.Read.newBuilder().setKey(key));
-    List<Register> registers = getRegisters(readMajority(read));
-    return isChosen(registers) ? registers.getFirst().getVersion() : repairKey(key);
+    while (true) {
+      Optional<ObjectVersion> chosen =
+          findChosenVersion(
+              readMajority(read, responses -> findChosenVersion(responses).isPresent()));
+      if (chosen.isPresent()) {
+        return chosen.get();
+      }
+      // Repairs of one key preempt each other, so many readers of a new object would never finish.
+      CompletableFuture<ObjectVersion> repair = new CompletableFuture<>();
+      CompletableFuture<ObjectVersion> earlierRepair = repairsByKey.putIfAbsent(key, repair);
+      if (earlierRepair == null) {
+        return runRepair(key, repair);
+      }
+      // It may have started before this read, so its result may be stale.
+      var _ = Futures.await(earlierRepair);
+    }
   }
 
   @Override
@@ -78,7 +99,8 @@ final class ReplicatedShard implements Shard {
   public EntryPage scanEntries(ByteString prefix, ByteString startKey, int limit) {
     var scan =
         ReplicaRequest.Scan.newBuilder().setPrefix(prefix).setStartKey(startKey).setLimit(limit);
-    List<ReplicaResponse> responses = readMajority(ReplicaRequest.newBuilder().setScan(scan));
+    List<ReplicaResponse> responses =
+        readMajority(ReplicaRequest.newBuilder().setScan(scan), _ -> true);
     MergedPages merged = MergedPages.merge(Lists.transform(responses, ReplicaResponse::getPage));
     List<ByteString> unsettledKeys =
         merged.registersByKey().entrySet().stream()
@@ -108,8 +130,26 @@ final class ReplicatedShard implements Shard {
   }
 
   /** Makes the newest version durable on a majority, so that no later read can miss it. */
-  private ObjectVersion repairKey(ByteString key) {
-    return changeRegister(key, UnaryOperator.identity(), null);
+  private ObjectVersion runRepair(ByteString key, CompletableFuture<ObjectVersion> repair) {
+    var _ =
+        repair.completeAsync(
+            () -> {
+              try {
+                return changeRegister(key, UnaryOperator.identity(), null);
+              } finally {
+                repairsByKey.remove(key);
+              }
+            },
+            Runnable::run);
+    return Futures.await(repair);
+  }
+
+  /** Returns the version that a majority has accepted with one ballot, if there is one. */
+  private Optional<ObjectVersion> findChosenVersion(List<ReplicaResponse> responses) {
+    return Multimaps.index(getRegisters(responses), Register::getAccepted).asMap().values().stream()
+        .filter(registers -> registers.size() >= quorum.getMajoritySize())
+        .findAny()
+        .map(registers -> Iterables.getLast(registers).getVersion());
   }
 
   private ObjectVersion changeRegister(
@@ -164,10 +204,11 @@ final class ReplicatedShard implements Shard {
     return quorum.broadcastRequest(ReplicaRequest.newBuilder().setAccept(accept), sessions);
   }
 
-  private List<ReplicaResponse> readMajority(ReplicaRequest.Builder request) {
+  private List<ReplicaResponse> readMajority(
+      ReplicaRequest.Builder request, Predicate<List<ReplicaResponse>> isConclusive) {
     long startNanos = clock.getNanos();
     for (int attemptCount = 1; ; attemptCount++) {
-      if (quorum.broadcastRequest(request, Map.of())
+      if (quorum.broadcastRequest(request, Map.of(), isConclusive)
           instanceof Majority(List<ReplicaResponse> responses)) {
         return responses;
       }

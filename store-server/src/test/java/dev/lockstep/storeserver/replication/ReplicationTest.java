@@ -112,6 +112,45 @@ class ReplicationTest {
   }
 
   @Test
+  void sharesOneRepairAmongTheReadersOfAKey() throws IOException {
+    int readerCount = 50;
+    network = new FaultyNetwork(directory, MEMBER_COUNT, 4);
+    network.setInterceptor(
+        (target, request, delivery) -> {
+          if (request.hasRepair() || target == THIRD) {
+            throw new IOException("injected loss");
+          }
+          return delivery.deliver();
+        });
+    assertThat(swapCounter(COORDINATOR, "", 1)).isTrue();
+    CountDownLatch pendingReads = new CountDownLatch(readerCount);
+    AtomicLong prepareCount = new AtomicLong();
+    network.setInterceptor(
+        (target, request, delivery) -> {
+          if (request.hasRepair() || target == SECOND) {
+            throw new IOException("injected loss");
+          }
+          if (request.hasPrepare() && target == FIRST) {
+            prepareCount.incrementAndGet();
+            awaitUninterruptibly(pendingReads);
+          }
+          ReplicaResponse response = delivery.deliver();
+          if (request.hasRead() && target == THIRD) {
+            pendingReads.countDown();
+          }
+          return response;
+        });
+
+    List<Future<Long>> reads =
+        IntStream.range(0, readerCount)
+            .mapToObj(_ -> runAsync(() -> getCounter(readVersion(COORDINATOR))))
+            .toList();
+
+    assertThat(reads).allSatisfy(read -> assertThat(Futures.await(read)).isEqualTo(1));
+    assertThat(prepareCount.get()).isLessThan(readerCount / 2);
+  }
+
+  @Test
   void repairsAMemberThatMissedWritesWithoutRestarting() throws IOException {
     network = new FaultyNetwork(directory, MEMBER_COUNT, 3);
     isolateMember(THIRD);
