@@ -13,8 +13,10 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -26,6 +28,9 @@ import java.util.function.Supplier;
  */
 public final class FilePusher {
   private static final int MAX_FILE_BYTES = 512 << 10;
+
+  /** A slow owner must not delay compaction, because a longer backlog slows all owners down. */
+  private static final Duration MAX_PRELOAD_WAIT = Duration.ofMillis(500);
 
   private final Supplier<ClusterView> view;
   private final Pusher pusher;
@@ -72,7 +77,7 @@ public final class FilePusher {
 
   /**
    * Has the owners fetch those of the stored {@code files} that {@link #pushFiles} cannot deliver,
-   * and waits until they have, or for the timeout of a push.
+   * and waits until they have, or for {@link #MAX_PRELOAD_WAIT}.
    */
   public void preloadFiles(TableName table, List<DataFile> files) {
     PreloadFilesRequest request =
@@ -90,7 +95,12 @@ public final class FilePusher {
             .build();
     if (request.getFilesCount() > 0) {
       view.get().getOwners(table.dataset()).stream()
-          .map(owner -> pusher.pushMessage(owner, FeedMethods.PRELOAD_FILES, request))
+          .map(
+              owner ->
+                  pusher
+                      .pushMessage(owner, FeedMethods.PRELOAD_FILES, request)
+                      .copy()
+                      .completeOnTimeout(false, MAX_PRELOAD_WAIT.toNanos(), TimeUnit.NANOSECONDS))
           .toList()
           .forEach(Futures::await);
     }

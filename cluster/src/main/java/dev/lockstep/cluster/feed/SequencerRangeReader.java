@@ -54,7 +54,9 @@ public final class SequencerRangeReader implements RangeReader {
             .setLength(length)
             .build();
     try {
-      return Optional.of(rpcClient.call(address, FeedMethods.READ_RANGE, request, TIMEOUT, RpcClient.SUSPICION_TIMEOUT))
+      return Optional.of(
+              rpcClient.call(
+                  address, FeedMethods.READ_RANGE, request, TIMEOUT, RpcClient.SUSPICION_TIMEOUT))
           .filter(bytes -> bytes.length == length);
     } catch (PeerUnavailableException e) {
       return Optional.empty();

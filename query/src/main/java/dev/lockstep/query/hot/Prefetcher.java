@@ -49,6 +49,14 @@ public final class Prefetcher {
   private static final int LAZY_BATCH_COMMITS = HotTables.MAX_COMMITS_PER_READ / 2;
   private static final int MAX_FILES_PER_TABLE = 256;
 
+  /**
+   * Finding a table's new files visits all of its packed entries. A busy table does that less often
+   * than it commits; until then, its queries read the copies that writers pushed.
+   */
+  private static final Duration MIN_LISTING_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int MAX_BACKLOG_FOR_EAGER_LISTING = 8;
+
   /** A recently queried table. */
   private static final class Watch {
     volatile long lastUseNanos;
@@ -56,8 +64,12 @@ public final class Prefetcher {
     final AtomicBoolean queried = new AtomicBoolean();
     final AtomicInteger queriedIntervalCount = new AtomicInteger();
     volatile long fetchedVersion;
+    volatile long listedVersion;
+    volatile long lastListingNanos;
 
-    Watch(long fetchedVersion) {
+    Watch(long fetchedVersion, long lastListingNanos) {
+      this.listedVersion = fetchedVersion;
+      this.lastListingNanos = lastListingNanos;
       this.fetchedVersion = fetchedVersion;
     }
   }
@@ -93,7 +105,8 @@ public final class Prefetcher {
   public void recordUse(Table table, List<Column> columns, boolean needsMemory) {
     Feed feed = feeds.get(Identifiers.normalize(table.getName().dataset()), _ -> new Feed());
     Watch watch =
-        feed.watches.computeIfAbsent(table.getName(), _ -> new Watch(table.getContentVersion()));
+        feed.watches.computeIfAbsent(
+            table.getName(), _ -> new Watch(table.getContentVersion(), clock.getNanos()));
     watch.lastUseNanos = clock.getNanos();
     columns.forEach(column -> watch.columnIds.add(column.id()));
     watch.columnIds.addAll(table.getSchema().primaryKey());
@@ -180,7 +193,12 @@ public final class Prefetcher {
       }
       long previousVersion = watch.fetchedVersion;
       watch.fetchedVersion = snapshot.getVersion();
-      splits.addAll(listNewPackedFiles(table, previousVersion, loader));
+      if (table.getBacklog() <= MAX_BACKLOG_FOR_EAGER_LISTING
+          || clock.hasElapsed(watch.lastListingNanos, MIN_LISTING_INTERVAL)) {
+        splits.addAll(listNewPackedFiles(table, watch.listedVersion, loader));
+        watch.listedVersion = snapshot.getVersion();
+        watch.lastListingNanos = clock.getNanos();
+      }
       if (table.getContentVersion() <= previousVersion) {
         continue;
       }
