@@ -2,11 +2,17 @@ package dev.lockstep.format;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /** CRC32C checksums, which every reference in the format carries. */
 public final class Checksums {
+  private static final int FILE_BUFFER_BYTES = 64 << 10;
+
   private Checksums() {}
 
   public static int compute(byte[] bytes) {
@@ -17,6 +23,17 @@ public final class Checksums {
   public static int compute(ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes.duplicate());
+    return (int) checksum.getValue();
+  }
+
+  public static int computeForFile(Path file) throws IOException {
+    CRC32C checksum = new CRC32C();
+    byte[] buffer = new byte[FILE_BUFFER_BYTES];
+    try (InputStream input = Files.newInputStream(file)) {
+      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+        checksum.update(buffer, 0, length);
+      }
+    }
     return (int) checksum.getValue();
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
@@ -79,7 +80,12 @@ public interface InternalSession extends AutoCloseable {
    * Writes the result of {@code sql}, in its order, to a zstd Parquet file with field ids. The
    * result must have the physical names of {@code columns}. The file is deleted with the session.
    */
-  ParquetOutput copyToParquet(String sql, List<Column> columns, int rowGroupRowCount);
+  ParquetOutput copyToParquet(
+      String sql, List<Column> columns, int rowGroupRowCount, boolean usesDictionaries);
+
+  default ParquetOutput copyToParquet(String sql, List<Column> columns, int rowGroupRowCount) {
+    return copyToParquet(sql, columns, rowGroupRowCount, /* usesDictionaries= */ true);
+  }
 
   /**
    * Runs later statements on several threads. They can read local files, but no relation that this
@@ -94,5 +100,5 @@ public interface InternalSession extends AutoCloseable {
   void close();
 
   /** A local Parquet file. */
-  record ParquetOutput(Path file, long rowCount) {}
+  record ParquetOutput(LocalFile file, long rowCount) {}
 }

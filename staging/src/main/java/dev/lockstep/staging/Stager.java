@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.KeyHashes;
@@ -29,6 +30,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,7 +122,7 @@ public final class Stager {
           Futures.await(uploads.get(uploads.size() - MAX_CONCURRENT_UPLOADS));
         }
         ParquetEncoder encoder = new ParquetEncoder(schema.columns());
-        Path file = writeScratchFile(rowGroups, encoder);
+        LocalFile file = writeScratchFile(rowGroups, encoder);
         uploads.add(uploader.submit(() -> describeFile(schema, encoder, moveFile(file))));
       }
     }
@@ -128,16 +131,17 @@ public final class Stager {
         .toList();
   }
 
-  private Path writeScratchFile(ColumnPipeline rowGroups, ParquetEncoder encoder)
+  private LocalFile writeScratchFile(ColumnPipeline rowGroups, ParquetEncoder encoder)
       throws IOException {
     Path file = createScratchFile();
-    try (OutputStream output = Files.newOutputStream(file)) {
+    CRC32C checksum = new CRC32C();
+    try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(file), checksum)) {
       do {
         rowGroups.writeRowGroup(encoder);
         encoder.drainTo(output);
       } while (encoder.getSize() < TARGET_FILE_BYTES && rowGroups.hasRowGroup());
       output.write(encoder.finish());
-      return file;
+      return new LocalFile(file, (int) checksum.getValue());
     } catch (IOException | RuntimeException e) {
       Files.delete(file);
       throw e;
@@ -148,17 +152,17 @@ public final class Stager {
     return Files.createTempFile(scratchDirectory, "lockstep-staging-", ".parquet");
   }
 
-  private FileLocation moveFile(Path file) throws IOException {
+  private FileLocation moveFile(LocalFile file) throws IOException {
     try {
       return packOrUploadFile(file);
     } finally {
-      Files.delete(file);
+      Files.delete(file.path());
     }
   }
 
-  private FileLocation packOrUploadFile(Path file) throws IOException {
-    return Files.size(file) <= ParquetTail.MAX_WHOLE_FILE_BYTES
-        ? addFile(Files.readAllBytes(file))
+  private FileLocation packOrUploadFile(LocalFile file) throws IOException {
+    return Files.size(file.path()) <= ParquetTail.MAX_WHOLE_FILE_BYTES
+        ? addFile(file.readContent())
         : uploadFile(file);
   }
 
@@ -215,7 +219,7 @@ public final class Stager {
    *
    * @throws InvalidInputException if a NOT NULL column of the file holds a NULL
    */
-  public StagedFile adoptFile(TableSchema schema, Path file) {
+  public StagedFile adoptFile(TableSchema schema, LocalFile file) {
     return adoptFile(schema, file, true);
   }
 
@@ -223,13 +227,15 @@ public final class Stager {
    * Like {@link #adoptFile}, but the file gets its own object, whose lifetime no other file
    * extends.
    */
-  public StagedFile adoptStandaloneFile(TableSchema schema, Path file) {
+  public StagedFile adoptStandaloneFile(TableSchema schema, LocalFile file) {
     return adoptFile(schema, file, false);
   }
 
-  private StagedFile adoptFile(TableSchema schema, Path file, boolean mayPack) {
+  private StagedFile adoptFile(TableSchema schema, LocalFile file, boolean mayPack) {
     try {
-      AdoptedFile adopted = AdoptedFile.inspect(schema, file);
+      // Checked first for a clear error, and again on the bytes that are stored.
+      file.verifyContent();
+      AdoptedFile adopted = AdoptedFile.inspect(schema, file.path());
       FileLocation location = mayPack ? packOrUploadFile(file) : uploadFile(file);
       return new StagedFile(
           new DataFile(
@@ -241,7 +247,7 @@ public final class Stager {
               adopted.bounds()),
           adopted.keyHashes());
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot stage " + file, e);
+      throw new UncheckedIOException("cannot stage " + file.path(), e);
     }
   }
 
@@ -282,7 +288,7 @@ public final class Stager {
     try {
       Path file = createScratchFile();
       try {
-        return uploadFile(Files.write(file, content));
+        return uploadFile(LocalFile.write(file, content));
       } finally {
         Files.delete(file);
       }
@@ -291,9 +297,11 @@ public final class Stager {
     }
   }
 
-  private FileLocation uploadFile(Path file) throws IOException {
+  private FileLocation uploadFile(LocalFile file) throws IOException {
     FileLocation location = ParquetTail.seal(file, generateFileKey());
-    store.putFileIfAbsent(location.objectKey(), file);
+    store.putFileIfAbsent(location.objectKey(), file.path());
+    // The upload read the file once more.
+    new LocalFile(file.path(), location.checksum()).verifyContent();
     return location;
   }
 

@@ -48,7 +48,7 @@ class ParquetRoundTripTest extends StagingTestBase {
       Path file = downloadFile(staged);
       assertSameRows(duckDb.readRows(file, SCHEMA), rows);
       assertBoundsCoverRows(staged.file().bounds(), SCHEMA, rows);
-      assertBoundsCoverRows(stager.adoptFile(SCHEMA, file).file().bounds(), SCHEMA, rows);
+      assertBoundsCoverRows(adoptFile(SCHEMA, file).file().bounds(), SCHEMA, rows);
     }
   }
 
@@ -152,6 +152,6 @@ class ParquetRoundTripTest extends StagingTestBase {
     decoded.forEach(
         row -> row[1] = row[1] instanceof Integer smallInt ? smallInt.shortValue() : null);
     assertSameRows(decoded, expected);
-    assertBoundsCoverRows(stager.adoptFile(SCHEMA, file).file().bounds(), SCHEMA, expected);
+    assertBoundsCoverRows(adoptFile(SCHEMA, file).file().bounds(), SCHEMA, expected);
   }
 }

@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.Checksums;
 import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.staging.parquet.ParquetEncoder;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -161,7 +169,7 @@ class StagerTest extends StagingTestBase {
         duckDb.writeParquet(
             directory.resolve("keys.parquet"), "SELECT 7::SMALLINT AS c1, 'é' AS c2", "");
 
-    StagedFile adopted = stager.adoptFile(schema, file);
+    StagedFile adopted = adoptFile(schema, file);
 
     assertThat(adopted.file().columnIds()).containsExactly(1, 2);
     assertThat(adopted.keyHashes())
@@ -178,18 +186,59 @@ class StagerTest extends StagingTestBase {
     String query = "SELECT unnest(['-infinity', 'infinity']::TIMESTAMP[]) AS c1";
 
     assertThat(
-            stager
-                .adoptFile(
-                    schema, duckDb.writeParquet(directory.resolve("a"), query + " LIMIT 0", ""))
+            adoptFile(schema, duckDb.writeParquet(directory.resolve("a"), query + " LIMIT 0", ""))
                 .file()
                 .rowCount())
         .isZero();
     assertThat(
-            stager
-                .adoptFile(schema, duckDb.writeParquet(directory.resolve("b"), query, ""))
+            adoptFile(schema, duckDb.writeParquet(directory.resolve("b"), query, ""))
                 .file()
                 .rowCount())
         .isEqualTo(2);
+  }
+
+  @Test
+  void refusesFileThatWasDamagedAfterItWasWritten() throws Exception {
+    LocalFile file = writeHashes(10);
+    flipBit(file.path());
+
+    assertThatThrownBy(() -> stager.adoptFile(KEYED, file))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+        .hasMessageContaining("damaged on the local disk");
+    assertThat(stager.getPackedFiles()).isEmpty();
+  }
+
+  @Test
+  void refusesFileThatIsDamagedDuringItsUpload() throws Exception {
+    ObjectStore damaging =
+        new ForwardingObjectStore(store) {
+          @Override
+          public void putFileIfAbsent(String key, Path file) {
+            flipBit(file);
+            super.putFileIfAbsent(key, file);
+          }
+        };
+    stager = new Stager(damaging, PREFIX, directory, new Random(1));
+    LocalFile file = writeHashes(500_000);
+
+    assertThatThrownBy(() -> stager.adoptFile(KEYED, file))
+        .hasMessageContaining("damaged on the local disk");
+  }
+
+  private LocalFile writeHashes(int rowCount) throws Exception {
+    String query = "SELECT range AS c1, md5(range::VARCHAR) AS c2 FROM range(" + rowCount + ")";
+    Path file = duckDb.writeParquet(directory.resolve("hashes.parquet"), query, "");
+    return new LocalFile(file, Checksums.computeForFile(file));
+  }
+
+  private static void flipBit(Path file) {
+    try {
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 4] ^= 1;
+      Files.write(file, content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
@@ -198,7 +247,6 @@ class StagerTest extends StagingTestBase {
         duckDb.writeParquet(
             directory.resolve("nulls.parquet"), "SELECT unnest([1, NULL]::BIGINT[]) AS c1", "");
 
-    assertThatThrownBy(() -> stager.adoptFile(KEYED, file))
-        .hasMessageContaining("'n1' is NOT NULL");
+    assertThatThrownBy(() -> adoptFile(KEYED, file)).hasMessageContaining("'n1' is NOT NULL");
   }
 }

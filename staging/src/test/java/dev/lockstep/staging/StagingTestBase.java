@@ -3,6 +3,7 @@ package dev.lockstep.staging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.format.Checksums;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
@@ -86,5 +87,9 @@ abstract class StagingTestBase {
         assertThat(actual.get(i)).as("row %d", i).isEqualTo(expected.get(i));
       }
     }
+  }
+
+  StagedFile adoptFile(TableSchema schema, Path file) throws IOException {
+    return stager.adoptFile(schema, new LocalFile(file, Checksums.computeForFile(file)));
   }
 }

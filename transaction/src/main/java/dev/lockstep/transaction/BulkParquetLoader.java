@@ -1,6 +1,7 @@
 package dev.lockstep.transaction;
 
 import dev.lockstep.common.Futures;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.query.InternalSession;
@@ -40,7 +41,7 @@ final class BulkParquetLoader {
       List<Future<StagedFile>> uploads = new ArrayList<>();
       for (long start = 0; start < input.rowCount(); start += TableSession.MAX_FILE_ROW_COUNT) {
         String sql = "FROM " + renderRange(copy, input, schema, start);
-        Path output =
+        LocalFile output =
             session.copyToParquet(sql, schema.columns(), TableSession.ROW_GROUP_ROW_COUNT).file();
         // One upload overlaps the next conversion. More would let converted files fill the disk.
         if (!uploads.isEmpty()) {
@@ -54,10 +55,10 @@ final class BulkParquetLoader {
     }
   }
 
-  private static StagedFile moveToStore(Stager stager, TableSchema schema, Path file)
+  private static StagedFile moveToStore(Stager stager, TableSchema schema, LocalFile file)
       throws IOException {
     StagedFile staged = stager.adoptFile(schema, file);
-    Files.delete(file);
+    Files.delete(file.path());
     return staged;
   }
 

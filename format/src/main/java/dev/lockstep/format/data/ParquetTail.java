@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
@@ -40,30 +39,34 @@ public final class ParquetTail {
 
   /**
    * Adds block checksums to {@code file} if it is large, and returns its location as a standalone
-   * object.
+   * object. Throws {@code UNAVAILABLE} if the bytes that it reads are not those that were written.
    */
-  public static FileLocation seal(Path file, String objectKey) throws IOException {
-    if (Files.size(file) <= MAX_WHOLE_FILE_BYTES) {
-      byte[] content = Files.readAllBytes(file);
-      return new FileLocation(objectKey, 0, content.length, Checksums.compute(content), null);
+  public static FileLocation seal(LocalFile file, String objectKey) throws IOException {
+    if (Files.size(file.path()) <= MAX_WHOLE_FILE_BYTES) {
+      byte[] content = file.readContent();
+      return new FileLocation(objectKey, 0, content.length, file.checksum(), null);
     }
-    try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+    try (RandomAccessFile output = new RandomAccessFile(file.path().toFile(), "rw")) {
       output.seek(output.length() - FOOTER_SUFFIX_BYTES);
       int footerLength = Integer.reverseBytes(output.readInt()) + FOOTER_SUFFIX_BYTES;
       long bodyLength = output.length() - footerLength;
       int blockCount = Math.toIntExact(Math.ceilDiv(bodyLength, BLOCK_BYTES));
       ByteBuffer tail = ByteBuffer.allocate(blockCount * Integer.BYTES + footerLength);
       CRC32C fileChecksum = new CRC32C();
+      CRC32C originalChecksum = new CRC32C();
       byte[] block = new byte[BLOCK_BYTES];
       output.seek(0);
       for (long offset = 0; offset < bodyLength; offset += BLOCK_BYTES) {
         int length = (int) Math.min(BLOCK_BYTES, bodyLength - offset);
         output.readFully(block, 0, length);
         fileChecksum.update(block, 0, length);
+        originalChecksum.update(block, 0, length);
         tail.putInt(Checksums.compute(ByteBuffer.wrap(block, 0, length)));
       }
       byte[] tailBytes = tail.array();
       output.readFully(tailBytes, tail.position(), footerLength);
+      originalChecksum.update(tailBytes, tail.position(), footerLength);
+      file.verifyChecksum((int) originalChecksum.getValue());
       output.seek(bodyLength);
       output.write(tailBytes);
       fileChecksum.update(tailBytes);

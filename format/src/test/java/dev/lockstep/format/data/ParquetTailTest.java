@@ -23,7 +23,8 @@ class ParquetTailTest {
     ByteBuffer.wrap(original).order(ByteOrder.LITTLE_ENDIAN).putInt(original.length - 8, 500);
     Path file = Files.write(directory.resolve("file"), original);
 
-    FileLocation location = ParquetTail.seal(file, "data/file.parquet");
+    FileLocation location =
+        ParquetTail.seal(new LocalFile(file, Checksums.computeForFile(file)), "data/file.parquet");
 
     byte[] sealed = Files.readAllBytes(file);
     assertThat(location.checksum()).isEqualTo(Checksums.compute(sealed));

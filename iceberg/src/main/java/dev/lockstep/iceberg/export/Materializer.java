@@ -1,10 +1,10 @@
 package dev.lockstep.iceberg.export;
 
-import static java.util.stream.Collectors.joining;
-
+import com.google.common.collect.ImmutableSet;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import dev.lockstep.format.data.ExportPrefix;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
@@ -62,14 +62,20 @@ final class Materializer {
         return Optional.empty();
       }
       String key = prefix.getKey(UUID.randomUUID() + ".parquet");
-      Path file = output.file();
-      DataFile description = describeFile(key, file, schema, columns);
-      if (hidesNegativeZero(schema, description, file)) {
+      LocalFile file = output.file();
+      DataFile description = describeFile(key, file.path(), schema, columns);
+      if (hidesNegativeZero(schema, description, file.path())) {
         file = copyWithoutDictionaries(session, file, columns);
-        description = describeFile(key, file, schema, columns);
+        description = describeFile(key, file.path(), schema, columns);
       }
-      store.putFileIfAbsent(key, file);
+      store.putFileIfAbsent(key, file.path());
+      // Last, so that they cover every read of the files.
+      for (LocalFile readFile : ImmutableSet.of(output.file(), file)) {
+        readFile.verifyContent();
+      }
       return Optional.of(description);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read a file that was written for export", e);
     } finally {
       permits.release();
     }
@@ -89,21 +95,14 @@ final class Materializer {
   }
 
   /** DuckDB cannot turn dictionaries off for one column. It writes no Bloom filter without one. */
-  private static Path copyWithoutDictionaries(
-      InternalSession session, Path file, List<Column> columns) {
-    Path copy = session.createTemporaryPath();
-    session.execute(
-        """
-        COPY (FROM read_parquet(%s, hive_partitioning = false)) TO %s \
-        (FORMAT parquet, COMPRESSION zstd, DICTIONARY_SIZE_LIMIT 0, FIELD_IDS {%s})\
-        """
-            .formatted(
-                SqlLiterals.quote(file.toString()),
-                SqlLiterals.quote(copy.toString()),
-                columns.stream()
-                    .map(column -> column.getPhysicalName() + ": " + column.id())
-                    .collect(joining(", "))));
-    return copy;
+  private static LocalFile copyWithoutDictionaries(
+      InternalSession session, LocalFile file, List<Column> columns) {
+    String sql =
+        "FROM read_parquet(%s, hive_partitioning = false)"
+            .formatted(SqlLiterals.quote(file.path().toString()));
+    return session
+        .copyToParquet(sql, columns, ROW_GROUP_ROW_COUNT, /* usesDictionaries= */ false)
+        .file();
   }
 
   private static DataFile describeFile(

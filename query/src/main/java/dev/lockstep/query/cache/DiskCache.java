@@ -1,16 +1,13 @@
 package dev.lockstep.query.cache;
 
-import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.Checksums;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -18,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -33,20 +29,14 @@ import org.slf4j.LoggerFactory;
 final class DiskCache<K> {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
 
-  /** The checksum of a file up to this size costs less than its scan, so every pin verifies it. */
-  private static final long MAX_ALWAYS_VERIFIED_BYTES = 1 << 20;
-
-  /** A larger file's size and modification time are always checked, its checksum this often. */
-  static final Duration VERIFICATION_INTERVAL = Duration.ofMinutes(1);
-
   /** Set on every file, so that a write within the same clock tick changes the time too. */
   private static final FileTime MODIFIED_TIME = FileTime.fromMillis(0);
 
   /** Writes the content of an entry. */
   @FunctionalInterface
   interface Writer {
-    /** Returns the CRC32C of the content, if it is known without reading the file. */
-    OptionalInt write(Path file) throws IOException;
+    /** Returns the CRC32C that the file must have. */
+    int write(Path file) throws IOException;
   }
 
   /** A file of the cache. */
@@ -56,7 +46,6 @@ final class DiskCache<K> {
     private final long size;
     private final Set<Integer> columnIds;
     private final int checksum;
-    private volatile long verifiedNanos = clock.getNanos();
     private int pinCount = 1; // Guarded by the cache.
 
     private Entry(K key, Path path, long size, Set<Integer> columnIds, int checksum) {
@@ -77,8 +66,7 @@ final class DiskCache<K> {
         BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
         if (attributes.size() == size
             && attributes.lastModifiedTime().equals(MODIFIED_TIME)
-            && (!readContent || computeChecksum(path) == checksum)) {
-          verifiedNanos = readContent ? clock.getNanos() : verifiedNanos;
+            && (!readContent || Checksums.computeForFile(path) == checksum)) {
           return true;
         }
         LOG.warn("Cache file {} of {} has changed and is discarded", path, key);
@@ -108,7 +96,6 @@ final class DiskCache<K> {
 
   private final Path directory;
   private final long capacityBytes;
-  private final MonotonicClock clock;
   private final AtomicLong lastFileNumber = new AtomicLong();
 
   // Guarded by this. Both sizes include entries that are being written or were replaced.
@@ -116,10 +103,9 @@ final class DiskCache<K> {
   private long usedBytes;
   private long pinnedBytes;
 
-  DiskCache(Path directory, long capacityBytes, MonotonicClock clock) {
+  DiskCache(Path directory, long capacityBytes) {
     this.directory = directory;
     this.capacityBytes = capacityBytes;
-    this.clock = clock;
   }
 
   synchronized long getUsedBytes() {
@@ -146,9 +132,7 @@ final class DiskCache<K> {
       }
       pinnedBytes += entry.pinCount++ == 0 ? entry.size : 0;
     }
-    if (entry.verify(
-        entry.size <= MAX_ALWAYS_VERIFIED_BYTES
-            || clock.hasElapsed(entry.verifiedNanos, VERIFICATION_INTERVAL))) {
+    if (entry.verify(/* readContent= */ true)) {
       return Optional.of(entry);
     }
     entry.unpin();
@@ -184,10 +168,9 @@ final class DiskCache<K> {
     Path path = directory.resolve(lastFileNumber.incrementAndGet() + ".parquet");
     Entry entry;
     try {
-      OptionalInt expectedChecksum = writer.write(path);
+      int checksum = writer.write(path);
       Files.setLastModifiedTime(path, MODIFIED_TIME);
-      int checksum = computeChecksum(path);
-      if (checksum != expectedChecksum.orElse(checksum)) {
+      if (Checksums.computeForFile(path) != checksum) {
         throw new IOException(path + " does not have the content that was written");
       }
       entry = new Entry(key, path, size, columnIds, checksum);
@@ -234,10 +217,6 @@ final class DiskCache<K> {
       }
     }
     return evicted;
-  }
-
-  private static int computeChecksum(Path file) throws IOException {
-    return MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt();
   }
 
   private static void deleteFile(Path file) {

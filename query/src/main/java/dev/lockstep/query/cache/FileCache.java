@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
-import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -57,10 +56,10 @@ public final class FileCache {
   final FetchCounters totals = new FetchCounters(null);
 
   /** {@code directory} must exist and be empty. */
-  public FileCache(ObjectStore store, Path directory, long capacityBytes, MonotonicClock clock) {
+  public FileCache(ObjectStore store, Path directory, long capacityBytes) {
     this.store = store;
     this.capacityBytes = capacityBytes;
-    this.disk = new DiskCache<>(directory, capacityBytes, clock);
+    this.disk = new DiskCache<>(directory, capacityBytes);
   }
 
   public void offer(FileLocation location, byte[] content) {

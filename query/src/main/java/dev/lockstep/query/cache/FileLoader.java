@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -18,10 +19,8 @@ import dev.lockstep.query.duckdb.Execution;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -29,7 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -129,6 +127,9 @@ public final class FileLoader {
 
   /** Makes {@link #getPath} valid for all of {@code splits}. */
   public void load(Collection<Split> splits) {
+    // A pin verifies the checksum of the whole entry.
+    runConcurrently(
+        splits.stream().filter(split -> !split.isWholeFile()).toList(), this::pinIfPresent);
     Map<Object, List<Split>> missingByRequest = new HashMap<>();
     for (Split split : splits) {
       if (!pinIfPresent(split)) {
@@ -192,6 +193,7 @@ public final class FileLoader {
     return pinnedEntries.values().removeIf(entry -> !entry.verify(true));
   }
 
+  @CanIgnoreReturnValue
   private boolean pinIfPresent(Split split) {
     if (pinnedEntries.containsKey(new SplitColumns(split))) {
       return true;
@@ -272,7 +274,7 @@ public final class FileLoader {
         content.length,
         path -> {
           Files.write(path, content);
-          return OptionalInt.of(location.checksum());
+          return location.checksum();
         });
   }
 
@@ -289,16 +291,13 @@ public final class FileLoader {
             first.getKey(),
             columnIds,
             projection.getSize(),
-            path -> {
-              writeProjection(first.file().location(), footer.getTail(), projection, path);
-              return OptionalInt.empty();
-            });
+            path -> writeProjection(first.file().location(), footer.getTail(), projection, path));
     keepPinned(first, entry);
     splits.forEach(split -> pinnedEntries.put(new SplitColumns(split), entry));
     counters.add(0, 1, 0);
   }
 
-  private void writeProjection(
+  private int writeProjection(
       FileLocation location, ParquetTail tail, LargeFile.Projection projection, Path path)
       throws IOException {
     List<ByteRange> blocks =
@@ -309,13 +308,10 @@ public final class FileLoader {
         ByteRange.coalesce(blocks, Long.MAX_VALUE).stream()
             .flatMap(range -> range.divide(FileCache.MAX_REQUEST_BYTES))
             .toList();
-    try (FileChannel output =
-        FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      writeFully(output, ByteBuffer.wrap(LargeFile.MAGIC), 0);
-      writeFully(
-          output,
-          projection.suffix().duplicate(),
-          projection.getSize() - projection.suffix().remaining());
+    try (PartWriter output = new PartWriter(path)) {
+      output.writePart(ByteBuffer.wrap(LargeFile.MAGIC), 0);
+      output.writePart(
+          projection.suffix().duplicate(), projection.getSize() - projection.suffix().remaining());
       runConcurrently(
           requests,
           request ->
@@ -327,6 +323,7 @@ public final class FileLoader {
                     copyChunks(projection.chunks(), request, bytes, output);
                     return true;
                   }));
+      return output.computeChecksum();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -334,28 +331,17 @@ public final class FileLoader {
 
   /** Writes the parts of {@code chunks} that lie in {@code request} to their new positions. */
   private static void copyChunks(
-      List<ByteRange> chunks, ByteRange request, byte[] bytes, FileChannel output) {
+      List<ByteRange> chunks, ByteRange request, byte[] bytes, PartWriter output) {
     long position = LargeFile.MAGIC.length;
     for (ByteRange chunk : chunks) {
       long start = Math.max(chunk.start(), request.start());
       long end = Math.min(chunk.end(), request.end());
       if (start < end) {
-        writeFully(
-            output,
+        output.writePart(
             ByteBuffer.wrap(bytes, (int) (start - request.start()), (int) (end - start)),
             position + start - chunk.start());
       }
       position += chunk.getLength();
-    }
-  }
-
-  private static void writeFully(FileChannel output, ByteBuffer bytes, long position) {
-    try {
-      for (long next = position; bytes.hasRemaining(); ) {
-        next += output.write(bytes, next);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

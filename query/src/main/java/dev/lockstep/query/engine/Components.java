@@ -50,8 +50,7 @@ record Components(
       MonotonicClock clock,
       InstantSource wallClock) {
     Database database = new Database(directory, config.threadCount(), config.memoryLimitBytes());
-    FileCache files =
-        new FileCache(store, directory.resolve("files"), config.diskCacheBytes(), clock);
+    FileCache files = new FileCache(store, directory.resolve("files"), config.diskCacheBytes());
     DecodedFiles decodedFiles = new DecodedFiles(config.decodedFileBytes());
     LookupColumns lookupColumns = new LookupColumns();
     HotTables hotTables =

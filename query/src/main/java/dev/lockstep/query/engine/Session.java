@@ -18,7 +18,9 @@ import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.cache.FetchCounters;
+import dev.lockstep.query.duckdb.ChecksummedOutput;
 import dev.lockstep.query.duckdb.Execution;
+import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.query.heap.DecodedFiles;
 import dev.lockstep.query.heap.HeapRows;
@@ -182,10 +184,11 @@ final class Session implements InternalSession {
   }
 
   @Override
-  public ParquetOutput copyToParquet(String sql, List<Column> columns, int rowGroupRowCount) {
-    Path file = createTemporaryPath();
+  public ParquetOutput copyToParquet(
+      String sql, List<Column> columns, int rowGroupRowCount, boolean usesDictionaries) {
+    Path pipe = createTemporaryPath();
     String copy =
-        "COPY (SELECT %s FROM (%s)) TO %s (FORMAT parquet, COMPRESSION zstd, ROW_GROUP_SIZE %d, FIELD_IDS {%s})"
+        "COPY (SELECT %s FROM (%s)) TO %s (FORMAT parquet, USE_TMP_FILE false, COMPRESSION zstd, ROW_GROUP_SIZE %d, %sFIELD_IDS {%s})"
             .formatted(
                 columns.stream()
                     .map(
@@ -195,12 +198,22 @@ final class Session implements InternalSession {
                                 + column.getPhysicalName())
                     .collect(joining(", ")),
                 sql,
-                SqlLiterals.quote(file.toString()),
+                SqlLiterals.quote(pipe.toString()),
                 rowGroupRowCount,
+                usesDictionaries ? "" : "DICTIONARY_SIZE_LIMIT 0, ",
                 columns.stream()
                     .map(column -> column.getPhysicalName() + ": " + column.id())
                     .collect(joining(", ")));
-    return new ParquetOutput(file, execution.execute(sources.getLane(), copy));
+    Path file = createTemporaryPath();
+    // Within the task, which can outlive this call: DuckDB would block on a pipe without a reader.
+    return execution.run(
+        sources.getLane(),
+        connection -> {
+          try (ChecksummedOutput output = new ChecksummedOutput(pipe, file)) {
+            long rowCount = Jdbc.execute(connection, copy);
+            return new ParquetOutput(output.finishFile(), rowCount);
+          }
+        });
   }
 
   @Override

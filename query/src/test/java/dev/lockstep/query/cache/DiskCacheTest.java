@@ -9,7 +9,6 @@ import dev.lockstep.format.Checksums;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.OptionalInt;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,16 +22,16 @@ class DiskCacheTest {
 
   @BeforeEach
   void createCache() {
-    cache = new DiskCache<>(directory, 30, () -> 0);
+    cache = new DiskCache<>(directory, 30);
   }
 
   private DiskCache<String>.Entry put(String key) {
     return cache.put(key, COLUMNS, 10, DiskCacheTest::writeZeros);
   }
 
-  private static OptionalInt writeZeros(Path file) throws IOException {
+  private static int writeZeros(Path file) throws IOException {
     Files.write(file, new byte[10]);
-    return OptionalInt.empty();
+    return Checksums.compute(new byte[10]);
   }
 
   @Test
@@ -40,7 +39,7 @@ class DiskCacheTest {
     DiskCache.Writer faultyDisk =
         file -> {
           Files.write(file, new byte[] {1});
-          return OptionalInt.of(Checksums.compute(new byte[] {0}));
+          return Checksums.compute(new byte[] {0});
         };
 
     assertThatThrownBy(() -> cache.put("key", COLUMNS, 1, faultyDisk))
@@ -87,7 +86,7 @@ class DiskCacheTest {
           if (directory.toFile().list().length > 1) {
             throw new IOException("No space left on device");
           }
-          return OptionalInt.empty();
+          return Checksums.compute(new byte[10]);
         };
 
     assertThat(cache.put("new", COLUMNS, 10, oneFileDisk).getPath()).exists();

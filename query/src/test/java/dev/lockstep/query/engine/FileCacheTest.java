@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.Checksums;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
@@ -259,6 +261,46 @@ class FileCacheTest extends EngineTestBase {
     overwriteSilently(listCacheFiles().getFirst(), "value", "wrong");
     assertThat(query("FROM f.t")).isEqualTo("value");
     assertThat(warehouse.store.getRequestCount()).isEqualTo(5);
+  }
+
+  @Test
+  void fetchesAgainAfterALargeCacheFileChangesSilently() throws IOException {
+    warehouse.createTable("f.t", "a BIGINT");
+    TableSchema schema = warehouse.getTable("f.t").getSchema();
+    List<Object[]> rows = new Random(1).longs(ROW_COUNT).mapToObj(value -> row(value)).toList();
+    warehouse.write(
+        "f.t",
+        new EntryContent.Rows(warehouse.stageFile(schema, schema.columns(), rows, ROW_COUNT)));
+    String sql = "SELECT bit_xor(a) FROM f.t";
+    String expected = query(sql);
+    Path file = listCacheFiles().getFirst();
+    assertThat(Files.size(file)).isGreaterThan(1 << 20);
+
+    // Random values are stored uncompressed, so DuckDB cannot notice this.
+    String original =
+        Files.readString(file, StandardCharsets.ISO_8859_1).substring(500_000, 500_008);
+    overwriteSilently(file, original, "12345678");
+
+    assertThat(query(sql)).isEqualTo(expected);
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void returnsTheChecksumOfParquetOutput() throws IOException {
+    warehouse.createTable("f.t", "a BIGINT");
+    try (InternalSession session = engine.openSession(createContext())) {
+      List<Column> columns = warehouse.getTable("f.t").getSchema().columns();
+      LocalFile file =
+          session
+              .copyToParquet("SELECT hash(range) // 2 AS c1 FROM range(100000)", columns, 10_000)
+              .file();
+
+      assertThat(Files.size(file.path())).isGreaterThan(700_000);
+      assertThat(Checksums.computeForFile(file.path())).isEqualTo(file.checksum());
+      assertFails(
+          ErrorCode.INVALID_SQL,
+          () -> session.copyToParquet("SELECT 'x' || range AS c1 FROM range(9)", columns, 10_000));
+    }
   }
 
   @Test

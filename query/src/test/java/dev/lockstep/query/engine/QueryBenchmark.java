@@ -299,7 +299,11 @@ class QueryBenchmark extends EngineTestBase {
         Path file =
             measure(
                 "write by copying the file",
-                () -> session.copyToParquet("FROM " + source, schema.columns(), 120_000).file());
+                () ->
+                    session
+                        .copyToParquet("FROM " + source, schema.columns(), 120_000)
+                        .file()
+                        .path());
         System.out.println(
             "copy_bytes="
                 + Files.size(file)

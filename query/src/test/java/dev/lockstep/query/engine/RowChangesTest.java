@@ -227,7 +227,7 @@ class RowChangesTest extends EngineTestBase {
       InternalSession.ParquetOutput output =
           session.copyToParquet(
               "FROM " + session.bindTable(table, Filter.all()), table.getSchema().columns(), 1_000);
-      written = output.file();
+      written = output.file().path();
       assertThat(output.rowCount()).isEqualTo(2);
       assertThat(
               format(

@@ -3,10 +3,12 @@ package dev.lockstep.query.engine;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.Checksums;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.edit.HeadEditor;
@@ -194,7 +196,10 @@ final class TestWarehouse {
     try {
       Path file = Files.write(Files.createTempFile("lockstep", ".parquet"), content);
       try {
-        FileLocation location = ParquetTail.seal(file, "data/" + ++objectCount + ".parquet");
+        FileLocation location =
+            ParquetTail.seal(
+                new LocalFile(file, Checksums.computeForFile(file)),
+                "data/" + ++objectCount + ".parquet");
         objects.putFileIfAbsent(location.objectKey(), file);
         return location;
       } finally {
