@@ -17,6 +17,7 @@ import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.cli.cluster.ClusterFile;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.option.ExternalStoreOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -74,6 +76,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 
   @Spec private @Nullable CommandSpec command;
+  @Mixin private final ExternalStoreOptions externalStore = new ExternalStoreOptions();
 
   @Option(
       names = "--base-port",
@@ -90,12 +93,16 @@ public final class DemoCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     BenchResult result;
     try {
-      output.printf("Starting two nodes, a catalog and an object store in %s%n", directory);
+      output.printf(
+          "Starting two nodes%s in %s%n",
+          externalStore.isPresent() ? " and a catalog" : ", a catalog and an object store",
+          directory);
       LocalCluster cluster =
           LocalCluster.start(
               directory,
               ClusterOptions.DEFAULTS
-                  .withProcessCounts(2, 1, 1)
+                  .withNodeOptions(externalStore.toNodeOptions())
+                  .withProcessCounts(2, 1, externalStore.isPresent() ? 0 : 1)
                   .withBasePort(basePort)
                   .withJvmOptions(JVM_OPTIONS));
       result = runWorkload(cluster, output);

@@ -3,10 +3,8 @@ package dev.lockstep.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Joiner;
-import dev.lockstep.storage.StoreLocation;
+import dev.lockstep.cli.option.ExternalStoreOptions;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +12,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code lockstep cluster up}. */
@@ -54,20 +53,7 @@ final class ClusterUpCommand extends ClusterSubcommand {
       description = "All ports are in P to P+999 (default: a free range).")
   private @Nullable Integer basePort;
 
-  @Option(
-      names = "--store",
-      paramLabel = "s3://BUCKET/PREFIX",
-      description =
-          "Use this external store instead of store processes. Credentials come from the AWS"
-              + " environment variables or profile.")
-  private @Nullable String externalStore;
-
-  @Option(
-      names = "--store-endpoints",
-      paramLabel = "URL",
-      split = ",",
-      description = "The endpoints of an external store other than AWS.")
-  private List<URI> storeEndpoints = List.of();
+  @Mixin private final ExternalStoreOptions externalStore = new ExternalStoreOptions();
 
   @Option(
       names = "--node-option",
@@ -100,23 +86,19 @@ final class ClusterUpCommand extends ClusterSubcommand {
 
   private ClusterOptions overrideOptions(ClusterOptions previous) {
     Map<String, String> addedNodeOptions = new HashMap<>(nodeOptions);
-    if (externalStore != null) {
-      checkArgument(
-          storeCount == null && storeProfile == null,
-          "--store cannot be combined with --store-nodes or --store-profile");
-      addedNodeOptions.put("store", StoreLocation.parse(externalStore).toString());
-    }
-    if (!storeEndpoints.isEmpty()) {
-      checkArgument(externalStore != null, "--store-endpoints needs --store");
-      addedNodeOptions.put("store-endpoints", Joiner.on(',').join(storeEndpoints));
-    }
+    addedNodeOptions.putAll(externalStore.toNodeOptions());
+    checkArgument(
+        !externalStore.isPresent() || (storeCount == null && storeProfile == null),
+        "--store cannot be combined with --store-nodes or --store-profile");
     ClusterOptions options =
         previous
             .withNodeOptions(addedNodeOptions)
             .withProcessCounts(
                 requireNonNullElse(nodeCount, previous.nodeCount()),
                 requireNonNullElse(catalogCount, previous.catalogCount()),
-                externalStore != null ? 0 : requireNonNullElse(storeCount, previous.storeCount()))
+                externalStore.isPresent()
+                    ? 0
+                    : requireNonNullElse(storeCount, previous.storeCount()))
             .withStoreProfile(requireNonNullElse(storeProfile, previous.storeProfile()))
             .withBasePort(requireNonNullElse(basePort, previous.basePort()))
             .withJvmOptions(requireNonNullElse(jvmOptions, previous.jvmOptions()));
