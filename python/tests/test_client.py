@@ -98,6 +98,25 @@ def test_sends_large_and_small_buffers_in_order(node: ScriptedNode) -> None:
     assert [pa.ipc.open_stream(part).read_all() for part in parts] == [table, table]
 
 
+def test_sends_each_batch_of_reader_that_refills_one_buffer(node: ScriptedNode) -> None:
+    node.responses.append(COMMITTED)
+    row_count = 50_000
+    content = bytearray(row_count)
+    column = pa.Array.from_buffers(pa.int8(), row_count, [None, pa.py_buffer(content)])
+
+    def fill_batch(value: int) -> pa.RecordBatch:
+        content[:] = bytes([value]) * row_count
+        return pa.record_batch({"id": column})
+
+    schema = pa.schema({"id": pa.int8()})
+    reader = pa.RecordBatchReader.from_batches(schema, map(fill_batch, range(3)))
+
+    lockstep.Client(node.url, "t").commit("k", [lockstep.Append("d.t", reader)])
+
+    batches = pa.ipc.open_stream(node.requests[0].parse_parts()[1])
+    assert [batch["id"][0].as_py() for batch in batches] == [0, 1, 2]
+
+
 def test_fails_over_from_unreachable_node(node: ScriptedNode) -> None:
     with socket.socket() as closed_port:
         closed_port.bind(("127.0.0.1", 0))

@@ -71,16 +71,17 @@ Operation: TypeAlias = Append | Upsert | Overwrite | Delete | Sql
 
 
 class _Body:
-    """A sink that keeps large buffers without copying them, and joins small ones."""
+    """A sink that keeps large buffers as separate chunks, and joins small ones."""
 
     closed = False
 
     def __init__(self) -> None:
         self.chunks: list[Any] = []
+        self.copies_buffers = True
 
     def write(self, data: Any) -> None:
         if len(data) >= _MIN_SEPARATE_CHUNK_BYTES:
-            self.chunks.append(data)
+            self.chunks.append(bytes(memoryview(data)) if self.copies_buffers else data)
         elif self.chunks and isinstance(self.chunks[-1], bytearray):
             self.chunks[-1].extend(memoryview(data))
         else:
@@ -141,6 +142,8 @@ def _write_data(data: Any, body: _Body) -> None:
         named_levels = [name for name in data.index.names if name is not None]
         frame = data.reset_index(level=named_levels) if named_levels else data
         data = pa.Table.from_pandas(frame, preserve_index=False)
+    # The producer of a stream may refill one buffer for each batch.
+    body.copies_buffers = not isinstance(data, pa.Table | pa.RecordBatch)
     reader = pa.RecordBatchReader.from_stream(data)
     with pa.ipc.new_stream(pa.PythonFile(body, mode="w"), reader.schema) as writer:
         for batch in reader:
