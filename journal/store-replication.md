@@ -17,6 +17,10 @@ Only the chosen design was built; the others were rejected on paper.
 
 The second round trip is small next to the 30 ms that the `s3` profile adds. A single member skips the protocol.
 
+## Many readers of a new object
+
+A read that found the two fastest replicas in disagreement repaired the key with a new ballot. That livelocked when dozens of nodes fetched one new object while its third replica lagged: each repair preempted the others, and made further reads disagree. A read now waits up to 100 ms for the third response, since any two equal ballots prove a version chosen, and the readers of one key on a member share one repair. `sharesOneRepairAmongTheReadersOfAKey` covers it; [overload](overload.md) has the runs.
+
 ## Acceptors that forget
 
 A member cannot tell an old disk from a current one, so every start is treated as amnesia. It copies from *both* other replicas, because a write that it acknowledged may be on only one of them. The price is availability: with one member down, a neighbor that restarts cannot rejoin.
@@ -37,7 +41,9 @@ Shard `s` is on members `s`, `s+1` and `s+2` of a ring. With rendezvous hashing 
 
 ## Storage
 
-A file per object costs several syncs per PUT and a directory scan per listing. Objects up to 512 KiB are values in RocksDB, written by one thread that syncs all waiting writes together. Larger ones are files, so that a ranged read touches only its range. The HTTP server is Jetty, because Helidon refuses `Content-Encoding: aws-chunked`.
+A file per object costs several syncs per PUT and a directory scan per listing. Objects up to 16 KiB are values in RocksDB, written by one thread that syncs all waiting writes together. Larger ones are files, so that a ranged read touches only its range and a delete frees the space at once. The HTTP server is Jetty, because Helidon refuses `Content-Encoding: aws-chunked`.
+
+The limit was 512 KiB at first, which put every pack in RocksDB. Keys are random, so each of its compactions relocated a quarter of all values: after ten minutes at the reference load, a member had written 66 GB to hold 7.6 GB.
 
 The first version answered errors without reading the request body. A client with wrong credentials then saw a broken pipe instead of the 403, and retried it. Errors now drain up to 32 MiB first.
 

@@ -1,0 +1,57 @@
+# Overload on one-core nodes
+
+## Problem
+
+300 one-core query nodes did not hold the reference load, although it needs about ten warm cores. The failure also
+appears with 40 such nodes, two 8-core ingest nodes, a 4-core sequencer and three 4-core store members: every query node
+stays at 100% CPU, and about half of all queries fail, for as long as the load lasts. Repeating the run on the same, now
+compiled, JVMs collapsed again, so a cold JIT is not the cause.
+
+Each row below is one run on separate machines, from empty caches, and includes the rows above it. The last three drive a
+half or a quarter of the datasets, the hottest included, which loads its owners as in a larger cluster.
+
+| Change | Load | Result |
+|---|---|---|
+| None (`d8cf62a`) | All | 2,500 to 5,600 failed queries per 10 s throughout. 1,422 statements started per second for 414 answers. |
+| Pages in flight are bounded | All | Failures fell to 4 per 10 s by 170 s. Then the store stalled, and commit p50 rose to 10 s. |
+| The store keeps objects above 16 KiB in files; nodes warm up | All | Commits stayed under 1 s. Query p99 was still 23 s after two minutes. |
+| G1 on one core; more owners per dataset; a longer wait for the sequencer's ranges | A quarter | 44 / 330 to 650 ms from 50 s on |
+| The store's readers share one repair; cheaper prefetch; compaction waits 500 ms for owners | Half | 42 to 50 / 270 to 550 ms from 60 s on, with one interval at 2,900. No failure. |
+
+## Causes
+
+**Nothing bounded the work before DuckDB.** A node accepted 4,096 requests, planned and fetched for all of them, and
+refused them only after 5 s in DuckDB's queue. The sender then tried a second owner and finally ran the page itself, with
+cold caches. `PageQueue` now admits four pages per core before any work, and a page waits in one owner's queue only.
+A page gives up its slot after 2 s, since long scans would otherwise block panels.
+
+**The JVM picks the serial collector on one core.** It paused for about 450 ms every 10 s, and for over 1 s in full
+collections. Peers suspect a node after 300 ms of silence, so they dropped its pushes and sent its queries to cold nodes.
+
+**Reads in the bundled store livelocked.** This, not saturation, explains the 300-node failure's "no majority" errors
+best; it was seen directly only on 40 nodes. When dozens of owners fetched a new compaction output, a lagging replica made
+each read start a repair, and the repairs preempted each other. A thread dump showed 368 threads in repairs while the store
+served 40 PUTs a second. See [store replication](store-replication.md).
+
+**Compaction waited for the slowest owner** to preload its outputs, for up to 2 s a round, and the longer backlog slowed
+every owner.
+
+## What lost
+
+Half or a quarter of the nodes in one run had each setting; the figure is the share of their queries above 250 ms.
+
+| Setting | With | Without | Verdict |
+|---|---|---|---|
+| ZGC instead of G1 | 21.9% | 13.3% | Its threads compete for the only core |
+| Four carrier threads on one core | 20.3% | 13.3% | Worse |
+| `MaxTenuringThreshold=0` | 6.8% | 8.5% | Within the noise; not adopted |
+| C1 only | Mean 60 ms | Mean 59 ms | No gain after two minutes |
+
+The first two were measured while the store was livelocked, so they are weak evidence.
+
+## What limits one-core nodes now
+
+Following the hottest dataset costs an owner about 0.3 cores before any query: it decodes 15 commits a second and applies
+them to in-memory tables. Young collections take 40 to 80 ms every 1.5 s, and the C2 compiler a quarter of the core for
+minutes. A query waits behind all three. Splitting a hot dataset's tables among its owners would divide the first cost by
+the owner count, but needs routing by table. Nodes with several cores do not have the problem.
