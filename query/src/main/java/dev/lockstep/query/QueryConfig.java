@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * The limits of a query engine.
@@ -55,94 +56,61 @@ public record QueryConfig(
   }
 
   public QueryConfig withThreadCount(int count) {
-    return new QueryConfig(
-        directory,
-        count,
-        memoryLimitBytes,
-        diskCacheBytes,
-        hotTableBytes,
-        decodedFileBytes,
-        resultCacheBytes,
-        defaultTimeout,
-        pruningEnabled);
+    return copyWith(draft -> draft.threadCount = count);
   }
 
   /** Also gives three eighths of {@code bytes} to in-memory tables, unless they are disabled. */
   public QueryConfig withMemoryLimitBytes(long bytes) {
-    return new QueryConfig(
-        directory,
-        threadCount,
-        bytes,
-        diskCacheBytes,
-        hotTableBytes == 0 ? 0 : bytes / 8 * 3,
-        decodedFileBytes,
-        resultCacheBytes,
-        defaultTimeout,
-        pruningEnabled);
+    return copyWith(
+        draft -> {
+          draft.memoryLimitBytes = bytes;
+          draft.hotTableBytes = hotTableBytes == 0 ? 0 : bytes / 8 * 3;
+        });
   }
 
   public QueryConfig withDiskCacheBytes(long bytes) {
-    return new QueryConfig(
-        directory,
-        threadCount,
-        memoryLimitBytes,
-        bytes,
-        hotTableBytes,
-        decodedFileBytes,
-        resultCacheBytes,
-        defaultTimeout,
-        pruningEnabled);
+    return copyWith(draft -> draft.diskCacheBytes = bytes);
   }
 
   public QueryConfig withHotTableBytes(long bytes) {
-    return new QueryConfig(
-        directory,
-        threadCount,
-        memoryLimitBytes,
-        diskCacheBytes,
-        bytes,
-        decodedFileBytes,
-        resultCacheBytes,
-        defaultTimeout,
-        pruningEnabled);
+    return copyWith(draft -> draft.hotTableBytes = bytes);
   }
 
   public QueryConfig withDecodedFileBytes(long bytes) {
-    return new QueryConfig(
-        directory,
-        threadCount,
-        memoryLimitBytes,
-        diskCacheBytes,
-        hotTableBytes,
-        bytes,
-        resultCacheBytes,
-        defaultTimeout,
-        pruningEnabled);
+    return copyWith(draft -> draft.decodedFileBytes = bytes);
   }
 
   public QueryConfig withResultCacheBytes(long bytes) {
-    return new QueryConfig(
-        directory,
-        threadCount,
-        memoryLimitBytes,
-        diskCacheBytes,
-        hotTableBytes,
-        decodedFileBytes,
-        bytes,
-        defaultTimeout,
-        pruningEnabled);
+    return copyWith(draft -> draft.resultCacheBytes = bytes);
   }
 
   public QueryConfig withPruningEnabled(boolean enabled) {
+    return copyWith(draft -> draft.pruningEnabled = enabled);
+  }
+
+  private QueryConfig copyWith(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
     return new QueryConfig(
         directory,
-        threadCount,
-        memoryLimitBytes,
-        diskCacheBytes,
-        hotTableBytes,
-        decodedFileBytes,
-        resultCacheBytes,
+        draft.threadCount,
+        draft.memoryLimitBytes,
+        draft.diskCacheBytes,
+        draft.hotTableBytes,
+        draft.decodedFileBytes,
+        draft.resultCacheBytes,
         defaultTimeout,
-        enabled);
+        draft.pruningEnabled);
+  }
+
+  /** A mutable copy of the settings. */
+  private final class Draft {
+    int threadCount = threadCount();
+    long memoryLimitBytes = memoryLimitBytes();
+    long diskCacheBytes = diskCacheBytes();
+    long hotTableBytes = hotTableBytes();
+    long decodedFileBytes = decodedFileBytes();
+    long resultCacheBytes = resultCacheBytes();
+    boolean pruningEnabled = pruningEnabled();
   }
 }

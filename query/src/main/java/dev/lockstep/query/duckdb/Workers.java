@@ -52,6 +52,7 @@ final class Workers implements AutoCloseable {
     this.permits =
         Map.of(
             Lane.INTERACTIVE, new Semaphore(2 * coreCount, true),
+            Lane.SESSION, new Semaphore(2 * coreCount, true),
             Lane.HEAVY, new Semaphore(Math.max(2, coreCount / 2), true),
             Lane.BACKGROUND, new Semaphore(Math.max(1, coreCount / 4), true));
   }
@@ -62,7 +63,7 @@ final class Workers implements AutoCloseable {
     acquirePermit(lane, lanePermits, checkActive);
     AtomicReference<@Nullable Semaphore> held = new AtomicReference<>(lanePermits);
     Future<?> demotion =
-        lane == Lane.INTERACTIVE
+        lane == Lane.INTERACTIVE || lane == Lane.SESSION
             ? timer.schedule(
                 () -> demote(held, lanePermits),
                 INTERACTIVE_TIME_SLICE.toNanos(),

@@ -48,6 +48,8 @@ final class ScanSources {
 
   private static final int MAX_HEAP_VALUES = 500_000;
 
+  private static final int SMALL_SCANS_PER_CACHE = 8;
+
   private final Components components;
   private final Execution execution;
   private final Snapshot snapshot;
@@ -242,7 +244,7 @@ final class ScanSources {
     long byteCount = 0;
     for (List<Split> splits : groups) {
       rowCount += splits.stream().mapToLong(Split::rowCount).sum();
-      if (components.files().canPin(byteCount + Split.sumBytes(splits))) {
+      if (shouldPin(byteCount + Split.sumBytes(splits))) {
         byteCount += Split.sumBytes(splits);
         selected.addAll(splits);
         readers.add((files, withSequence) -> files.render(loader, withSequence));
@@ -253,6 +255,15 @@ final class ScanSources {
     loader.load(selected);
     pinnedSplits.addAll(selected);
     return readers;
+  }
+
+  /**
+   * Streaming costs many times as much. If small scans did it whenever waiting statements have
+   * pinned the cache, an overloaded node would become slower still, and never recover.
+   */
+  private boolean shouldPin(long byteCount) {
+    return byteCount <= components.files().getCapacityBytes() / SMALL_SCANS_PER_CACHE
+        || components.files().canPin(byteCount);
   }
 
   /** Fetches the files again that were damaged on disk, and returns whether there were any. */
@@ -266,8 +277,8 @@ final class ScanSources {
     return loader;
   }
 
-  Lane getLane() {
-    return rowCount > MAX_INTERACTIVE_ROWS ? Lane.HEAVY : Lane.INTERACTIVE;
+  Lane chooseLane(Lane shortWorkLane) {
+    return rowCount > MAX_INTERACTIVE_ROWS ? Lane.HEAVY : shortWorkLane;
   }
 
   int getHotTableScanCount() {

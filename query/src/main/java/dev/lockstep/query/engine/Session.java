@@ -21,6 +21,7 @@ import dev.lockstep.query.cache.FetchCounters;
 import dev.lockstep.query.duckdb.ChecksummedOutput;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.duckdb.Jdbc;
+import dev.lockstep.query.duckdb.Lane;
 import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.query.heap.DecodedFiles;
 import dev.lockstep.query.heap.HeapRows;
@@ -152,7 +153,8 @@ final class Session implements InternalSession {
   @Override
   public QueryResult query(String sql) {
     RowCursor cursor =
-        execution.run(sources.getLane(), connection -> RowCursor.open(connection, sql));
+        execution.run(
+            sources.chooseLane(Lane.SESSION), connection -> RowCursor.open(connection, sql));
     if (!cursor.getFirstBatch().last()) {
       execution.setConnectionReusable(false);
     }
@@ -162,7 +164,7 @@ final class Session implements InternalSession {
     FetchCounters counters = sources.getLoader().getCounters();
     return new BatchedResult(
         cursor.getFirstBatch(),
-        () -> execution.run(sources.getLane(), _ -> cursor.readBatch()),
+        () -> execution.run(sources.chooseLane(Lane.SESSION), _ -> cursor.readBatch()),
         _ -> {},
         getScans(),
         () ->
@@ -180,7 +182,7 @@ final class Session implements InternalSession {
   @Override
   public void execute(String sql) {
     execution.setConnectionReusable(false);
-    execution.execute(sources.getLane(), sql);
+    execution.execute(sources.chooseLane(Lane.SESSION), sql);
   }
 
   @Override
@@ -207,7 +209,7 @@ final class Session implements InternalSession {
     Path file = createTemporaryPath();
     // Within the task, which can outlive this call: DuckDB would block on a pipe without a reader.
     return execution.run(
-        sources.getLane(),
+        sources.chooseLane(Lane.SESSION),
         connection -> {
           try (ChecksummedOutput output = new ChecksummedOutput(pipe, file)) {
             long rowCount = Jdbc.execute(connection, copy);

@@ -167,7 +167,7 @@ final class StatementRun {
   <T> T runTask(Execution.Task<T> task) {
     long startNanos = components.clock().getNanos();
     Duration queuedBefore = execution.getQueueTime();
-    T result = execution.run(sources.getLane(), task);
+    T result = execution.run(sources.chooseLane(Lane.INTERACTIVE), task);
     Duration queued = execution.getQueueTime().minus(queuedBefore);
     queueTime = queueTime.plus(queued);
     executeTime = executeTime.plus(components.clock().getElapsedSince(startNanos)).minus(queued);

@@ -13,6 +13,20 @@ import org.junit.jupiter.api.Test;
 
 class WorkersTest {
   @Test
+  void runsSessionWorkWhileQueriesHoldAllTheirPermits() {
+    CompletableFuture<Boolean> gate = new CompletableFuture<>();
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+        Workers workers = new Workers(1, timer)) {
+      // The blocked timer keeps the two queries from being demoted.
+      timer.execute(gate::join);
+      var _ = workers.start(Lane.INTERACTIVE, () -> {}, gate::join);
+      var _ = workers.start(Lane.INTERACTIVE, () -> {}, gate::join);
+
+      assertThat(workers.start(Lane.SESSION, () -> {}, () -> gate.complete(true)).join()).isTrue();
+    }
+  }
+
+  @Test
   void refusesHeavyWorkPastTheQueueLimitButAdmitsPanels() throws InterruptedException {
     CompletableFuture<Boolean> gate = new CompletableFuture<>();
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
