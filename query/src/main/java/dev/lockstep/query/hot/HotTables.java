@@ -193,8 +193,12 @@ public final class HotTables {
     if (hot == null || !hot.isBehind(table)) {
       return Optional.empty();
     }
+    // Scans that run on the heap keep the table watched, but do not justify its updates.
+    boolean isUseful =
+        hot.hasSchemaOf(table)
+            && !clock.hasElapsed(hot.getLastUseNanos(), HotTableLoader.MIN_IDLE_TIME_FOR_EVICTION);
     Optional<Update> update =
-        hot.hasSchemaOf(table) ? planUpdate(table, hot, MAX_COMMITS_PER_UPDATE) : Optional.empty();
+        isUseful ? planUpdate(table, hot, MAX_COMMITS_PER_UPDATE) : Optional.empty();
     if (update.isEmpty()) {
       loader.evict(table.getId(), hot);
     }

@@ -56,6 +56,21 @@ class HotTableTest extends EngineTestBase {
   }
 
   @Test
+  void dropsAnIdleTableInsteadOfUpdatingIt() throws InterruptedException {
+    warehouse.createTable("f.t", "k INTEGER");
+    warehouse.insert("f.t", row(1));
+    warmUp("FROM f.t");
+    clockNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+
+    warehouse.insert("f.t", row(2));
+    engine.prefetch(warehouse.getSnapshot(), "f");
+    awaitBackgroundWork(engine);
+
+    assertThat(engine.getMetrics().hotTableBytes()).isZero();
+    assertThat(query("SELECT sum(k) FROM f.t")).isEqualTo("3");
+  }
+
+  @Test
   void followsCommitsAndIgnoresCompaction() throws InterruptedException {
     warehouse.createTable("f.t", "k INTEGER, v VARCHAR", "k");
     warehouse.insert("f.t", row(1, "a"));
