@@ -77,6 +77,14 @@ It kept the maximum at 17.8 s over the first 6 minutes of the same seed.
 schema, followed by SQL, failed while the node built the SQL's snapshot. That now gives
 `ATTEMPT_DISCARDED`, which says truthfully that the key is unused.
 
+**Two 20-minute runs at commit 68786fc: 7 and 41 violations, all of P5.** Seeds 1 and 2 ran at the same
+time on an oversubscribed machine, and intents stayed pending for up to 43.3 s. Seed 1 checked 20,663
+committed keys and 50,391 pages under 93 faults, and no other check failed. [failover.md](failover.md) has
+the three causes that were found afterwards.
+
+The cache faults have since regained their first breadth, and damage DuckDB's output again; see
+[local-file-integrity.md](local-file-integrity.md).
+
 ## A wrong first report
 
 The longest gap between successful pages was first measured over all selectors, and was about 0.35 s

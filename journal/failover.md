@@ -1,0 +1,75 @@
+# Failover and intent recovery
+
+## Problem
+
+Two 20-minute fault runs saw dead writers' intents pending for up to 43 s, against a promise of 30 s.
+Their logs were not kept, and the first guess was that the machine had stalled. A third history, with
+a maximum of 27.6 s, and this five-minute run showed causes that need no stall:
+
+```sh
+bin/lockstep chaos --dir D --duration 5m --faults sequencer-partition,catalog-one-way,sequencer-partial,store-503-burst
+```
+
+Each row is one run of nine processes on 8 cores of a busy 32-core machine. Times are in seconds.
+
+| Code | Longest pending intent | Commit gap under `catalog-one-way` | Commit p99 between faults | Failed commit requests |
+|---|---|---|---|---|
+| Release 0.1.0 | 27.8 | 11.0 | 17.6 | 580 of 7,557 |
+| With lease ages, takeovers and the catalog changes | 23.7 | 4.9 | 17.4 | 564 of 7,401 |
+| Also with reconnection | 11.6 | 3.9 | 3.7 | 18 of 7,103 |
+
+The changes of the second row were not measured one by one.
+
+## Causes
+
+**The lease restarted.** The first failover set its count to zero, and time without a sequencer did
+not count. In the 27.6 s case, 10 s had just passed when a catalog fault ended the epoch, and a
+second fault interrupted the next 10 s. A recovery that failed had also renewed the lease itself,
+since it sends the owner's request.
+
+**A catalog member that could not receive won the election.** With inbound packets dropped, the old
+leader's vote still reached the others. They chose it, and tried to connect for the whole 5 s init
+limit. Meanwhile the live members refused clients at once, so the clients' handshake timeout grew with
+each quick round, and the next attempt on the unreachable member outlasted the election. Members now give up
+after 0.8 s, and the timeout grows quickly only if every server times out. The 13 s gap once reported
+for `sequencer-partition` did not recur in 18 injections (at most 2.4 s). Reads stalled
+for 9 s in that fault too, which suggests the machine; that is not confirmed.
+
+**TCP backed off.** With those two fixed, the longest cases all began with a partitioned node whose
+request had failed. Some 7 s after the network had healed, that node still could not reach the
+sequencer, and then an intent appeared for a key whose caller had given up. That matches TCP's
+retransmission backoff; packets were not captured. A peer that is silent for 3 s now gets a new
+connection, and closing the old one discards its unsent data.
+
+**A live node outlasts its client.** On an overloaded machine a node can work on a request, and renew
+its intent, after the client's 20 s timeout. The checker counts that time too. This remains.
+
+## The lease across a failover
+
+| Option | Verdict |
+|---|---|
+| Count only sequencer time, from the first failover (0.1.0) | Up to 20 s plus all outages |
+| A short fixed lease for inherited intents | Not built. It could expire an attempt sooner than the documented 10 s. |
+| Count all elapsed time | Not built. An outage of 10 s would discard every running bulk upload. |
+| 10 s in all, of which 6 s with a sequencer | Chosen. It costs one catalog write a second while any intent is open. |
+
+A discard is now one catalog write of its own. In a batch it waited behind packs that a store outage held up.
+
+## When to give up an epoch
+
+Release 0.1.0 had one rule: any failure ends the term. On 300 nodes with a saturated store, no
+successor finished its start within 10 s, and each began with a cold cache. Yet a sequencer that no node
+could reach kept its epoch, because the heartbeat goes only to the catalog.
+
+| Option | Verdict |
+|---|---|
+| A longer start timeout | Not built. It also delays the replacement of a node that alone has lost the store. |
+| Any standby that cannot reach the sequencer takes over | Not built. One isolated node would depose every sequencer. |
+| Complaints in the catalog | Not built. They do not show that the winner can reach the others. |
+| Retry store requests; hand over only to a node that is measurably better placed | Chosen |
+
+Standbys vote by direct requests, as in Raft's pre-vote. For the store, the sequencer must fail four
+probes in 2 s while the standby passes one in 0.5 s, so a store that is slow for everyone moves no epoch.
+One probe would be too few: with 70% of requests refused, it would often fail by chance.
+`FailoverTest` covers both directions of each rule in simulated time, including a start on a store that takes 14 s
+per request.
