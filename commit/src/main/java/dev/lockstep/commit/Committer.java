@@ -2,7 +2,6 @@ package dev.lockstep.commit;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.election.LeaseLocator;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.KeyOutcome;
@@ -18,6 +17,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.ConflictChecker;
 import dev.lockstep.commit.sequencer.ConflictRecording;
 import dev.lockstep.commit.sequencer.DataPackState;
+import dev.lockstep.commit.sequencer.DataPackUploader;
 import dev.lockstep.commit.sequencer.SequencerClient;
 import dev.lockstep.commit.sequencer.ValidationLoop;
 import dev.lockstep.common.ErrorCode;
@@ -27,7 +27,6 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,16 +48,11 @@ public final class Committer {
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(5);
 
-  /**
-   * Later commits are published after an attached pack is stored, so its transfer must be short.
-   */
-  public static final int MAX_ATTACHED_PACK_BYTES = 256 << 10;
-
   private final String nodeName;
   private final SequencerClient client;
   private final LeaseLocator locator;
   private final AttemptRenewer renewer;
-  private final ObjectStore store;
+  private final DataPackUploader uploader;
   private final NodeReader nodeReader;
   private final Scheduler scheduler;
 
@@ -74,7 +68,7 @@ public final class Committer {
     this.client = client;
     this.locator = locator;
     this.renewer = renewer;
-    this.store = store;
+    this.uploader = new DataPackUploader(store, scheduler);
     this.nodeReader = nodeReader;
     this.scheduler = scheduler;
   }
@@ -92,7 +86,7 @@ public final class Committer {
   /** Opens an attempt under a generated key, for work that no client retries. */
   public Attempt openMaintenanceAttempt() {
     String key = "maintenance-" + StagingPrefix.generate(scheduler.getRandom()).attemptId();
-    return switch (openAttempt(key, new Fingerprint(0))) {
+    return switch (sendOpen(createOpenRequest(key).setFingerprint(0).setIsMaintenance(true), 0)) {
       case OpenResult.Opened(Attempt attempt) -> attempt;
       case OpenResult.Finished _ -> throw new IllegalStateException("duplicate random key=" + key);
     };
@@ -166,13 +160,8 @@ public final class Committer {
       byte[] dataPack,
       ConflictChecker checker,
       ConflictRecording recording) {
-    String objectKey = attempt.getStagingPrefix().getDataPackKey();
     DataPackState state =
-        attempt.canAttachDataPack() && dataPack.length <= MAX_ATTACHED_PACK_BYTES
-            ? new DataPackState.Attached(UnsafeByteOperations.unsafeWrap(dataPack))
-            : new DataPackState.Uploading(
-                CompletableFuture.runAsync(
-                    () -> store.putIfAbsent(objectKey, dataPack), scheduler));
+        uploader.attachOrUpload(attempt.getStagingPrefix(), dataPack, attempt.canAttachDataPack());
     return submit(attempt, changeSet, state, checker, recording);
   }
 

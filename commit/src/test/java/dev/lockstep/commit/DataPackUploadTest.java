@@ -11,6 +11,7 @@ import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.sequencer.ConflictChecker;
 import dev.lockstep.commit.sequencer.ConflictRecording;
+import dev.lockstep.commit.sequencer.DataPackUploader;
 import dev.lockstep.commit.testing.TestCluster;
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.common.ErrorCode;
@@ -34,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What happens while the PUT of a data pack is in flight. */
 class DataPackUploadTest {
   private static final int SMALL_PACK_BYTES = 100;
-  private static final int LARGE_PACK_BYTES = Committer.MAX_ATTACHED_PACK_BYTES + 1;
+  private static final int LARGE_PACK_BYTES = DataPackUploader.MAX_ATTACHED_PACK_BYTES + 1;
 
   private volatile CompletableFuture<Boolean> dataPutGate = CompletableFuture.completedFuture(true);
   private volatile CompletableFuture<String> metadataPut = new CompletableFuture<>();

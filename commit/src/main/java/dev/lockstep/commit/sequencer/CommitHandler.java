@@ -6,7 +6,6 @@ import static dev.lockstep.commit.sequencer.ValidationLoop.getCheckedVersion;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
-import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -17,7 +16,6 @@ import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.storage.ObjectStore;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +32,7 @@ final class CommitHandler {
   /** After this many misses the cache is too small for the commit, and the serial section reads. */
   private static final int MAX_CACHE_MISSES = 2;
 
-  /**
-   * Reached at about 400 commits/s, or sooner if the sequencer falls behind. Beyond that the
-   * overlap saves little at the median, and one node would carry the data of all writers.
-   */
-  private static final int MAX_INTENTS_FOR_UPLOAD = 40;
-
-  private final ObjectStore store;
-  private final Scheduler scheduler;
+  private final DataPackUploader uploader;
   private final NodeCache nodeCache;
   private final WriteThrottle throttle;
   private final PublishedScreen screen;
@@ -56,11 +47,10 @@ final class CommitHandler {
       SerialSection serialSection,
       Publisher publisher,
       Reservations reservations) {
-    this.store = context.store();
-    this.scheduler = context.scheduler();
+    this.uploader = new DataPackUploader(context.store(), context.scheduler());
     this.nodeCache = context.nodeCache();
     this.throttle = context.hooks().throttle();
-    this.screen = new PublishedScreen(nodeCache, scheduler);
+    this.screen = new PublishedScreen(nodeCache, context.scheduler());
     this.intents = intents;
     this.serialSection = serialSection;
     this.publisher = publisher;
@@ -69,7 +59,7 @@ final class CommitHandler {
 
   /** Returns whether writers should attach small data packs to their requests. */
   boolean acceptsDataPack() {
-    return intents.countIntents() <= MAX_INTENTS_FOR_UPLOAD;
+    return DataPackUploader.offersAttachment(intents.countIntents());
   }
 
   /**
@@ -160,12 +150,10 @@ final class CommitHandler {
 
   /** A failure ends the term if the commit is in a batch, and the writer then sends it again. */
   private CompletableFuture<?> startUpload(OpenIntent intent, SubmitRequest request) {
-    if (!request.hasDataPack()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    String objectKey = intent.getIntent().stagingPrefix().getDataPackKey();
-    return CompletableFuture.runAsync(
-        () -> store.putIfAbsent(objectKey, request.getDataPack().toByteArray()), scheduler);
+    return request.hasDataPack()
+        ? uploader.startUpload(
+            intent.getIntent().stagingPrefix(), request.getDataPack().toByteArray())
+        : CompletableFuture.completedFuture(true);
   }
 
   private SequencerResponse submitConflict(

@@ -143,6 +143,10 @@ final class IntentTable {
         .orElse(Responses.ABSENT);
   }
 
+  boolean hasIntent(String key) {
+    return intentsByKey.containsKey(key);
+  }
+
   int countIntents() {
     return intentsByKey.size();
   }

@@ -20,10 +20,8 @@ import java.util.concurrent.LinkedBlockingQueue;
  * at once; a busy one seals once per {@link #MIN_SEAL_INTERVAL}, so batches grow with the load.
  */
 final class SerialSection {
-  private static final int MAX_QUEUE_LENGTH = 8192;
-
   /** Half of the queue stays free for attempts that are already staging. */
-  private static final int OVERLOADED_QUEUE_LENGTH = MAX_QUEUE_LENGTH / 2;
+  private static final int MAX_QUEUE_LENGTH = 2 * Backlog.MAX_SIZE;
 
   private static final Duration MIN_SEAL_INTERVAL = Duration.ofMillis(10);
   private static final Duration DEFERRAL_POLL_INTERVAL = Duration.ofMillis(10);
@@ -42,6 +40,7 @@ final class SerialSection {
   private final Reservations reservations;
   private final Scheduler scheduler;
   private final Signal changed;
+  private final Backlog backlog;
   private final Queue<Submission> queue = new LinkedBlockingQueue<>(MAX_QUEUE_LENGTH);
   private final Queue<Submission> deferred = new ArrayDeque<>();
 
@@ -58,6 +57,7 @@ final class SerialSection {
     this.publisher = publisher;
     this.reservations = reservations;
     this.scheduler = scheduler;
+    this.backlog = new Backlog(scheduler);
     this.changed = new Signal(scheduler);
     publisher.setProgressListener(changed::wakeWaiters);
     fence.addEndListener(changed::wakeWaiters);
@@ -65,7 +65,7 @@ final class SerialSection {
   }
 
   boolean isOverloaded() {
-    return queue.size() >= OVERLOADED_QUEUE_LENGTH;
+    return backlog.isOverloaded();
   }
 
   /** Queues {@code proposal} and blocks for its answer. Thread-safe. */
@@ -76,9 +76,10 @@ final class SerialSection {
   /** Queues {@code proposal} and returns its future answer. Thread-safe. */
   CompletableFuture<SequencerResponse> queueProposal(OpenIntent intent, Proposal proposal) {
     Submission submission = new Submission(intent, proposal);
+    backlog.addSubmission(submission);
+    var _ = submission.response.whenComplete((_, _) -> backlog.removeSubmission(submission));
     if (!queue.offer(submission)) {
-      return CompletableFuture.completedFuture(
-          Responses.createRetry("the sequencer's queue is full"));
+      submission.response.complete(Responses.createRetry("the sequencer's queue is full"));
     }
     changed.wakeWaiters();
     return submission.response;
@@ -145,6 +146,8 @@ final class SerialSection {
 
   private void decideSubmission(Submission submission) {
     if (mustDefer(submission) && submission.intent.tryDefer(MAX_DEFERRAL)) {
+      // It waits for a reservation, which is no sign of overload.
+      backlog.removeSubmission(submission);
       deferred.add(submission);
       return;
     }

@@ -148,9 +148,15 @@ final class Term {
     if (request.hasClaimedAttemptId()) {
       return intents.claimAttempt(request);
     }
-    return serialSection.isOverloaded()
-        ? Responses.createError(ErrorCode.OVERLOADED, "the commit queue is full; retry later")
-        : intents.openAttempt(request);
+    // A resent request must find the intent that it created.
+    if (serialSection.isOverloaded()
+        && !request.getIsMaintenance()
+        && !intents.hasIntent(request.getKey())) {
+      return Responses.createError(
+          ErrorCode.OVERLOADED,
+          "earlier commits are waiting for the sequencer, the object store or the catalog; retry later");
+    }
+    return intents.openAttempt(request);
   }
 
   private SequencerResponse discardAttempt(OpenIntent intent) {

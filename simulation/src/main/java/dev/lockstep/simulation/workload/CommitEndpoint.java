@@ -1,10 +1,10 @@
 package dev.lockstep.simulation.workload;
 
 import dev.lockstep.commit.Attempt;
-import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.sequencer.ConflictRecording;
+import dev.lockstep.commit.sequencer.DataPackUploader;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
@@ -63,7 +63,7 @@ public record CommitEndpoint(History history, Node node) {
         Tables.createChangeSet(request, staging.apply(pack, attempt.getId()), baseVersion);
     // A large pack is stored by its writer, and a small one by the sequencer.
     if (node.scheduler().getRandom().nextInt(LARGE_PACK_INTERVAL) == 0) {
-      pack.addFile(new byte[Committer.MAX_ATTACHED_PACK_BYTES]);
+      pack.addFile(new byte[DataPackUploader.MAX_ATTACHED_PACK_BYTES]);
     }
     byte[] content = pack.finish(changeSet.toBytes());
 
