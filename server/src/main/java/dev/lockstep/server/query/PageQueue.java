@@ -63,6 +63,7 @@ final class PageQueue {
       Thread.currentThread().interrupt();
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the query was interrupted", e);
     }
+    RunQueue.waitUntilShort();
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     var _ =
         release
