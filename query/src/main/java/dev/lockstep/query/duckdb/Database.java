@@ -60,6 +60,7 @@ public final class Database implements AutoCloseable {
             1,
             memoryLimitBytes - (parallel == null ? 0 : parallelBytes),
             rowSources);
+    NativeLibraries.unlinkExtractedFiles();
   }
 
   /** Starts the clock of a unit of work. The caller must close it. */
