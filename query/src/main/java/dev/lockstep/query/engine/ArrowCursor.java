@@ -54,6 +54,8 @@ final class ArrowCursor {
             Jdbc.query(connection, sql)
                 .unwrap(DuckDBResultSet.class)
                 .arrowExportStream(allocator, BATCH_ROW_COUNT);
+    // The reader lists no dictionary until this call has read the schema.
+    reader.getVectorSchemaRoot();
     hasDictionaries = !reader.getDictionaryVectors().isEmpty();
     return loadBatches();
   }
