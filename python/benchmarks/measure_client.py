@@ -13,7 +13,7 @@ import lockstep
 
 
 def measure_action(name: str, action: Callable[[], object], run_count: int) -> None:
-    action()
+    timeit.timeit(action, number=run_count // 2)  # Warms up the node's JIT compiler and heap.
     times_ms = [1000 * time for time in timeit.repeat(action, number=1, repeat=run_count)]
     print(
         f"{name}, Python: median {statistics.median(times_ms):.1f} ms,"
@@ -21,7 +21,7 @@ def measure_action(name: str, action: Callable[[], object], run_count: int) -> N
     )
 
 
-def main(url: str, small_table: str, large_table: str, scratch_table: str) -> None:
+def main(url: str, small_table: str, large_table: str) -> None:
     client = lockstep.Client([url], os.environ["LOCKSTEP_TOKEN"])
 
     def append_rows(table: str, rows: pa.Table) -> None:
@@ -29,11 +29,14 @@ def main(url: str, small_table: str, large_table: str, scratch_table: str) -> No
 
     one_row = pa.table({"id": [1], "total": [2]})
     small_query = f"SELECT random(), count(*) FROM {small_table}"
-    measure_action("one-row commit", lambda: append_rows(small_table, one_row), 300)
     measure_action("small query", lambda: client.query(small_query), 300)
-    measure_action("Arrow result", lambda: client.query(f"FROM {large_table}"), 3)
+    measure_action("one-row commit", lambda: append_rows(small_table, one_row), 300)
+    measure_action("Arrow result", lambda: client.query(f"FROM {large_table}"), 5)
     all_rows = client.query(f"FROM {large_table}").table
-    measure_action("load", lambda: append_rows(scratch_table, all_rows), 3)
+    empty_tables = [f"{large_table}_{index}" for index in range(7)]
+    definitions = [f"CREATE TABLE {table} AS FROM {large_table} LIMIT 0" for table in empty_tables]
+    client.commit(uuid.uuid4().hex, [lockstep.Sql(sql) for sql in definitions])
+    measure_action("load", lambda: append_rows(empty_tables.pop(), all_rows), 5)
 
 
 if __name__ == "__main__":

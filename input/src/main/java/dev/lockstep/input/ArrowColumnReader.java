@@ -5,7 +5,6 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.ColumnReader;
-import dev.lockstep.staging.InvalidInputException;
 import dev.lockstep.staging.Utf8;
 import dev.lockstep.staging.parquet.ColumnBuffer;
 import java.io.Closeable;
@@ -71,13 +70,9 @@ final class ArrowColumnReader implements ColumnReader {
   /** Returns whether the rest of {@code source} did fit. */
   private boolean copyBatch(ArrowCursor source, List<ColumnBuffer> buffers) {
     IntStream indexes = IntStream.range(0, columns.size());
-    try {
-      (source.getRowCount() < MIN_PARALLEL_ROW_COUNT ? indexes : indexes.parallel())
-          .forEach(index -> copyVector(source, index, buffers.get(index)));
-    } catch (RuntimeException e) {
-      // Arrow reports damaged input with whichever exception it runs into.
-      throw new InvalidInputException("cannot load a record batch: " + e, e);
-    }
+    ColumnTasks.runAll(
+        source.getRowCount() < MIN_PARALLEL_ROW_COUNT ? indexes : indexes.parallel(),
+        index -> copyVector(source, index, buffers.get(index)));
     return IntStream.of(copiedCounts).allMatch(count -> count == source.getRowCount());
   }
 
@@ -88,7 +83,7 @@ final class ArrowColumnReader implements ColumnReader {
     int row = copiedCounts[columnIndex];
     for (; row < source.getRowCount() && target.getWritableRowCount() > 0; row++) {
       if (directCopier == null) {
-        Object value = source.decodeValue(vector, row);
+        Object value = source.decodeValue(columnIndex, row);
         target.addObject(value == null ? null : converter.convertValue(value, target.getColumn()));
       } else if (hasNulls && vector.isNull(row)) {
         target.addNulls(1);

@@ -30,27 +30,37 @@ import org.jspecify.annotations.Nullable;
 final class ArrowCursor {
   private static final int MAX_VALUE_BYTES = 64 << 20;
 
-  private final VectorSchemaRoot batch;
+  /** Decodes a value of one vector. Choosing it once spares each value a switch on the type. */
+  @FunctionalInterface
+  private interface Decoder {
+    @Nullable Object decodeValue(int index);
+  }
+
   private final List<String> names;
   private final List<FieldVector> vectors;
-  private final DictionaryProvider dictionaries;
+  private final List<Decoder> decoders;
   private final int rowCount;
   private int rowNumber;
 
   ArrowCursor(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
-    this.batch = batch;
     this.vectors = batch.getFieldVectors();
     this.names = vectors.stream().map(FieldVector::getName).map(Strings::nullToEmpty).toList();
-    this.dictionaries = dictionaries;
+    this.decoders = vectors.stream().map(vector -> createDecoder(vector, dictionaries)).toList();
     // Rows without columns take no space, so their number is not limited by the input's size.
     this.rowCount = vectors.isEmpty() ? 0 : batch.getRowCount();
   }
 
+  private ArrowCursor(ArrowCursor source, int rowNumber) {
+    this.names = source.names;
+    this.vectors = source.vectors;
+    this.decoders = source.decoders;
+    this.rowCount = source.rowCount;
+    this.rowNumber = rowNumber;
+  }
+
   /** Returns an independent cursor whose next row has the index {@code rowIndex}. */
   ArrowCursor copyAt(int rowIndex) {
-    ArrowCursor copy = new ArrowCursor(batch, dictionaries);
-    copy.skipRows(rowIndex);
-    return copy;
+    return new ArrowCursor(this, rowIndex);
   }
 
   void skipRows(int count) {
@@ -82,7 +92,7 @@ final class ArrowCursor {
     @Nullable Object[] values = new Object[vectors.size()];
     for (int i = 0; i < values.length; i++) {
       try {
-        values[i] = decodeValue(vectors.get(i), index);
+        values[i] = decodeValue(i, index);
       } catch (InvalidInputException e) {
         throw e.withPosition("column '%s'".formatted(names.get(i)));
       }
@@ -90,46 +100,60 @@ final class ArrowCursor {
     return new NamedRow(names, values);
   }
 
-  @Nullable Object decodeValue(ValueVector vector, int index) {
-    if (vector.isNull(index)) {
-      return null;
-    }
-    DictionaryEncoding encoding = vector.getField().getDictionary();
-    if (encoding != null && vector instanceof BaseIntVector indexes) {
-      Dictionary dictionary = dictionaries.lookup(encoding.getId());
-      long entry = indexes.getValueAsLong(index);
-      if (dictionary == null || entry < 0 || entry >= dictionary.getVector().getValueCount()) {
-        throw new InvalidInputException("the dictionary has no entry " + entry);
-      }
-      return decodePlainValue(dictionary.getVector(), (int) entry);
-    }
-    return decodePlainValue(vector, index);
+  @Nullable Object decodeValue(int columnIndex, int rowIndex) {
+    return decoders.get(columnIndex).decodeValue(rowIndex);
   }
 
-  private static @Nullable Object decodePlainValue(ValueVector vector, int index) {
-    if (vector.isNull(index)) {
-      return null;
+  private static Decoder createDecoder(ValueVector vector, DictionaryProvider dictionaries) {
+    DictionaryEncoding encoding = vector.getField().getDictionary();
+    if (encoding == null || !(vector instanceof BaseIntVector indexes)) {
+      return createPlainDecoder(vector);
     }
-    return switch (vector) {
-      case ExtensionTypeVector<?> extension ->
-          decodePlainValue(extension.getUnderlyingVector(), index);
-      case UInt8Vector unsigned -> unsigned.getObjectNoOverflow(index);
-      case BaseIntVector integers -> integers.getValueAsLong(index);
-      case Float2Vector halves -> halves.getValueAsFloat(index);
-      case DateDayVector dates -> LocalDate.ofEpochDay(dates.get(index));
-      case DateMilliVector dates -> dates.getObject(index);
-      case TimeStampVector timestamps -> decodeTimestamp(timestamps, index);
-      default ->
-          switch (vector.getField().getType().getTypeID()) {
-            case Utf8, LargeUtf8, Utf8View -> Utf8.decode(readBytes(vector, index));
-            case Binary, LargeBinary, BinaryView -> readBytes(vector, index);
-            case Bool, FloatingPoint, Decimal, FixedSizeBinary -> vector.getObject(index);
-            default ->
-                throw new InvalidInputException(
-                    "Arrow type %s is not supported; convert it to text"
-                        .formatted(vector.getField().getType()));
-          };
-    };
+    Dictionary dictionary = dictionaries.lookup(encoding.getId());
+    int entryCount = dictionary == null ? 0 : dictionary.getVector().getValueCount();
+    Decoder entries = dictionary == null ? _ -> null : createPlainDecoder(dictionary.getVector());
+    return skipNulls(
+        vector,
+        index -> {
+          long entry = indexes.getValueAsLong(index);
+          if (entry < 0 || entry >= entryCount) {
+            throw new InvalidInputException("the dictionary has no entry " + entry);
+          }
+          return entries.decodeValue((int) entry);
+        });
+  }
+
+  private static Decoder skipNulls(ValueVector vector, Decoder values) {
+    return vector.getNullCount() == 0
+        ? values
+        : index -> vector.isNull(index) ? null : values.decodeValue(index);
+  }
+
+  private static Decoder createPlainDecoder(ValueVector vector) {
+    Decoder values =
+        switch (vector) {
+          case ExtensionTypeVector<?> extension ->
+              createPlainDecoder(extension.getUnderlyingVector());
+          case UInt8Vector unsigned -> unsigned::getObjectNoOverflow;
+          case BaseIntVector integers -> integers::getValueAsLong;
+          case Float2Vector halves -> halves::getValueAsFloat;
+          case DateDayVector dates -> index -> LocalDate.ofEpochDay(dates.get(index));
+          case DateMilliVector dates -> dates::getObject;
+          case TimeStampVector timestamps -> createTimestampDecoder(timestamps);
+          default ->
+              switch (vector.getField().getType().getTypeID()) {
+                case Utf8, LargeUtf8, Utf8View -> index -> Utf8.decode(readBytes(vector, index));
+                case Binary, LargeBinary, BinaryView -> index -> readBytes(vector, index);
+                case Bool, FloatingPoint, Decimal, FixedSizeBinary -> vector::getObject;
+                default ->
+                    _ -> {
+                      throw new InvalidInputException(
+                          "Arrow type %s is not supported; convert it to text"
+                              .formatted(vector.getField().getType()));
+                    };
+              };
+        };
+    return skipNulls(vector, values);
   }
 
   /** Checks the length first, because Arrow allocates whatever a damaged offset implies. */
@@ -142,7 +166,7 @@ final class ArrowCursor {
     return values.get(index);
   }
 
-  private static Object decodeTimestamp(TimeStampVector vector, int index) {
+  private static Decoder createTimestampDecoder(TimeStampVector vector) {
     ArrowType.Timestamp type = (ArrowType.Timestamp) vector.getField().getType();
     ChronoUnit unit =
         switch (type.getUnit()) {
@@ -151,7 +175,11 @@ final class ArrowCursor {
           case MICROSECOND -> ChronoUnit.MICROS;
           case NANOSECOND -> ChronoUnit.NANOS;
         };
-    Instant instant = Instant.EPOCH.plus(vector.get(index), unit);
-    return type.getTimezone() == null ? LocalDateTime.ofInstant(instant, ZoneOffset.UTC) : instant;
+    return index -> {
+      Instant instant = Instant.EPOCH.plus(vector.get(index), unit);
+      return type.getTimezone() == null
+          ? LocalDateTime.ofInstant(instant, ZoneOffset.UTC)
+          : instant;
+    };
   }
 }

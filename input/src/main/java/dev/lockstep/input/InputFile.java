@@ -2,7 +2,6 @@ package dev.lockstep.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -68,7 +67,13 @@ record InputFile(Path path, String displayName) {
   /** Adds the decompressed bytes, since gzip headers hold a name and a time that vary. */
   void updateFingerprint(Hasher hasher, InputOptions options) {
     try (InputStream input = openStream()) {
-      long byteCount = input.transferTo(Funnels.asOutputStream(hasher));
+      long byteCount = 0;
+      // InputStream.transferTo would read 16 KiB at a time.
+      byte[] buffer = new byte[BUFFER_BYTES];
+      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+        hasher.putBytes(buffer, 0, length);
+        byteCount += length;
+      }
       hasher
           .putLong(byteCount)
           .putString(options.equals(InputOptions.DEFAULT) ? "" : options.toString(), UTF_8);

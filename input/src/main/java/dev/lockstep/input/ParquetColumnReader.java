@@ -43,9 +43,9 @@ final class ParquetColumnReader implements ColumnReader {
 
   @Override
   public void fillBuffers(List<ColumnBuffer> buffers) {
-    IntStream.range(0, copiers.size())
-        .parallel()
-        .forEach(index -> copiers.get(index).fillBuffer(buffers.get(index)));
+    ColumnTasks.runAll(
+        IntStream.range(0, copiers.size()).parallel(),
+        index -> copiers.get(index).fillBuffer(buffers.get(index)));
   }
 
   @Override

@@ -72,7 +72,7 @@ class ColumnarLoadTest {
       SELECT i AS id, if(i % 7 > 0, i % 3 = 0, NULL) AS flag, (i % 100 - 50)::SMALLINT AS small,
         if(i < 30000, NULL, -i)::INTEGER AS widened, (i / 4 - 99)::FLOAT AS narrow,
         ['-0.0', 'nan', '1.5', NULL][i % 4 + 1]::DOUBLE AS wide,
-        (i - 500.25)::DECIMAL(20, 2) AS price, ['', 'Zoë', NULL][i % 3 + 1] AS kind,
+        (i - 500.25)::DECIMAL(20, 2) AS price, ['', 'Zoë', NULL, chr(0), 'a longer text', 'a longer next'][i % 6 + 1] AS kind,
         if(i % 5 > 0, md5(i::VARCHAR), NULL) AS note, unhex(md5(i::VARCHAR)) AS content,
         md5(i::VARCHAR)::UUID AS device, DATE '1969-12-01' + i::INTEGER AS day,
         make_timestamp(i * 1001 - 9999) AS time, epoch_ms(i - 9)::TIMESTAMP_MS AS millis

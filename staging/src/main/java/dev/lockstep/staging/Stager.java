@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * attempt's files exist.
  */
 public final class Stager {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Stager.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Stager.class);
 
   /** A large input continues in a new file once the current one has reached this size. */
   private static final int TARGET_FILE_BYTES = 32 << 20;
@@ -107,7 +107,7 @@ public final class Stager {
       } catch (IOException | InvalidInputException e) {
         // The row path names the row of a bad value, and ignores unused dictionary entries.
         // The message can quote a value, so it is not logged.
-        LOGGER.info("loading row by row after {}", e.getClass().getSimpleName());
+        LOG.info("loading row by row after {}", e.getClass().getSimpleName());
       }
     }
     return stageRowByRow(schema, source);

@@ -19,10 +19,12 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ipc.ArrowReader;
@@ -32,10 +34,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Times the HTTP API and both clients against plain DuckDB. Not part of the test suite; see
- * docs/ingest.md. Run bin/test-python once first, for its Python environment.
+ * docs/interface-benchmarks.md. Run bin/test-python once first, for its Python environment.
  */
 final class InterfaceBenchmark extends JavaClientTestBase {
   private static final int LARGE_ROW_COUNT = 5_000_000;
+  private static final int LARGE_WARM_UP_COUNT = 4;
+  private static final int LARGE_RUN_COUNT = 5;
   private static final String COLUMNS =
       """
       id BIGINT, vehicle_id BIGINT, customer_id INTEGER, event_time TIMESTAMP, distance_m BIGINT,
@@ -46,14 +50,19 @@ final class InterfaceBenchmark extends JavaClientTestBase {
     void run() throws Exception;
   }
 
-  private final HttpClient http = HttpClient.newHttpClient();
+  private final HttpClient http = HttpClient.newBuilder().executor(Runnable::run).build();
 
   @Test
   void measureInterfaces(@TempDir Path directory) throws Exception {
     Path largeFile = directory.resolve("large.parquet");
     String largeTable = createTable(COLUMNS);
     String smallTable = createTable("id BIGINT, total BIGINT");
-    String scratchTable = createTable(COLUMNS);
+    // A second load into one table would start a compaction, which competes for the cores.
+    Iterator<String> emptyTables =
+        Stream.generate(() -> createTable(COLUMNS))
+            .limit(2 * (LARGE_WARM_UP_COUNT + LARGE_RUN_COUNT))
+            .toList()
+            .iterator();
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement duckDb = connection.createStatement();
         BufferAllocator allocator = new RootAllocator()) {
@@ -68,13 +77,14 @@ final class InterfaceBenchmark extends JavaClientTestBase {
           () ->
               duckDb.execute(
                   "COPY (FROM '%s') TO '%s' (COMPRESSION zstd)".formatted(largeFile, copy)));
-      actions.put("load, HTTP", () -> uploadFile(scratchTable, largeFile));
+      actions.put("load, HTTP", () -> uploadFile(emptyTables.next(), largeFile));
       actions.put(
           "load, Java",
           () ->
               client.runTransaction(
                   createKey(),
-                  transaction -> transaction.append(scratchTable, InputFiles.open(largeFile))));
+                  transaction ->
+                      transaction.append(emptyTables.next(), InputFiles.open(largeFile))));
       actions.put(
           "Arrow result, DuckDB",
           () -> {
@@ -92,9 +102,9 @@ final class InterfaceBenchmark extends JavaClientTestBase {
             }
           });
       System.out.printf("The large file has %d MB%n", Files.size(largeFile) / 1_000_000);
-      measureAlternately(actions, 1, 3);
+      measureAlternately(actions, LARGE_WARM_UP_COUNT, LARGE_RUN_COUNT);
     }
-    runPythonBenchmark(smallTable, largeTable, scratchTable);
+    runPythonBenchmark(smallTable, largeTable);
   }
 
   private void measureSmallRequests(String table) throws Exception {
@@ -105,6 +115,17 @@ final class InterfaceBenchmark extends JavaClientTestBase {
             .formatted(table);
     // random() keeps the statement out of the result cache.
     String sql = "SELECT random(), count(*) FROM " + table;
+    // The queries come first, so that they do not depend on how far compaction has come.
+    send(createRequest("/v1/commits").POST(BodyPublishers.ofString(commit)));
+    String query = "{\"sql\": \"%s\"}".formatted(sql);
+    measureAlternately(
+        Map.of(
+            "small query, HTTP",
+            () -> send(createRequest("/v1/query").POST(BodyPublishers.ofString(query))),
+            "small query, Java",
+            () -> client.query(Query.of(sql))),
+        300,
+        200);
     measureAlternately(
         Map.of(
             "one-row commit, HTTP",
@@ -113,15 +134,6 @@ final class InterfaceBenchmark extends JavaClientTestBase {
             () ->
                 client.runTransaction(
                     createKey(), transaction -> transaction.append(table, createRow(1, 2)))),
-        300,
-        200);
-    String query = "{\"sql\": \"%s\"}".formatted(sql);
-    measureAlternately(
-        Map.of(
-            "small query, HTTP",
-            () -> send(createRequest("/v1/query").POST(BodyPublishers.ofString(query))),
-            "small query, Java",
-            () -> client.query(Query.of(sql))),
         300,
         200);
   }
@@ -208,16 +220,14 @@ final class InterfaceBenchmark extends JavaClientTestBase {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
   }
 
-  private static void runPythonBenchmark(String smallTable, String largeTable, String scratchTable)
-      throws Exception {
+  private static void runPythonBenchmark(String smallTable, String largeTable) throws Exception {
     ProcessBuilder builder =
         new ProcessBuilder(
                 "../.tools/python/bin/python",
                 "../python/benchmarks/measure_client.py",
                 config.urls().getFirst().toString(),
                 smallTable,
-                largeTable,
-                scratchTable)
+                largeTable)
             .redirectErrorStream(true);
     builder.environment().put("PYTHONPATH", "../python/src");
     builder.environment().put("LOCKSTEP_TOKEN", config.token());

@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -53,6 +54,15 @@ final class ByteSink extends OutputStream {
     reserve(Long.BYTES);
     LONG.set(bytes, size, value);
     size += Long.BYTES;
+  }
+
+  void writeLongs(long[] source, int offset, int count) {
+    reserve(count * Long.BYTES);
+    ByteBuffer.wrap(bytes, size, count * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .put(source, offset, count);
+    size += count * Long.BYTES;
   }
 
   int getSize() {

@@ -6,12 +6,15 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Timestamps;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +135,43 @@ public final class ColumnBuffer {
     addBytes(bigEndian);
   }
 
+  /** Adds the next {@code count} PLAIN values of {@code input}, which have 8 bytes each. */
+  void addLongs(ByteBuffer input, int count) {
+    PageBytes.readSlice(input, count * Long.BYTES).asLongBuffer().get(numbers, valueCount, count);
+    valueCount += count;
+  }
+
+  /** Like {@link #addLongs}, but gives every NaN the same bits, as {@link #addDouble} does. */
+  void addDoubles(ByteBuffer input, int count) {
+    addLongs(input, count);
+    for (int i = valueCount - count; i < valueCount; i++) {
+      numbers[i] = Double.doubleToLongBits(Double.longBitsToDouble(numbers[i]));
+    }
+  }
+
+  /** Adds the values of {@code dictionary} at the first {@code count} of {@code indexes}. */
+  void addEntries(ColumnBuffer dictionary, int[] indexes, int count) {
+    int entryCount = dictionary.valueCount;
+    if (isBinary) {
+      for (int i = 0; i < count; i++) {
+        addValueOf(dictionary, Objects.checkIndex(indexes[i], entryCount));
+      }
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      numbers[valueCount + i] = dictionary.numbers[Objects.checkIndex(indexes[i], entryCount)];
+    }
+    valueCount += count;
+  }
+
+  /** Like {@link #getWritableRowCount()}, if no binary value exceeds {@code length} bytes. */
+  int getWritableRowCount(int length) {
+    int freeRowCount = maxRowCount - getRowCount();
+    return isBinary
+        ? Math.clamp(Math.ceilDiv(maxBytes - bytes.getSize(), Math.max(1, length)), 0, freeRowCount)
+        : freeRowCount;
+  }
+
   /** Adds the value at {@code index} of {@code source}, which has the same type. */
   void addValueOf(ColumnBuffer source, int index) {
     if (isBinary) {
@@ -175,6 +215,11 @@ public final class ColumnBuffer {
     return numbers[index];
   }
 
+  /** Returns the array that holds the result of {@link #getNumber} for all values. */
+  long[] getNumbers() {
+    return numbers;
+  }
+
   /** Returns the array that holds all binary values. */
   byte[] getBytes() {
     return bytes.getArray();
@@ -186,6 +231,10 @@ public final class ColumnBuffer {
 
   int getLength(int index) {
     return (int) numbers[index] - getOffset(index);
+  }
+
+  int getMaxLength() {
+    return isBinary ? IntStream.range(0, valueCount).map(this::getLength).max().orElse(0) : 0;
   }
 
   /** Compares two binary values as unsigned bytes. */

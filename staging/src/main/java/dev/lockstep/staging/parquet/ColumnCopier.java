@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  * independent.
  */
 public final class ColumnCopier {
+  private static final int MAX_RUN_LENGTH = 1_024;
+
+  /** A dictionary is allocated at the size that its page claims. */
+  private static final int MAX_DICTIONARY_SIZE = 1 << 20;
+
   /** Adds the next {@code count} non-null values of a page to {@code target}. */
   @FunctionalInterface
   private interface PageValues {
@@ -41,12 +46,17 @@ public final class ColumnCopier {
   private final ParquetColumn fileColumn;
   private final Column column;
   private final UnaryOperator<Object> converter;
+  private final int[] entryIndexes = new int[MAX_RUN_LENGTH];
   private @Nullable PageReader pages;
   private @Nullable ColumnBuffer dictionary;
   private @Nullable HybridDecoder definitionLevels;
   private @Nullable PageValues values;
   private long remainingChunkRowCount;
   private int remainingPageRowCount;
+  private int maxEntryLength;
+
+  /** No binary value of the current page is longer. */
+  private int maxValueLength;
 
   /** {@code converter} maps a value of the closest column type to the type of {@code column}. */
   public ColumnCopier(
@@ -66,7 +76,8 @@ public final class ColumnCopier {
   public void fillBuffer(ColumnBuffer target) {
     try {
       while (target.getWritableRowCount() > 0 && hasRows()) {
-        copyRun(target, Math.min(remainingPageRowCount, target.getWritableRowCount()));
+        int maxCount = Math.min(MAX_RUN_LENGTH, remainingPageRowCount);
+        copyRun(target, Math.min(maxCount, target.getWritableRowCount(maxValueLength)));
       }
     } catch (IOException | RuntimeException e) {
       // The decoders leave bounds checks to ByteBuffer and to the decompressors.
@@ -108,12 +119,15 @@ public final class ColumnCopier {
 
   private void openPage(Page page) {
     if (page.isDictionary()) {
+      checkState(page.valueCount() <= MAX_DICTIONARY_SIZE, "the dictionary is too large");
       dictionary = new ColumnBuffer(column, page.valueCount());
       openValues(page).copyValues(dictionary, page.valueCount());
+      maxEntryLength = dictionary.getMaxLength();
       return;
     }
     remainingPageRowCount = (int) Math.clamp(page.valueCount(), 0, remainingChunkRowCount);
     remainingChunkRowCount -= remainingPageRowCount;
+    maxValueLength = page.hasDictionaryIndexes() ? maxEntryLength : Integer.MAX_VALUE;
     definitionLevels = page.definitionLevels();
     values = page.values().hasRemaining() ? openValues(page) : null;
   }
@@ -121,12 +135,11 @@ public final class ColumnCopier {
   private PageValues openValues(Page page) {
     ByteBuffer input = page.values();
     if (page.hasDictionaryIndexes()) {
-      HybridDecoder indexes = new HybridDecoder(input, input.get());
+      HybridDecoder decoder = new HybridDecoder(input, input.get());
       ColumnBuffer entries = Objects.requireNonNullElse(dictionary, new ColumnBuffer(column, 0));
       return (target, count) -> {
-        for (int i = 0; i < count; i++) {
-          target.addValueOf(entries, Objects.checkIndex(indexes.readInt(), entries.getRowCount()));
-        }
+        decoder.readInts(entryIndexes, count);
+        target.addEntries(entries, entryIndexes, count);
       };
     }
     if (page.encoding() == Encoding.PLAIN && needsNoConversion()) {
@@ -164,24 +177,14 @@ public final class ColumnCopier {
               target.addLong(input.getInt());
             }
           };
-      case INT64 ->
-          (target, count) -> {
-            for (int i = 0; i < count; i++) {
-              target.addLong(input.getLong());
-            }
-          };
+      case INT64 -> (target, count) -> target.addLongs(input, count);
       case FLOAT ->
           (target, count) -> {
             for (int i = 0; i < count; i++) {
               target.addFloat(input.getFloat());
             }
           };
-      case DOUBLE ->
-          (target, count) -> {
-            for (int i = 0; i < count; i++) {
-              target.addDouble(input.getDouble());
-            }
-          };
+      case DOUBLE -> (target, count) -> target.addDoubles(input, count);
       case BYTE_ARRAY ->
           (target, count) -> {
             for (int i = 0; i < count; i++) {

@@ -18,6 +18,9 @@ final class Dictionary {
   /** For each entry, the index of its first occurrence in {@link #values}. */
   private final int[] firstIndexes;
 
+  /** For each entry, the result of {@link #computeKey}. */
+  private final long[] keys;
+
   /** An open-addressing table of entry indexes plus one. Zero marks a free slot. */
   private final int[] slots;
 
@@ -27,60 +30,66 @@ final class Dictionary {
     this.values = values;
     this.entryIndexes = new int[values.getValueCount()];
     this.firstIndexes = new int[maxSize];
+    this.keys = new long[maxSize];
     this.slots = new int[IntMath.ceilingPowerOfTwo(SLOTS_PER_ENTRY * maxSize)];
   }
 
   /** Returns empty if {@code values} has more than {@code maxSize} distinct values. */
   static Optional<Dictionary> build(ColumnBuffer values, int maxSize) {
     Dictionary dictionary = new Dictionary(values, maxSize);
-    for (int index = 0; index < values.getValueCount(); index++) {
-      if (!dictionary.tryAddValue(index)) {
-        return Optional.empty();
-      }
-    }
-    return Optional.of(dictionary);
+    return dictionary.tryAddValues() ? Optional.of(dictionary) : Optional.empty();
   }
 
-  private boolean tryAddValue(int index) {
-    int firstSlot = (int) (computeHash(index) >>> Long.numberOfLeadingZeros(slots.length - 1L));
-    for (int probeCount = 0; probeCount < MAX_PROBE_COUNT; probeCount++) {
-      int slot = (firstSlot + probeCount) & (slots.length - 1);
-      int entryIndex = slots[slot] - 1;
-      if (entryIndex < 0) {
-        if (size == firstIndexes.length) {
+  private boolean tryAddValues() {
+    int shift = Long.numberOfLeadingZeros(slots.length - 1L);
+    for (int index = 0; index < entryIndexes.length; index++) {
+      long key = computeKey(index);
+      long product = key * HASH_MULTIPLIER;
+      int slot = (int) (((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> shift);
+      for (int probeCount = 0; slots[slot] != 0 && !isEntry(slots[slot] - 1, key, index); ) {
+        if (++probeCount == MAX_PROBE_COUNT) {
           return false;
         }
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      if (slots[slot] == 0) {
+        if (size == keys.length) {
+          return false;
+        }
+        keys[size] = key;
         firstIndexes[size] = index;
-        entryIndexes[index] = size;
         slots[slot] = ++size;
-        return true;
       }
-      if (areEqual(firstIndexes[entryIndex], index)) {
-        entryIndexes[index] = entryIndex;
-        return true;
-      }
+      entryIndexes[index] = slots[slot] - 1;
     }
-    return false;
+    return true;
   }
 
-  private long computeHash(int index) {
-    long bits = values.getNumber(index);
-    if (values.isBinary()) {
-      byte[] bytes = values.getBytes();
-      int endOffset = (int) bits;
-      bits = 1;
-      for (int offset = values.getOffset(index); offset < endOffset; offset++) {
-        bits = 257 * bits + bytes[offset];
-      }
+  /**
+   * Returns a number itself, and a hash of a binary value. For a binary value of fewer than 8
+   * bytes, the hash is non-negative and identifies it.
+   */
+  private long computeKey(int index) {
+    if (!values.isBinary()) {
+      return values.getNumber(index);
     }
-    long product = bits * HASH_MULTIPLIER;
-    return (product ^ product >>> Integer.SIZE) * HASH_MULTIPLIER;
+    byte[] bytes = values.getBytes();
+    int startOffset = values.getOffset(index);
+    int endOffset = (int) values.getNumber(index);
+    boolean isShort = endOffset - startOffset < Long.BYTES;
+    long multiplier = isShort ? 1 << Byte.SIZE : HASH_MULTIPLIER;
+    long key = 1;
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      key = key * multiplier + Byte.toUnsignedInt(bytes[offset]);
+    }
+    return isShort ? key : key | Long.MIN_VALUE;
   }
 
-  private boolean areEqual(int leftIndex, int rightIndex) {
-    return values.isBinary()
-        ? values.compareBytes(leftIndex, rightIndex) == 0
-        : values.getNumber(leftIndex) == values.getNumber(rightIndex);
+  private boolean isEntry(int entryIndex, long key, int index) {
+    return keys[entryIndex] == key
+        && (!values.isBinary()
+            || key >= 0
+            || values.compareBytes(firstIndexes[entryIndex], index) == 0);
   }
 
   ColumnBuffer copyEntries() {

@@ -3,6 +3,7 @@ package dev.lockstep.staging.parquet;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Decodes the mix of repeated and bit-packed runs that holds levels and dictionary indexes. */
 final class HybridDecoder {
@@ -36,6 +37,27 @@ final class HybridDecoder {
     int value = (int) PageBytes.getPackedValue(run, isRepeated ? 0 : index, bitWidth);
     index++;
     return value;
+  }
+
+  /** Reads the next {@code count} values into the start of {@code target}. */
+  void readInts(int[] target, int count) {
+    for (int start = 0; start < count; ) {
+      target[start++] = readInt();
+      int length = (int) Math.min(count - start, runLength - index);
+      if (isRepeated) {
+        Arrays.fill(target, start, start + length, target[start - 1]);
+      } else {
+        unpackInts(run, index, target, start, length);
+      }
+      index += length;
+      start += length;
+    }
+  }
+
+  private void unpackInts(ByteBuffer packed, long firstIndex, int[] target, int start, int length) {
+    for (int i = 0; i < length; i++) {
+      target[start + i] = (int) PageBytes.getPackedValue(packed, firstIndex + i, bitWidth);
+    }
   }
 
   /** Skips at most {@code maxCount} repeats of the last value in its run, and returns how many. */

@@ -38,13 +38,16 @@ final class HybridEncoder {
     int bufferedBits = 0;
     for (int i = 0; i < (isRepeated ? 1 : groupCount * Byte.SIZE); i++) {
       buffer |= (long) (i < count ? values[i] : 0) << bufferedBits;
-      for (bufferedBits += bitWidth; bufferedBits >= Byte.SIZE; bufferedBits -= Byte.SIZE) {
-        output.write((int) buffer);
-        buffer >>>= Byte.SIZE;
+      bufferedBits += bitWidth;
+      if (bufferedBits >= Integer.SIZE) {
+        output.writeInt((int) buffer);
+        buffer >>>= Integer.SIZE;
+        bufferedBits -= Integer.SIZE;
       }
     }
-    if (bufferedBits > 0) {
+    for (; bufferedBits > 0; bufferedBits -= Byte.SIZE) {
       output.write((int) buffer);
+      buffer >>>= Byte.SIZE;
     }
   }
 

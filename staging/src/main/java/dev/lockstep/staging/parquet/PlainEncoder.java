@@ -14,12 +14,7 @@ final class PlainEncoder {
           output.writeInt((int) values.getNumber(i));
         }
       }
-      case INT64, DOUBLE -> {
-        output.reserve((end - start) * Long.BYTES);
-        for (int i = start; i < end; i++) {
-          output.writeLong(values.getNumber(i));
-        }
-      }
+      case INT64, DOUBLE -> output.writeLongs(values.getNumbers(), start, end - start);
       case BYTE_ARRAY -> {
         for (int i = start; i < end; i++) {
           output.writeInt(values.getLength(i));
