@@ -47,6 +47,8 @@ So on this network the median is set by the read barrier, and **the target of 15
 ## Wrong guesses
 
 - A median near 40 ms suggested delayed acknowledgements. No such stall showed: the stages and round trips account for the time.
-- A cold cluster seemed to need a warm-up routine. With less CPU for each query, it took the full load from the start and was under 100 ms at p99 after 40 s. None was built. The first ten seconds still have a p99 of 1.7 to 5.6 s.
+- A cold cluster seemed to need a warm-up routine. With less CPU for each query, it took the full load from the start and was under 100 ms at p99 after 40 s. None was built then, and [that was wrong](warm-up.md). The first ten seconds still have a p99 of 1.7 to 5.6 s.
+
+Scans of large files have since [moved to the heap too](decoded-row-groups.md).
 
 Not tried: several read barriers in flight, reusing prepared statements now that the text of a small scan is nearly constant, and a disk cache that resists large scans.

@@ -50,7 +50,7 @@ With the second policy, the table in memory serves the statements that would oth
 
 For reusing aggregates across versions, see [partial-aggregates.md](partial-aggregates.md).
 
-Small scans have since moved to Java, and these tables now serve mostly raw events: see [heap-scans.md](heap-scans.md).
+[Small scans](heap-scans.md) and [lookups](decoded-row-groups.md) have since moved to Java. These tables now serve only scans that keep many rows, and are dropped after 30 s without one.
 
 ## Memory
 

@@ -13,7 +13,25 @@ A node allocates several hundred MB a second, and its caches keep about a tenth 
 | **The same with a fixed 8 GB heap** | No ten-second window above 153 ms at p99, against up to 385 ms with a growing heap. Other changes ran with it, and its pauses were not recorded. | Chosen |
 | ZGC on two nodes and generational Shenandoah on two, 8 GB | The best ten-second windows had a p99 of 46 to 60 ms, against 67 to 80 ms with G1. But 6 of the first 13 windows had 120 to 880 ms, and the sequencer's node, on ZGC, logged allocation stalls. Shenandoah had no degenerated or full cycle. | Not chosen |
 
-Shenandoah alone was not measured, and is the next thing to try. `InitialRAMPercentage=10` gives a fixed heap wherever the limit is at most a tenth of the machine's memory. Elsewhere, set `-Xms` equal to `-Xmx`.
+Shenandoah alone was not measured, and is the next thing to try.
+
+## Page faults in pauses
+
+The belief that `InitialRAMPercentage=10` fixed the heap was wrong: it sets no minimum, and the first marking cycle shrank 8 GB to 70 MB. The GC log then showed young pauses of 60 to 470 ms with up to 3.2 s of system time and about 0.1 s of user time. Each pause promoted into pages that had never been touched, and on this virtual machine the first touch cost 1.5 to 8 s per GiB. The same stalls appeared in a CPU profile only as time in `ObjAllocator::initialize`.
+
+One node on 8 cores shared with the other processes, `bench --workload retail --scale 0.3 --load 0.6 --history-rows 2000000 --duration 40s`, one run each:
+
+| Setting | Query p50 / p99, ms | Price |
+|---|---|---|
+| Before | 19.5 / 177 | |
+| `-XX:+AlwaysPreTouch`, and a longer decay time for DuckDB's jemalloc | 15.0 / 45 | The start took 12 s longer, and one pause that grew the heap took 2.2 s |
+| A fixed 4 GB heap, all of it prefaulted in the background | 15.5 / 49 | 34 s of one core, even on an idle node |
+| Prefaulted only 400 MB ahead of the old generation | 15.2 / 162 | Every tenth pause still took 50 to 155 ms, presumably for new survivor regions |
+| **Prefaulted 400 MB ahead of both generations**, with [decoded row groups](decoded-row-groups.md) | 12.9 / 35 | Chosen. The warm-up still had one pause of 233 ms. |
+
+Turning huge pages off did not help: in shorter runs of the last build, p99 was 112 ms without the prefault and the warm-up, and 60 ms with them. `HeapPrefault` calls `madvise(MADV_POPULATE_WRITE)`, which changes no content and needs no safepoint. The launchers now set `InitialRAMPercentage=25` and `MaxHeapFreeRatio=100`.
+
+They also name G1. On one core the JVM chose the serial collector, which on separate machines paused for 450 ms every 10 s.
 
 ## Allocator
 

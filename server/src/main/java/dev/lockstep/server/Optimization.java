@@ -2,7 +2,7 @@ package dev.lockstep.server;
 
 /**
  * Mechanisms that change speed, never answers. All are on unless disabled for a measurement;
- * journal/change-feed.md has the gain of each.
+ * journal/optimization-gains.md has the gain of each.
  */
 public enum Optimization {
   /** Forwards a query to an owner of its dataset. */
@@ -13,7 +13,7 @@ public enum Optimization {
   FILE_PUSH,
   /** Reuses the result of a deterministic statement while its tables are unchanged. */
   RESULT_CACHE,
-  /** Merges small files in Java, for queries and for compaction. */
+  /** Filters and merges decoded columns in Java, for queries and for compaction. */
   HEAP_SCANS,
   /** Keeps frequently queried tables in memory. */
   HOT_TABLES,

@@ -40,6 +40,9 @@ public final class HeapScan {
   /** A column is decoded in one piece, through an array of objects. */
   private static final int MAX_ROWS_PER_SPLIT = 250_000;
 
+  /** Two row groups of compaction. */
+  private static final int MAX_REMAINING_ROWS = 125_000;
+
   private final ScanPlan plan;
   private final List<Column> columns;
   private final DecodedFiles decodedFiles;
@@ -130,9 +133,15 @@ public final class HeapScan {
             .filter(split -> !readColumns.stream().allMatch(split::isDecoded))
             .map(DecodedSplit::getSplit)
             .toList();
-    if (undecoded.stream().allMatch(Split::isWholeFile)
-        && undecoded.stream().mapToLong(Split::rowCount).sum()
-            <= DecodedFiles.MAX_ROWS_DECODED_INLINE) {
+    long undecodedRowCount = undecoded.stream().mapToLong(Split::rowCount).sum();
+    boolean isSmall =
+        undecoded.stream().allMatch(Split::isWholeFile)
+            && undecodedRowCount <= DecodedFiles.MAX_ROWS_DECODED_INLINE;
+    // DuckDB would read the decoded splits again too, and might have to fetch them first.
+    boolean isRemainder =
+        undecodedRowCount <= MAX_REMAINING_ROWS
+            && undecodedRowCount * readColumns.size() <= countInputValues() / 2;
+    if (isSmall || isRemainder) {
       return true;
     }
     undecoded.forEach(split -> decoder.requestSplit(split, readColumns));

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapScanTest extends EngineTestBase {
@@ -75,6 +76,23 @@ class HeapScanTest extends EngineTestBase {
 
     assertThat(query("FROM f.t0")).isEqualTo("1");
     assertThat(warehouse.store.getRequestCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 4", "9, 2", "18, 0", "19, 3", "38, 0", "38, 38"})
+  void passesExtremeDecimalsUnchanged(int precision, int scale) {
+    warehouse.createTable("f.t", "n DECIMAL(%d,%d)".formatted(precision, scale));
+    BigDecimal max = new BigDecimal("9".repeat(precision)).movePointLeft(scale);
+    warehouse.insert("f.t", row(max), row(max.negate()), row(max.ulp().negate()), new Object[1]);
+    List<String> statements =
+        List.of(
+            "SELECT n::VARCHAR, typeof(n) FROM f.t ORDER BY n", "FROM f.t WHERE n < 0 ORDER BY n");
+    List<String> expected = statements.stream().map(sql -> query(sql)).toList();
+
+    openHeapEngine();
+
+    assertThat(statements).map(sql -> query(sql)).isEqualTo(expected);
+    assertThat(engine.getMetrics().heapScanCount()).isEqualTo(2);
   }
 
   @Test
@@ -157,6 +175,11 @@ class HeapScanTest extends EngineTestBase {
     assertThat(engine.getMetrics().heapScanCount()).isOne();
     assertThat(engine.getMetrics().hotTableBytes()).isZero();
     assertThat(warehouse.store.getRequestCount()).isZero();
+
+    // With two of its three row groups decoded, a scan decodes the third itself.
+    assertThat(query("SELECT count(*) FROM f.t WHERE tenant IN ('t\u00e912', 't\u00e916')"))
+        .isEqualTo("13980");
+    assertThat(engine.getMetrics().heapScanCount()).isEqualTo(2);
   }
 
   private void repeatQuery(String sql, int count) throws InterruptedException {
