@@ -6,11 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.server.json.Json;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.ipc.ArrowReader;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryApiTest extends SingleNodeTest {
   private ApiResponse countEvents(String selector) {
@@ -135,6 +145,24 @@ class QueryApiTest extends SingleNodeTest {
     assertThat(response.getHeader("Lockstep-Version")).isEqualTo(Long.toString(version));
     assertThat(response.response().body()).endsWith(-1, -1, -1, -1, 0, 0, 0, 0);
     queryArrow("SELECT * FROM no.table1").expectError(ErrorCode.TABLE_NOT_FOUND);
+  }
+
+  /** Row counts that give one large write, large writes followed by a small one, and many. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 66_000, 2_000_000})
+  void streamsLargeArrowResultInOrder(int rowCount) throws IOException {
+    byte[] body = queryArrow("FROM range(%d)".formatted(rowCount)).response().body();
+
+    LongStream.Builder values = LongStream.builder();
+    try (BufferAllocator allocator = new RootAllocator();
+        ArrowReader reader = new ArrowStreamReader(new ByteArrayInputStream(body), allocator)) {
+      while (reader.loadNextBatch()) {
+        BigIntVector vector = (BigIntVector) reader.getVectorSchemaRoot().getVector(0);
+        IntStream.range(0, vector.getValueCount()).forEach(index -> values.add(vector.get(index)));
+      }
+    }
+    assertThat(values.build().toArray()).isEqualTo(LongStream.range(0, rowCount).toArray());
+    assertThat(body).endsWith(-1, -1, -1, -1, 0, 0, 0, 0);
   }
 
   @Test

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange {
   static final String JSON_MEDIA_TYPE = "application/json";
 
+  private static final int MIN_DIRECT_CHUNK_BYTES = 64 << 10;
+
   private final ServerRequest request;
   private final RequestBody requestBody;
   private final ServerResponse response;
@@ -146,7 +148,10 @@ public final class Exchange {
               isStreaming = true;
               return response.header(HeaderNames.CONTENT_TYPE, mediaType).outputStream();
             });
+    ChunkWriter chunks = ChunkWriter.forCurrentRequest();
     return new OutputStream() {
+      private boolean hasSentChunk;
+
       @Override
       public void write(int value) throws IOException {
         body.get().write(value);
@@ -154,7 +159,16 @@ public final class Exchange {
 
       @Override
       public void write(byte[] buffer, int offset, int length) throws IOException {
-        body.get().write(buffer, offset, length);
+        if (length < MIN_DIRECT_CHUNK_BYTES) {
+          body.get().write(buffer, offset, length);
+        } else if (hasSentChunk) {
+          flush();
+          chunks.writeChunk(buffer, offset, length);
+        } else {
+          body.get().write(buffer, offset, length);
+          flush();
+          hasSentChunk = true;
+        }
       }
 
       @Override

@@ -12,6 +12,7 @@ import io.helidon.webserver.WebServer;
 import io.helidon.webserver.WebServerConfig;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
+import io.helidon.webserver.http1.Http1Config;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -37,6 +38,7 @@ public final class HttpServer implements AutoCloseable {
             // Helidon's NIO sockets write 8 KiB per system call; see journal/bulk-transfer.md.
             .useNio(false)
             .connectionOptions(options -> options.tcpNoDelay(true).readTimeout(READ_TIMEOUT))
+            .addProtocol(Http1Config.builder().addReceiveListener(ChunkWriter.LISTENER).build())
             .routing(routing -> routing.any(this::handleRequest));
     if (tls != null) {
       builder.tls(Tls.builder().sslContext(PemFiles.createSslContext(tls)).build());
