@@ -14,6 +14,7 @@ import dev.lockstep.server.http.MultipartReader;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.service.Limits;
+import dev.lockstep.server.service.RunQueue;
 import dev.lockstep.transaction.CommitResult;
 import io.helidon.http.HeaderNames;
 import java.io.IOException;
@@ -42,6 +43,7 @@ final class CommitApi {
     // Before the body is read, so that a reader cannot fill the disk with uploads.
     principal.grants().checkWriteAny();
     String key = OutcomeJson.getKey(exchange);
+    RunQueue.SYSTEM.admitCommit();
     CommitResult result;
     try (UploadedParts parts = new UploadedParts(services.uploadDirectory())) {
       CommitFields fields = readRequest(exchange, parts);

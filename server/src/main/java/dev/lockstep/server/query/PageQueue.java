@@ -2,6 +2,7 @@ package dev.lockstep.server.query;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.service.RunQueue;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -63,7 +64,7 @@ final class PageQueue {
       Thread.currentThread().interrupt();
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the query was interrupted", e);
     }
-    RunQueue.waitUntilShort();
+    RunQueue.SYSTEM.waitUntilShort();
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     var _ =
         release
