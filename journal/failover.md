@@ -42,7 +42,9 @@ retransmission backoff; packets were not captured. A peer that is silent for 3 s
 connection, and closing the old one discards its unsent data.
 
 **A live node outlasts its client.** On an overloaded machine a node can work on a request, and renew
-its intent, after the client's 20 s timeout. The checker counts that time too. This remains.
+its intent, after the client's 20 s timeout. The checker counts that time too. This remains: it gave
+the two longest cases of the next 30-minute run, 19.7 and 16.7 s, both while the cold cluster was overloaded. Outside
+those two minutes the longest was 12.0 s.
 
 ## The lease across a failover
 
@@ -73,3 +75,6 @@ probes in 2 s while the standby passes one in 0.5 s, so a store that is slow for
 One probe would be too few: with 70% of requests refused, it would often fail by chance.
 `FailoverTest` covers both directions of each rule in simulated time, including a start on a store that takes 14 s
 per request.
+
+In the 30-minute run, standbys took over four times by these rules. One was needless: at the end of a total store
+outage, the standby's probe succeeded while the sequencer's were still backing off.
