@@ -46,6 +46,7 @@ final class TestCluster implements AutoCloseable {
   private final List<Node> nodes = new ArrayList<>();
   private final List<CountingObjectStore> storeCounters = new ArrayList<>();
   private final Path directory;
+  private NodeConfig.Tuning tuning = NodeConfig.Tuning.EMBEDDED;
 
   TestCluster(Path directory) {
     this.directory = directory;
@@ -53,6 +54,15 @@ final class TestCluster implements AutoCloseable {
 
   static NodeConfig createConfig(
       String name, Path directory, Set<Duty> duties, @Nullable TlsFiles tls) {
+    return createConfig(name, directory, duties, tls, NodeConfig.Tuning.EMBEDDED);
+  }
+
+  private static NodeConfig createConfig(
+      String name,
+      Path directory,
+      Set<Duty> duties,
+      @Nullable TlsFiles tls,
+      NodeConfig.Tuning tuning) {
     return new NodeConfig(
         name,
         directory.resolve(name),
@@ -68,7 +78,7 @@ final class TestCluster implements AutoCloseable {
         Duration.ofHours(1),
         List.of(),
         new NodeConfig.Resources(256 << 20, 512 << 20, 2),
-        NodeConfig.Tuning.EMBEDDED);
+        tuning);
   }
 
   static void waitUntil(BooleanSupplier condition) {
@@ -88,7 +98,7 @@ final class TestCluster implements AutoCloseable {
     Set<Duty> dutySet =
         duties.length == 0 ? EnumSet.complementOf(EnumSet.of(Duty.MAINTENANCE)) : Set.of(duties);
     CountingObjectStore counter = new CountingObjectStore(store);
-    NodeConfig config = createConfig("node-" + nodes.size(), directory, dutySet, tls);
+    NodeConfig config = createConfig("node-" + nodes.size(), directory, dutySet, tls, tuning);
     Node node =
         Node.start(config, new Backends(catalog.openSession(), counter, List.of(), "us-east-1"));
     nodes.add(node);
@@ -99,6 +109,11 @@ final class TestCluster implements AutoCloseable {
   /** Makes each PUT of a data pack wait until {@code condition} holds. */
   void delayDataPutsUntil(BooleanSupplier condition) {
     dataPutCondition = condition;
+  }
+
+  /** Sets the tuning of the nodes that start from now on. */
+  void setTuning(NodeConfig.Tuning newTuning) {
+    tuning = newTuning;
   }
 
   Node getNode(int index) {

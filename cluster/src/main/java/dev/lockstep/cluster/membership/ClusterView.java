@@ -124,6 +124,11 @@ public final class ClusterView {
     return member.duties().contains(Duty.MAINTENANCE);
   }
 
+  /** Returns whether the cluster has answered queries recently. */
+  public boolean hasRoutes() {
+    return !routes.isEmpty();
+  }
+
   Map<String, List<Member>> getRoutes() {
     return routes;
   }

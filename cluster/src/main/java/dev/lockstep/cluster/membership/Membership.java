@@ -96,7 +96,7 @@ public final class Membership implements AutoCloseable {
    */
   public void requestStandby() {
     loadView();
-    isStandby = !view.getRoutes().isEmpty();
+    isStandby = view.hasRoutes();
   }
 
   /** Ends the standby, so that this node receives its share of the queries. */

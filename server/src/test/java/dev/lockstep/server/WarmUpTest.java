@@ -1,0 +1,53 @@
+package dev.lockstep.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.Membership;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WarmUpTest {
+  private static final List<String> DATASETS =
+      IntStream.range(0, 8).mapToObj(i -> "d" + i).toList();
+
+  @Test
+  void repeatsQueriesOnStandbyAndAnswersThemAfterwards(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      TestClient active = cluster.startNode();
+      for (String dataset : DATASETS) {
+        active
+            .commitSql("CREATE SCHEMA " + dataset, "CREATE TABLE " + dataset + ".t (id BIGINT)")
+            .expectOk();
+      }
+      Membership membership = cluster.getNode(0).getServices().membership();
+      // Only a cluster that has planned routes for its load has standby nodes.
+      TestCluster.waitUntil(
+          () -> listAnsweringNodes(active).contains("node-0") && membership.getView().hasRoutes());
+
+      cluster.setTuning(new NodeConfig.Tuning(Set.of(), Duration.ofMinutes(1)));
+      TestClient joining = cluster.startNode(Duty.QUERY);
+      NodeServices services = cluster.getNode(1).getServices();
+      TestCluster.waitForMembers(2, active, joining);
+      TestCluster.waitUntil(
+          () -> {
+            assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
+            return services.mirror().getExecutedCount() > 0;
+          });
+
+      services.membership().endStandby();
+      TestCluster.waitUntil(() -> listAnsweringNodes(active).contains("node-1"));
+    }
+  }
+
+  private static List<String> listAnsweringNodes(TestClient client) {
+    return DATASETS.stream()
+        .map(dataset -> client.query("FROM " + dataset + ".t").expectOk().path("node").asText())
+        .toList();
+  }
+}
