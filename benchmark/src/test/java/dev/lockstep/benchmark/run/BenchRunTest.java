@@ -18,6 +18,7 @@ import dev.lockstep.benchmark.targets.CommitOutcome;
 import dev.lockstep.benchmark.targets.DuckDbTarget;
 import dev.lockstep.benchmark.targets.Target;
 import dev.lockstep.benchmark.workload.FleetWorkload;
+import dev.lockstep.benchmark.workload.MeteringWorkload;
 import dev.lockstep.benchmark.workload.RetailWorkload;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import java.io.IOException;
@@ -58,11 +59,16 @@ class BenchRunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"fleet, false", "fleet, true", "retail, false", "retail, true"})
+  @CsvSource({"fleet, false", "fleet, true", "retail, false", "retail, true", "metering, false"})
   void acceptsEveryAnswerOfCorrectTarget(String workload, boolean isAppendOnly) {
     WorkloadSettings settings =
         TestSettings.createWorkload(
-            workload.equals("fleet") ? new FleetWorkload() : new RetailWorkload(), isAppendOnly);
+            switch (workload) {
+              case "fleet" -> new FleetWorkload();
+              case "retail" -> new RetailWorkload();
+              default -> new MeteringWorkload();
+            },
+            isAppendOnly);
 
     BenchResult result = runBench(settings, new DuckDbTarget(), 0, 1);
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.workload.FleetWorkload;
+import dev.lockstep.benchmark.workload.MeteringWorkload;
 import dev.lockstep.benchmark.workload.RetailWorkload;
 import dev.lockstep.benchmark.workload.Workload;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
@@ -29,7 +30,8 @@ public final class RunOptions {
 
   enum WorkloadName {
     FLEET,
-    RETAIL
+    RETAIL,
+    METERING
   }
 
   enum Mix {
@@ -37,7 +39,7 @@ public final class RunOptions {
     FULL
   }
 
-  @Option(names = "--workload", description = "The schema and queries: fleet or retail.")
+  @Option(names = "--workload", description = "The schema and queries: fleet, retail or metering.")
   private WorkloadName workloadName = WorkloadName.FLEET;
 
   @Option(names = "--mix", description = "append, or full with upserts, overwrites and deletes.")
@@ -143,7 +145,7 @@ public final class RunOptions {
   @Option(
       names = "--skew",
       paramLabel = "EXPONENT",
-      description = "The Zipf exponent (default: 1 for fleet, 1.3 for retail).")
+      description = "The Zipf exponent (default: 1 for fleet, 1.3 for retail, 0.6 for metering).")
   private @Nullable Double skew;
 
   @Option(names = "--history-rows", paramLabel = "N", description = "Preloaded events at scale 1.")
@@ -199,6 +201,7 @@ public final class RunOptions {
         switch (workloadName) {
           case FLEET -> new FleetWorkload();
           case RETAIL -> new RetailWorkload();
+          case METERING -> new MeteringWorkload();
         };
     String prefix =
         Objects.requireNonNullElse(
