@@ -36,6 +36,17 @@ By stage, retail at `--scale 0.3 --load 0.6` with prefaulted heaps, one run each
 | Panel | | 0.5 + 4.2 | 0.4 + 4.0 |
 
 
+The table below compares `d8cf62a` with all changes up to this entry, those to the commit path included. The builds alternate. One node, one catalog member, the `s3` store and the generator share 8 cores. The common options are `--history-rows 2000000 --warm-up 30s --duration 20s --request-timeout 10s --long-query 0s`, and the load rises during the first 15 s. Cells are query p50 / p99 in ms, and no answer was wrong.
+
+| Workload | Build | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|---|
+| `--workload retail --scale 0.3` | Before | 27 / 360 | 102 / 978 | 26 / 208 |
+| | After | 13 / 54 | 26 / 177 | **120 / 944** |
+| `--heavy --scale 0.2 --load 0.75` | Before | 44 / 471 | 5,124 / 20,120, 1 failed | 24,920 / 36,864, 457 failed |
+| | After | 21 / 72 | 20 / 617 | 12,444 / 29,114, 2 failed |
+
+The new build won five of six pairs, and **met the target of 100 ms only with seed 1**. Builds and tests of other work ran on the same cores, and the load average had reached 113 at the end. In the two collapsed heavy runs the node obtained only 3.1 and 3.4 cores. That is the likely cause of the worse runs, but they were not repeated on a quiet machine. On retail, node cores fell from 5.0-6.0 to 3.6-4.6.
+
 These runs are too short to fill the ten-minute event windows, and the reference load was not run for this entry.
 
 ## Tried without adopting

@@ -27,7 +27,7 @@ One node on 8 cores shared with the other processes, `bench --workload retail --
 | `-XX:+AlwaysPreTouch`, and a longer decay time for DuckDB's jemalloc | 15.0 / 45 | The start took 12 s longer, and one pause that grew the heap took 2.2 s |
 | A fixed 4 GB heap, all of it prefaulted in the background | 15.5 / 49 | 34 s of one core, even on an idle node |
 | Prefaulted only 400 MB ahead of the old generation | 15.2 / 162 | Every tenth pause still took 50 to 155 ms, presumably for new survivor regions |
-| **Prefaulted 400 MB ahead of both generations**, with [decoded row groups](decoded-row-groups.md) | 12.9 / 35 | Chosen. The warm-up still had one pause of 233 ms. |
+| **Prefaulted 400 MB ahead of both generations**, with [decoded row groups](decoded-row-groups.md) | 12.9 / 35 | Chosen. The warm-up still had one pause of 233 ms, and other runs one stall of about 1 s in their first minute, probably when the young generation outgrew the prefault. |
 
 Turning huge pages off did not help: in shorter runs of the last build, p99 was 112 ms without the prefault and the warm-up, and 60 ms with them. `HeapPrefault` calls `madvise(MADV_POPULATE_WRITE)`, which changes no content and needs no safepoint. The launchers now set `InitialRAMPercentage=25` and `MaxHeapFreeRatio=100`.
 
