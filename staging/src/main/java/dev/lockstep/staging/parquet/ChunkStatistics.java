@@ -1,5 +1,6 @@
 package dev.lockstep.staging.parquet;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.TypeKind;
@@ -14,7 +15,7 @@ final class ChunkStatistics {
 
   /** Predicates rarely test these for equality, so bounds do not list their distinct values. */
   private static final Set<TypeKind> UNLISTED_TYPES =
-      Set.of(
+      Sets.immutableEnumSet(
           TypeKind.BOOLEAN,
           TypeKind.FLOAT,
           TypeKind.DOUBLE,
