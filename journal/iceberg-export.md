@@ -56,11 +56,33 @@ version, loaded once, answered 410 by then, and every other export was gone.
   group. Omitting bounds from the manifest did not help, since the reader uses the footer. Exporting
   `fixed[16]` would keep files in place, but Spark users would have to compare bytes. UUIDs are now
   text. The price is that files with a UUID column are always rewritten.
-- **`x = 0` missed `-0.0`** in Spark: 0 rows instead of 25, in a file that DuckDB wrote. Iceberg
-  orders `-0.0` before `0.0`. It is not fixed, because that would change stored values or rewrite
-  every file with a floating-point column. The manual names it.
+- **`x = 0` missed `-0.0`** in Spark. At first the test was changed to `abs(x) = 0` and the manual
+  named the problem. See [the next section](#negative-zero).
 - **A 404 for `HEAD` hung the next request** for the client's 180 s timeout. Helidon sends a body in
   response to `HEAD` if given one, and the client read it as the start of the next response.
+
+## Negative zero
+
+Spark found 0 rows instead of 25, 34, 20,000 and 26,667 in four tests. Manifests were not the cause,
+since exports have no floating-point bounds, and neither were footer statistics: the range -0.0 to 2
+contains 0. Iceberg's reader skips a row group whose dictionary lacks the literal, and compares with
+`Double.compare`, for which the two zeros differ. `plainIcebergMissesNegativeZeroInDictionary` shows
+the same loss, 0 rows instead of 25, on a table that Spark itself wrote through a Hadoop catalog.
+
+The defect is Iceberg's, but an export can avoid it.
+
+| Option | Verdict |
+|---|---|
+| Store or export -0.0 as 0.0 | Changes values |
+| Rewrite every file with a floating-point column | Costs the size of most tables |
+| Scan the columns for -0.0 with SQL | Reads whole columns on every node that exports |
+| Record -0.0 in a file's bounds | Free to check, but changes the format and does not cover existing or imported files |
+| **Read the dictionary pages, and rewrite the files that hold -0.0 without dictionaries** | Chosen and the only one built. The four tests pass, and a file with +0.0 stays in place. |
+
+The check costs one GET for the footer of each standalone file whose bounds allow a zero, and one for
+each dictionary whose statistics do. A node caches the result, except for imported files. Its time on
+a large table was not measured. Lockstep's own encoder now writes no dictionary for a chunk with
+-0.0, so only files from DuckDB and imports are rewritten.
 
 ## Precautions
 

@@ -112,3 +112,6 @@ The target of 2 times DuckDB is missed: 3.2 to 3.5 for a Parquet load over HTTP,
   `NioSocket.write`. Its blocking sockets are the next thing to try, and then the buffers again.
 - **Not tried:** a vectorized path for Arrow input. A third of a Python load's samples are the pass
   that fingerprints each value.
+
+[Bulk transfer](bulk-transfer.md) continues from here, and replaces the DuckDB path for tables without
+a primary key.

@@ -33,7 +33,7 @@ import org.postgresql.PGConnection;
 
 /**
  * Compares the PostgreSQL protocol with HTTP on a running cluster, alternating between them. See
- * docs/postgresql.md for the command.
+ * docs/interface-benchmarks.md for the command.
  */
 class ProtocolBenchmark {
   private static final int ROUND_COUNT = 3;
