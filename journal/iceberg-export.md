@@ -55,7 +55,8 @@ version, loaded once, answered 410 by then, and every other export was gone.
   Iceberg's Java reader compares them as signed numbers (apache/iceberg#14216), so it skips the row
   group. Omitting bounds from the manifest did not help, since the reader uses the footer. Exporting
   `fixed[16]` would keep files in place, but Spark users would have to compare bytes. UUIDs are now
-  text. The price is that files with a UUID column are always rewritten.
+  text. The price is that files with a UUID column are always rewritten. A second trial of `uuid`
+  with Iceberg 1.12.0 lost the same 8 rows in Spark.
 - **`x = 0` missed `-0.0`** in Spark. At first the test was changed to `abs(x) = 0` and the manual
   named the problem. See [the next section](#negative-zero).
 - **A 404 for `HEAD` hung the next request** for the client's 180 s timeout. Helidon sends a body in
