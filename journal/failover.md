@@ -78,3 +78,6 @@ per request.
 
 In the 30-minute run, standbys took over four times by these rules. One was needless: at the end of a total store
 outage, the standby's probe succeeded while the sequencer's were still backing off.
+
+A nine-minute run of all fault kinds with seed 2, at commit 64ee1b8, had no violation under 34 faults.
+Its longest pending intent was 12.2 s.
