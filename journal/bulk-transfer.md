@@ -93,4 +93,21 @@ several threads would remove the first half. It needs a second encoder for every
 
 ## Old and new, alternately
 
-The comparison is against release 0.1.0.
+Three rounds on fresh clusters without transparent huge pages, at load averages of 50 to 135. Each
+figure is the last of 2 to 4 runs, so the nodes are less warm than in the benchmark. Loads use `curl`.
+The new build also has every other change since release 0.1.0.
+
+| | Release 0.1.0 | New |
+|---|---|---|
+| Result in Java, s | 1.96, 1.77, 1.53 | 0.72, 0.49, 0.72 |
+| DuckDB's result in the same run, s | 0.31, 0.39, 0.26 | 0.28, 0.27, 0.46 |
+| Load over HTTP, s | 3.92, 2.26, 1.81 | 2.02, 1.58, 1.93 |
+| DuckDB's load in the same run, s | 1.55, 0.82, 0.67 | 0.69, 0.79, 0.98 |
+| Small query in Java, mean in ms | 13.8, 13.7, 8.3 | 11.3, 10.7, 13.3 |
+| One-row commit in Java, mean in ms | 127, 63, 56 | 52, 67, 93 |
+
+The result went from 4.5-6.3 times DuckDB's time to 1.6-2.6 times. The load over HTTP went from
+2.5-2.8 times to 2.0-2.9 times, so **it meets the target only on a warm node**: 1.7 times in the
+benchmark at a load average of 52, and 2.1 times at 135. Hashing the upload while it arrives would
+save another 0.14 s, but the fingerprint begins with the commit's other fields, so the request would
+have to be parsed before its files. Small requests show no consistent change within this noise.
