@@ -50,6 +50,7 @@ final class CommitExecution {
   private @Nullable SnapshotLease lease;
   private List<Long> contendedTableIds = List.of();
   private String lastConflict = "";
+  private Duration executionTime = Duration.ZERO;
 
   CommitExecution(
       Dependencies dependencies,
@@ -69,29 +70,32 @@ final class CommitExecution {
   }
 
   CommitResult run() {
+    Scheduler scheduler = dependencies.config().scheduler();
+    long startNanos = scheduler.getNanos();
     Optional<CommitResult> result = runAttempt();
     if (result.isPresent()) {
       return result.get();
     }
-    Deadline deadline = Deadline.createAfter(dependencies.config().scheduler(), RETRY_TIMEOUT);
+    // Waits of the first attempt count, so that a request does not outlive its client by an outage.
+    // Its execution does not, so that a long statement can execute again.
+    Duration waitTime = scheduler.getElapsedSince(startNanos).minus(executionTime);
+    Deadline deadline = Deadline.createAfter(scheduler, RETRY_TIMEOUT.minus(waitTime));
     return retryQueues.runInOrder(contendedTableIds, deadline, () -> retry(deadline));
   }
 
   private CommitResult retry(Deadline deadline) {
     Scheduler scheduler = dependencies.config().scheduler();
-    for (int retryCount = 0; ; retryCount++) {
+    for (int retryCount = 0; !deadline.hasPassed(); retryCount++) {
       Optional<CommitResult> result = runAttempt();
       if (result.isPresent()) {
         return result.get();
       }
-      if (deadline.hasPassed()) {
-        throw new LockstepException(
-            ErrorCode.OVERLOADED,
-            "concurrent commits invalidated every execution within %d s; resend the request: %s"
-                .formatted(RETRY_TIMEOUT.toSeconds(), lastConflict));
-      }
       scheduler.sleep(BACKOFF.getDelay(retryCount, scheduler.getRandom()));
     }
+    throw new LockstepException(
+        ErrorCode.OVERLOADED,
+        "concurrent commits invalidated every execution within %d s; resend the request: %s"
+            .formatted(RETRY_TIMEOUT.toSeconds(), lastConflict));
   }
 
   /** Returns empty after a refusal that was not recorded for the key. */
@@ -117,6 +121,8 @@ final class CommitExecution {
     // Validation follows the opening of the attempt, so that a retry replays instead of failing.
     RequestValidator.checkRequest(request);
     baseVersion.ifPresent(dependencies.resolver()::pinHistory);
+    Scheduler scheduler = dependencies.config().scheduler();
+    long startNanos = scheduler.getNanos();
     Workspace workspace;
     try {
       workspace = executeOperations(attempt);
@@ -132,6 +138,7 @@ final class CommitExecution {
       cachedTables = Map.of();
       workspace = executeOperations(attempt);
     }
+    executionTime = scheduler.getElapsedSince(startNanos);
     try {
       Outcome outcome =
           dependencies.submit(attempt, workspace, request.message(), chooseRecording(workspace));
