@@ -46,7 +46,7 @@ known, and neither is the ceiling on an idle machine.
 A profile at overload put 53% of all samples in the serial section, and 89% of those in
 `HeadEditor.apply`: encoding manifests and tree nodes, with no single dominant method. Every commit
 gets its own root, so a batch does not share path copies. Encoding file entries on the request
-threads, or applying different datasets in parallel, are the next steps; neither has been tried.
+threads, or applying different datasets in parallel, are the next steps; [commit-throughput.md](commit-throughput.md) continues there.
 
 ## Decisions inside the sequencer
 
