@@ -69,6 +69,62 @@ SQL without a numeric base executes again after a conflict, and only one contend
 Reservations alone guarantee progress, but every wasted execution costs a PUT and an intent, so each
 node also queues its re-executions by table. First executions do not queue: most never conflict.
 
+## Reservation convoy
+
+A fault run on 25 machines, at 40 commits/s on 4 datasets, had a metastable failure. Commit p50 was
+0.3 s before a 15 s partition. It then stayed at 3.5 s or more for 15 minutes, also with no fault
+active, and about 45% of the sends timed out.
+
+Every request reserved its tables from its third round on, so a backlog kept them reserved permanently.
+Every write then waited for the maximum deferral of 3 s. That made it stale, and when its deferral
+ended it invalidated the current holder. Reservations delayed all writers and protected none.
+
+Contention needs no reservation for throughput, because one contender wins each round. Reservations
+only provide fairness, so they can be rare. A younger key now cannot reserve a table during an older
+key's reservation, or during a cooldown of three times its duration. Older keys are exempt, so the
+oldest cannot starve. The duration doubles with each reservation granted, not with each round.
+
+The reproduction is `cluster up --nodes 4 --catalog-nodes 1 --store-profile s3 --retention 20s` and
+`chaos record --commit-rate 40 --read-rate 2`, with `SIGSTOP` to all nodes for 15 s. Cells give the p50
+of successful sends in ms, and the share of sends without a response, by time since `SIGCONT`.
+
+| Build and run | Before the pause | 5 to 10 s | 30 to 45 s | 60 to 75 s |
+|---|---|---|---|---|
+| No cooldown, 1 | 10,768, 32% | 3,065, 12% | 3,906, 25% | Load had ended |
+| No cooldown, 2 | 3,451, 28% | 3,408, 18% | 3,135, 26% | 2,520, 24% |
+| No cooldown, 3 | 4,564, 23% | 3,235, 12% | 3,535, 37% | 3,546, 34% |
+| Cooldown, 1 | 2,266, 5% | 5,271, 8% | 257, 0% | Load had ended |
+| Cooldown, 2 | 110, 0% | 163, 0% | 104, 0% | 115, 0% |
+| Cooldown, 3 | 2,485, 5% | 3,139, 21% | 641, 9% | 254, 0% |
+
+The 32-core machine was shared, at load averages above 50. Without the cooldown, the cold start alone
+caused the convoy in all three runs, and it lasted until the load ended. With it, every run recovered:
+in 5 to 10 s from a steady state, and in 30 to 60 s when a backlog from the cold start was still there.
+No run had a violation. The cooldown builds include the timeout change below. Other cooldown factors,
+and exempting recovery from deferral, were not measured.
+
+### Pending intents
+
+The same fault run had 131 `INTENT_RECOVERY` violations on 50 keys, up to 58 s after the client's last
+send. All 50 keys ended as `absent`, and 41 of them incremented a hot row.
+
+| Seconds into the run | State | Violations |
+|---|---|---|
+| 231 to 240 | Convoy, after a power loss of all sequencers | 8 |
+| 240 to 266 | Power loss of all catalog members, and the 6 s for renewals after it | 22 |
+| 266 to 280 | Convoy | 57 |
+| 280 to 312 | Power loss of all stores, and 15 s after it | 34 |
+| After 312 | Convoy | 10 |
+
+Recovery resumed promptly: the oldest intents were gone within about 6 s of the end of either outage.
+The history has no node logs, so the cause of the other violations is inferred from the code: nodes
+kept re-executing requests whose clients had timed out after 20 s. The 30 s retry timeout started only
+after the first attempt, however long that had waited, and one more attempt ran after it. The timeout
+now includes the first attempt's waits, and no attempt starts after it. The first execution is
+excluded, so that a long statement can execute again.
+
+An attempt that is open when the catalog or the store fails still stays pending for the whole outage.
+
 ## Schemas
 
 Resolving names at the base version would cost a cold node several sequential GETs per commit. Row
