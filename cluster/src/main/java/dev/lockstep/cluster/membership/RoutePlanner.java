@@ -36,6 +36,12 @@ final class RoutePlanner {
   /** Queries queue sooner on few cores: a node with this many gets half of that bound. */
   private static final double HALF_BOUND_CORE_COUNT = 2;
 
+  /**
+   * Every owner receives every commit, so beyond this many the lower bound of small nodes costs the
+   * sequencer more than it saves them; see journal/overload.md.
+   */
+  private static final double MAX_OWNERS_AT_LOW_UTILIZATION = 8;
+
   private static final double BOUND_OVER_MEAN = 1.25;
   private static final double HYSTERESIS_FACTOR = 1.5;
 
@@ -131,7 +137,11 @@ final class RoutePlanner {
   }
 
   private int chooseOwnerCount(double load, int previousCount) {
-    double neededCount = load / (utilizationBound * meanCoreCount);
+    double neededCount =
+        Math.min(
+            load / (utilizationBound * meanCoreCount),
+            Math.max(
+                MAX_OWNERS_AT_LOW_UTILIZATION, load / (MIN_UTILIZATION_BOUND * meanCoreCount)));
     boolean keepsPreviousCount =
         neededCount <= previousCount && neededCount * 2 * HYSTERESIS_FACTOR > previousCount;
     long count =

@@ -97,6 +97,13 @@ class RoutePlannerTest {
   }
 
   @Test
+  void doesNotSpreadAHotDatasetOverManyAlmostIdleNodes() {
+    ClusterView view = planView(createMembers(300), Map.of("hot", 4.0), ClusterView.EMPTY);
+
+    assertThat(view.getOwners("hot")).hasSizeBetween(16, 24);
+  }
+
+  @Test
   void keepsOwnersWhenLoadsFluctuate() {
     List<Member> members = createMembers(300);
     ClusterView view = planView(members, createZipfLoads(60, 7), ClusterView.EMPTY);
