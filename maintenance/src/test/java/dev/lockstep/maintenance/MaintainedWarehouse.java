@@ -203,7 +203,8 @@ public final class MaintainedWarehouse implements AutoCloseable {
 
   public boolean compact(Snapshot snapshot, long agedVersion) {
     return compactor.compactTables(
-        snapshot, snapshot.listTables(snapshot.findDataset("fleet").orElseThrow()), agedVersion);
+            snapshot, snapshot.listTables(snapshot.findDataset("fleet").orElseThrow()), agedVersion)
+        != DatasetCompactor.Progress.NOTHING_DUE;
   }
 
   public void compactFully() {

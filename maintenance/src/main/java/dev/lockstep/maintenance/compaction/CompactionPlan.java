@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import java.util.List;
@@ -22,6 +23,17 @@ record CompactionPlan(Table table, List<Rewrite> rewrites, List<FileEntry> retir
 
   boolean isEmpty() {
     return rewrites.isEmpty() && retiredDeletes.isEmpty();
+  }
+
+  long getInputBytes() {
+    return sumBytes(streamRemovedEntries().map(FileEntry::content));
+  }
+
+  static long sumBytes(Stream<EntryContent> contents) {
+    return contents
+        .flatMap(content -> content.findFile().stream())
+        .mapToLong(file -> file.location().length())
+        .sum();
   }
 
   Stream<FileEntry> streamRemovedEntries() {

@@ -28,6 +28,9 @@ import java.util.Map;
  * store.
  */
 final class CompactionPlanner {
+  /** An {@code agedVersion} at which nothing has reached its maximum age. */
+  static final long NO_AGED_VERSION = -1;
+
   /** One rewrite takes at most this many input bytes, unless it has a single input. */
   static final long MAX_OUTPUT_BYTES = 64 << 20;
 

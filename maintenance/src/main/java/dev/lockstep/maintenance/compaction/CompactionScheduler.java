@@ -16,6 +16,7 @@ import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.PointerTimeline;
+import dev.lockstep.maintenance.compaction.DatasetCompactor.Progress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -193,8 +194,13 @@ public final class CompactionScheduler {
     state.backlog = tables.stream().mapToLong(Table::getBacklog).sum();
     state.residualBacklog = Math.min(state.residualBacklog, maxBacklog);
     if (fullRound) {
-      state.lastFullRoundNanos = context.scheduler().getNanos();
-      if (!compactor.compactTables(snapshot, tables, getAgedVersion(tables))
+      long startNanos = context.scheduler().getNanos();
+      // Set first, so that a failed round is not repeated at once.
+      state.lastFullRoundNanos = startNanos;
+      Progress progress = compactor.compactTables(snapshot, tables, getAgedVersion(tables));
+      if (progress == Progress.PARTIAL) {
+        state.lastFullRoundNanos = startNanos - fullRoundInterval.toNanos();
+      } else if (progress == Progress.NOTHING_DUE
           && tables.stream().allMatch(CompactionScheduler::isSettled)) {
         state.settled = dataset;
       }
@@ -206,8 +212,8 @@ public final class CompactionScheduler {
           maxBacklog > BacklogThrottle.MAX_BACKLOG / 8
               ? snapshot.getVersion()
               : getAgedVersion(tables);
-      state.residualBacklog =
-          compactor.compactTables(snapshot, busyTables, agedVersion) ? 0 : maxBacklog;
+      Progress progress = compactor.compactTables(snapshot, busyTables, agedVersion);
+      state.residualBacklog = progress == Progress.NOTHING_DUE ? maxBacklog : 0;
     }
     state.checked = dataset;
   }

@@ -8,8 +8,6 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
@@ -32,7 +30,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Runs one round of compaction on a dataset, and commits it with one data pack. It conflicts with
@@ -86,51 +83,63 @@ public final class DatasetCompactor {
     return pool;
   }
 
+  /** How much of the work that was due a round did. */
+  public enum Progress {
+    NOTHING_DUE,
+    COMPLETE,
+    /** Large rewrites remain for the next round. */
+    PARTIAL
+  }
+
   /**
    * Compacts {@code tables}, which belong to one dataset of {@code snapshot}.
    *
    * @param agedVersion packed files and deletes from this version or before must go
-   * @return false if there was nothing to do
    */
-  public boolean compactTables(Snapshot snapshot, List<Table> tables, long agedVersion) {
-    List<CompactionPlan> plans =
-        context
-            .scheduler()
-            .mapConcurrently(tables, table -> CompactionPlanner.plan(table, agedVersion))
-            .stream()
-            .filter(plan -> !plan.isEmpty())
-            .sorted(Comparator.comparingLong(DatasetCompactor::getInputBytes))
-            .toList();
+  public Progress compactTables(Snapshot snapshot, List<Table> tables, long agedVersion) {
+    List<CompactionPlan> duePlans = planTables(tables, agedVersion);
+    CompactionRound round = CompactionRound.select(duePlans, context.scheduler().getRandom());
+    List<CompactionPlan> plans = new ArrayList<>(round.plans());
+    plans.addAll(
+        planTables(
+            round.deferredPlans().stream().map(CompactionPlan::table).toList(),
+            CompactionPlanner.NO_AGED_VERSION));
+    plans.sort(Comparator.comparingLong(CompactionPlan::getInputBytes));
+    commitInBatches(snapshot, plans);
+    if (duePlans.isEmpty()) {
+      return Progress.NOTHING_DUE;
+    }
+    return round.deferredPlans().isEmpty() ? Progress.COMPLETE : Progress.PARTIAL;
+  }
+
+  private List<CompactionPlan> planTables(List<Table> tables, long agedVersion) {
+    return context
+        .scheduler()
+        .mapConcurrently(tables, table -> CompactionPlanner.plan(table, agedVersion))
+        .stream()
+        .filter(plan -> !plan.isEmpty())
+        .toList();
+  }
+
+  private void commitInBatches(Snapshot snapshot, List<CompactionPlan> plans) {
     List<CompactionPlan> batch = new ArrayList<>();
     long entryCount = 0;
     long inputBytes = 0;
     for (CompactionPlan plan : plans) {
       entryCount += plan.streamRemovedEntries().count();
-      inputBytes += getInputBytes(plan);
+      inputBytes += plan.getInputBytes();
       if (!batch.isEmpty()
           && (entryCount > MAX_ENTRIES_PER_COMMIT || inputBytes > MAX_BYTES_PER_COMMIT)) {
         commitPlans(snapshot, List.copyOf(batch));
         batch.clear();
         entryCount = plan.streamRemovedEntries().count();
-        inputBytes = getInputBytes(plan);
+        inputBytes = plan.getInputBytes();
       }
       batch.add(plan);
     }
     if (!batch.isEmpty()) {
       commitPlans(snapshot, batch);
     }
-    return !plans.isEmpty();
-  }
-
-  private static long getInputBytes(CompactionPlan plan) {
-    return sumBytes(plan.streamRemovedEntries().map(FileEntry::content));
-  }
-
-  private static long sumBytes(Stream<EntryContent> contents) {
-    return contents
-        .flatMap(content -> content.findFile().stream())
-        .mapToLong(file -> file.location().length())
-        .sum();
   }
 
   private void commitPlans(Snapshot snapshot, List<CompactionPlan> plans) {
@@ -172,7 +181,7 @@ public final class DatasetCompactor {
         for (Change change : changes) {
           Change.Compact compact = (Change.Compact) change;
           metrics.compactedEntryCount.add(compact.removed().size());
-          metrics.compactionBytesWritten.add(sumBytes(compact.contents().stream()));
+          metrics.compactionBytesWritten.add(CompactionPlan.sumBytes(compact.contents().stream()));
         }
       }
     }
