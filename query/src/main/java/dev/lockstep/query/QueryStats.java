@@ -27,7 +27,13 @@ public record QueryStats(
    * @param plan name resolution and pruning
    * @param fetch loading files and updating in-memory tables
    * @param queue waiting for admission
+   * @param executeCpu the part of {@code execute} in which its thread had a core
    */
   public record Timings(
-      Duration parse, Duration plan, Duration fetch, Duration queue, Duration execute) {}
+      Duration parse,
+      Duration plan,
+      Duration fetch,
+      Duration queue,
+      Duration execute,
+      Duration executeCpu) {}
 }

@@ -201,14 +201,10 @@ public final class Membership implements AutoCloseable {
         || !clock.hasElapsed(lastReportNanos, REPORT_INTERVAL)) {
       return;
     }
-    // Queries that share a core each count the whole elapsed time, which overstates their load.
-    double availableMicros =
-        self.coreCount() * TimeUnit.MICROSECONDS.convert(clock.getElapsedSince(lastReportNanos));
-    double scale = Math.min(1, availableMicros / unreportedMicros.sum());
     lastReportNanos = clock.getNanos();
     LoadReportMessage.Builder report = LoadReportMessage.newBuilder();
     for (String dataset : List.copyOf(unreportedMicros.asMap().keySet())) {
-      report.putBusyMicrosByDataset(dataset, Math.round(scale * unreportedMicros.remove(dataset)));
+      report.putBusyMicrosByDataset(dataset, unreportedMicros.remove(dataset));
     }
     // A lost report only delays rebalancing.
     var _ = rpcClient.startCall(coordinatorAddress, REPORT_LOAD, report.build(), REPORT_INTERVAL);

@@ -46,12 +46,15 @@ final class RoutePlanner {
   private static final double HYSTERESIS_FACTOR = 1.5;
 
   private final List<Member> members;
+  private final Set<Member> routedMembers;
   private final Rendezvous rendezvous;
   private final double utilizationBound;
   private final double meanCoreCount;
   private final Map<Member, Double> loadsByMember = new LinkedHashMap<>();
 
-  private RoutePlanner(List<Member> members, double totalLoad) {
+  private RoutePlanner(List<Member> members, double totalLoad, ClusterView previousView) {
+    this.routedMembers =
+        previousView.getRoutes().values().stream().flatMap(List::stream).collect(toSet());
     this.members = members;
     this.rendezvous = new Rendezvous(members);
     int totalCoreCount = members.stream().mapToInt(Member::coreCount).sum();
@@ -76,7 +79,7 @@ final class RoutePlanner {
       return Map.of();
     }
     double totalLoad = loadsByDataset.values().stream().mapToDouble(Double::doubleValue).sum();
-    RoutePlanner planner = new RoutePlanner(queryMembers, totalLoad);
+    RoutePlanner planner = new RoutePlanner(queryMembers, totalLoad, previousView);
     Map<String, List<Member>> routes = new HashMap<>();
     loadsByDataset.entrySet().stream()
         .sorted(
@@ -128,8 +131,13 @@ final class RoutePlanner {
     // With every node over the bound, a move would only add a cold cache to the overload.
     addOwners(owners, ownerCount, previousOwners, share, Double.POSITIVE_INFINITY);
     if (owners.size() < ownerCount) {
+      // A node that owns a colder dataset has no load yet, but would have to give that one up.
       List<Member> leastLoadedFirst =
-          members.stream().sorted(Comparator.comparingDouble(m -> getUtilization(m, 0))).toList();
+          members.stream()
+              .sorted(
+                  Comparator.<Member>comparingDouble(m -> getUtilization(m, 0))
+                      .thenComparing(routedMembers::contains))
+              .toList();
       addOwners(owners, ownerCount, leastLoadedFirst, share, Double.POSITIVE_INFINITY);
     }
     owners.forEach(owner -> loadsByMember.merge(owner, share, Double::sum));

@@ -5,6 +5,8 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.Cancellation;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
@@ -14,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * it, so that an abort ends the wait at once. One thread uses it; any thread may abort it.
  */
 public final class Execution implements AutoCloseable {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   /** Work on a connection. */
   @FunctionalInterface
   public interface Task<T> {
@@ -44,6 +49,7 @@ public final class Execution implements AutoCloseable {
   private int runningTaskCount;
 
   private long queueNanos;
+  private final LongAdder cpuNanos = new LongAdder();
 
   Execution(Database database, Duration timeout) {
     this.database = database;
@@ -54,9 +60,16 @@ public final class Execution implements AutoCloseable {
   public <T> T run(Lane lane, Task<T> task) {
     long startNanos = System.nanoTime();
     CompletableFuture<T> result =
-        database.getWorkers().start(lane, this::checkActive, () -> runHere(task));
+        database.getWorkers().start(lane, this::checkActive, () -> runAndCountCpuTime(task));
     queueNanos += System.nanoTime() - startNanos;
     return await(result);
+  }
+
+  private <T> T runAndCountCpuTime(Task<T> task) {
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    T result = runHere(task);
+    cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startNanos);
+    return result;
   }
 
   /** Runs {@code task} on the calling thread, which must be a platform thread. */
@@ -174,6 +187,11 @@ public final class Execution implements AutoCloseable {
 
   public Duration getQueueTime() {
     return Duration.ofNanos(queueNanos);
+  }
+
+  /** Returns the CPU time of the worker threads that have run this execution's tasks. */
+  public Duration getCpuTime() {
+    return Duration.ofNanos(cpuNanos.sum());
   }
 
   void expire() {

@@ -160,7 +160,12 @@ final class Session implements InternalSession {
     }
     QueryStats.Timings untimed =
         new QueryStats.Timings(
-            Duration.ZERO, Duration.ZERO, Duration.ZERO, Duration.ZERO, Duration.ZERO);
+            Duration.ZERO,
+            Duration.ZERO,
+            Duration.ZERO,
+            Duration.ZERO,
+            Duration.ZERO,
+            Duration.ZERO);
     FetchCounters counters = sources.getLoader().getCounters();
     return new BatchedResult(
         cursor.getFirstBatch(),

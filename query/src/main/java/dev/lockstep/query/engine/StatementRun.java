@@ -50,6 +50,7 @@ final class StatementRun {
   private long prunedFileCount;
   private Duration fetchTime = Duration.ZERO;
   private Duration executeTime = Duration.ZERO;
+  private Duration executeCpuTime = Duration.ZERO;
   private Duration queueTime = Duration.ZERO;
   private boolean resultCacheHit;
 
@@ -167,10 +168,12 @@ final class StatementRun {
   <T> T runTask(Execution.Task<T> task) {
     long startNanos = components.clock().getNanos();
     Duration queuedBefore = execution.getQueueTime();
+    Duration cpuTimeBefore = execution.getCpuTime();
     T result = execution.run(sources.chooseLane(Lane.INTERACTIVE), task);
     Duration queued = execution.getQueueTime().minus(queuedBefore);
     queueTime = queueTime.plus(queued);
     executeTime = executeTime.plus(components.clock().getElapsedSince(startNanos)).minus(queued);
+    executeCpuTime = executeCpuTime.plus(execution.getCpuTime()).minus(cpuTimeBefore);
     return result;
   }
 
@@ -199,7 +202,8 @@ final class StatementRun {
         counters.getMissCount(),
         counters.getFetchedBytes(),
         resultCacheHit,
-        new QueryStats.Timings(parseTime, planTime, fetchTime, queueTime, executeTime));
+        new QueryStats.Timings(
+            parseTime, planTime, fetchTime, queueTime, executeTime, executeCpuTime));
   }
 
   /** Has DuckDB check names and types, over empty tables. */

@@ -95,6 +95,7 @@ final class ForwardedPages {
         .setFetchNanos(stats.timings().fetch().toNanos())
         .setQueueNanos(stats.timings().queue().toNanos())
         .setExecuteNanos(stats.timings().execute().toNanos())
+        .setExecuteCpuNanos(stats.timings().executeCpu().toNanos())
         .build();
   }
 
@@ -112,6 +113,7 @@ final class ForwardedPages {
             Duration.ofNanos(message.getPlanNanos()),
             Duration.ofNanos(message.getFetchNanos()),
             Duration.ofNanos(message.getQueueNanos()),
-            Duration.ofNanos(message.getExecuteNanos())));
+            Duration.ofNanos(message.getExecuteNanos()),
+            Duration.ofNanos(message.getExecuteCpuNanos())));
   }
 }

@@ -85,8 +85,8 @@ public final class LocalExecutor {
           QueryStats stats = result.getStats();
           slowQueryLog.recordStatement(
               principal, statement.sql(), version, clock.getElapsedSince(startNanos), stats);
-          // Waiting for the store does not count, or a cold cache would add more cold owners.
-          busyTime = busyTime.plus(stats.timings().parse()).plus(stats.timings().execute());
+          // Waiting for the store or a core does not count, or slow owners would add cold ones.
+          busyTime = busyTime.plus(stats.timings().executeCpu());
         }
       }
       return busyTime;
