@@ -43,7 +43,11 @@ final class CompactionPlanner {
   /** A pending delete justifies rewriting this many bytes of a file that it affects. */
   private static final long BYTES_PER_DELETE = 256 << 10;
 
-  private static final long MAX_PLAN_BYTES = 4 * MAX_OUTPUT_BYTES;
+  /**
+   * A plan takes no more files once it has this size, because its table's new files wait for it.
+   */
+  private static final long FULL_PLAN_BYTES = MAX_SMALL_FILE_BYTES;
+
   private static final int MAX_PLAN_FILES = 1_024;
   private static final int MAX_CANDIDATES = 4_096;
 
@@ -146,9 +150,7 @@ final class CompactionPlanner {
   }
 
   private void select(FileEntry file) {
-    boolean fits =
-        inputs.isEmpty()
-            || (inputs.size() < MAX_PLAN_FILES && inputBytes + getBytes(file) <= MAX_PLAN_BYTES);
+    boolean fits = inputs.size() < MAX_PLAN_FILES && inputBytes < FULL_PLAN_BYTES;
     if (fits && inputs.putIfAbsent(file.getKey(), file) == null) {
       inputBytes += getBytes(file);
     }

@@ -10,8 +10,10 @@ import java.util.random.RandomGenerator;
  * not grow with the dataset; see journal/compaction-policy.md.
  *
  * @param deferredPlans the large plans that wait for a later round
+ * @param hasUsedBudget whether large plans filled the round, so that more may be due
  */
-record CompactionRound(List<CompactionPlan> plans, List<CompactionPlan> deferredPlans) {
+record CompactionRound(
+    List<CompactionPlan> plans, List<CompactionPlan> deferredPlans, boolean hasUsedBudget) {
   /** A plan up to this size is never deferred. */
   static final long MAX_SMALL_PLAN_BYTES = 4 << 20;
 
@@ -36,6 +38,6 @@ record CompactionRound(List<CompactionPlan> plans, List<CompactionPlan> deferred
         deferredPlans.add(plan);
       }
     }
-    return new CompactionRound(plans, deferredPlans);
+    return new CompactionRound(plans, deferredPlans, largePlanBytes >= LARGE_PLAN_BUDGET_BYTES);
   }
 }

@@ -87,7 +87,7 @@ public final class DatasetCompactor {
   public enum Progress {
     NOTHING_DUE,
     COMPLETE,
-    /** Large rewrites remain for the next round. */
+    /** Large rewrites may remain for the next round. */
     PARTIAL
   }
 
@@ -109,7 +109,7 @@ public final class DatasetCompactor {
     if (duePlans.isEmpty()) {
       return Progress.NOTHING_DUE;
     }
-    return round.deferredPlans().isEmpty() ? Progress.COMPLETE : Progress.PARTIAL;
+    return round.hasUsedBudget() ? Progress.PARTIAL : Progress.COMPLETE;
   }
 
   private List<CompactionPlan> planTables(List<Table> tables, long agedVersion) {

@@ -39,6 +39,7 @@ class CompactionRoundTest {
 
     assertThat(round.plans()).containsExactlyInAnyOrderElementsOf(plans);
     assertThat(round.deferredPlans()).isEmpty();
+    assertThat(round.hasUsedBudget()).isFalse();
   }
 
   @Test
@@ -51,6 +52,7 @@ class CompactionRoundTest {
       CompactionRound round = CompactionRound.select(plans, random);
       assertThat(round.plans()).hasSize(1);
       assertThat(round.deferredPlans()).hasSize(9);
+      assertThat(round.hasUsedBudget()).isTrue();
       selectedPlans.addAll(round.plans());
     }
 
