@@ -85,6 +85,11 @@ the three causes that were found afterwards.
 The cache faults have since regained their first breadth, and damage DuckDB's output again; see
 [local-file-integrity.md](local-file-integrity.md).
 
+**Two 30-minute runs with seed 1: 0 violations at b344767, then 9,722 at 2b2622f, all of P5.** The first, which
+also had the checksums of local files, committed 29,427 keys and had a longest pending intent of 19.7 s. The second
+committed 23,112 and reached 162.2 s: the cluster was overloaded for its first 15 minutes. Whether a code change or the
+load of other jobs made the difference was not determined.
+
 ## A wrong first report
 
 The longest gap between successful pages was first measured over all selectors, and was about 0.35 s
