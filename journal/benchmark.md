@@ -61,3 +61,18 @@ At 0.05x (5 commits/s, 33 queries/s, profile `s3`):
   data), and no cache can hold them before the commit is known.
 - With 8 cores, the preload deadlocked: Iceberg's class initializers pinned all carrier threads. The peer now
   runs Iceberg on platform threads.
+
+## Weaknesses of the first comparison
+
+Measured on a dedicated 32-core machine at 1x, one run each.
+
+- **The limit stalled.** With one schema per dataset, all datasets shared one transaction manager. One database per dataset took
+  query p50 / p99 from 9.9 / 43 to 7.0 / 22 ms. The stall of 1.2 s recurred only in the old variant's warm-up, so
+  contention on that manager is the likely cause, not a proven one. Three later runs had a p99 of 20 to 21 ms.
+- **Historical queries hit the cache.** Doubling the history to 20 million rows with 128 MiB per node left 0.8% misses. The guess that the
+  nodes' heap caches held the preload was not enough: a restart left 0.3%. The cache holds column chunks, and the query reads three
+  narrow columns. With 24 MiB, 25% missed at `b68c25e`, but only 5 to 8% at `af88668`, so misses are now reported as their own series.
+  The restart has a cost at 0.15x, where the caches are still cold after 30 s and the query p99 is 88 ms.
+- **Full load on a new JVM never drained.** `retail` on the code of `d8cf62a` had a p50 above 10 s. With a rising load in the warm-up,
+  it had 21 / 72 ms at `b61f032`. The ramp applies to every system.
+- **Two clusters on 16 cores each** both collapsed at 1x, on a contended host, so full-size runs do not share the machine.
