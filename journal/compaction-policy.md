@@ -35,4 +35,25 @@ waits for 128. An age limit covers the rare delete, and makes it physical.
 few. The price is that one surviving file keeps its pack alive, so a file that stays in a pack for five minutes
 moves to its own object.
 
+**Long rounds.** A dataset has one round at a time, and a round did everything that was due. In a 100-minute soak, deleted
+customers made every large file of the hottest dataset due at once. Its new files waited for up to 50 s, and the spikes in
+files per query grew with the tables. The stress test below has one dataset with 30 million rows of history, on five shared
+cores. Each row is one run; the last ran later, on a less loaded machine.
+
+```sh
+lockstep cluster up --dir D --nodes 1 --catalog-nodes 1 --store-profile s3 --node-option retention=8m
+lockstep bench --dir D --datasets 1 --tables 40 --writers 10 --query-rate 10 --rows-per-commit 300 \
+  --history-rows 30000000 --delete-fraction 0.02 --warm-up 20s --duration 200s --sample-interval 5s --long-query 0s
+```
+
+| Policy | Peak backlog | Files per query, mean / peak | Write amplification |
+|---|--:|--:|--:|
+| Everything that is due, up to 256 MiB per table | 3,255 | 7.0 / 22 | 34 |
+| One table's large plan per round | 3,345 | 7.3 / 25 | 35 |
+| **Also one large file per plan** | 806 | 8.8 / 11 | 47 |
+
+The first change alone did nothing here, because one table held the history. The last policy bounds the wait at the cost of
+more rewriting: with this many deletes, shorter rounds apply fewer of them at a time. Running large rewrites beside the
+rounds would remove the wait, but needs plans that exclude files in use.
+
 Measured write amplification, files per query and backlog are in [the cluster benchmarks](../docs/cluster-benchmarks.md).

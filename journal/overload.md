@@ -49,6 +49,22 @@ Half or a quarter of the nodes in one run had each setting; the figure is the sh
 
 The first two were measured while the store was livelocked, so they are weak evidence.
 
+## The owner count at 300 nodes
+
+With idle nodes to spare, a second loop appeared. A dataset's load was its queries' elapsed time in DuckDB, which grows on
+a slow owner. More owners mean more pushes, which slow the sequencer and every owner. One run each; p50 / p99 are medians
+of ten-second intervals.
+
+| Policy | Reference load | After killing the sequencer and 30 nodes | Twice the load |
+|---|---|---|---|
+| Elapsed time; owners at 8% utilization | 47,000 files pushed a second; 130 to 200 / 650 to 2,100 ms, later 50 / 220 | Not run | Not run |
+| Above 12 owners, 25% utilization | 30 / 243 ms | Pushes rose to 31,000 a second and p50 stayed at 80 ms. One commit took 171 s, and 59 batches were dropped. | 113 / 1,447 ms, for 20 s |
+| **Also CPU time instead of elapsed time** | 40 / 215 ms | p50 stayed at 35 ms, p99 rose to 797. No failure. | 41 / 12,653 ms |
+
+CPU time is stable, and is kept for that reason. It is not a clear win: it counts only DuckDB's part of the queries that
+were served, so saturated owners do not get enough help. Counting the time that pages wait for a slot, up to a bound, is
+the next thing to try. The cause of the 171 s commit was not found; the nodes logged nothing.
+
 ## What limits one-core nodes now
 
 Following the hottest dataset costs an owner about 0.3 cores before any query: it decodes 15 commits a second and applies

@@ -15,8 +15,8 @@ The checker reported wrong answers. The eleven that were kept are all explained 
 generator had given up on: a lookup showed it committed at version 299,109, and the first mismatch, at 299,140,
 has the same surplus in every table. The generator should resolve such keys before it judges later reads.
 
-Queries and small compactions have since moved out of DuckDB ([heap-scans.md](heap-scans.md)). The full soak has
-not been repeated.
+Queries and small compactions have since moved out of DuckDB ([heap-scans.md](heap-scans.md)). The full soak then
+passed at `d8cf62a`.
 
 ## One-core nodes lost the sequencer's epoch 57 times in ten minutes
 
@@ -46,5 +46,12 @@ showed the stand-in store (six 2-core members) failing to reach a majority in ti
 its successor could not load its state from that store within its 10 s limit, and commits did not resume in the
 remaining 80 s. The likely cause is the store's saturation by 300 cold caches; that was not confirmed.
 
-Next steps, in order: repeat with a larger store; let an epoch's start continue past 10 s while it makes progress; give a
-joining node traffic gradually; and share the root pointer, which each maintenance node now reads twice a second.
+That guess was wrong, or incomplete: [overload.md](overload.md) has the four causes that a 40-node reproduction found.
+
+## Reservations formed a convoy on 25 machines
+
+Commit `a70c558`, with the faults of the [current run](../docs/cluster-benchmarks.md#faults). After the sixth partition, commit
+p50 stayed at 3.5 s for the remaining 15 minutes, and intents stayed pending for up to 58 s: 131 violations of P5. No other
+check failed. [conflict-detection.md](conflict-detection.md) has the cause and the fix. The rerun recovered from every
+partition, but still broke P5 after the total outages. A node does not notice that its HTTP client has left, so it keeps an
+intent alive for a request that nobody awaits; cancelling on disconnect is the next thing to try.
