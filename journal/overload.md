@@ -7,7 +7,7 @@ appears with 40 such nodes, two 8-core ingest nodes, a 4-core sequencer and thre
 stays at 100% CPU, and about half of all queries fail, for as long as the load lasts. Repeating the run on the same, now
 compiled, JVMs collapsed again, so a cold JIT is not the cause.
 
-Each row below is one run on separate machines, from empty caches, and includes the rows above it. The last three drive a
+Each row below is one run on separate machines, from empty caches, and includes the rows above it. The last two drive a
 half or a quarter of the datasets, the hottest included, which loads its owners as in a larger cluster.
 
 | Change | Load | Result |

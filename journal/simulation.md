@@ -119,3 +119,5 @@ retention periods under compaction and cleanup. It passes, and fails if the snap
 the sequencer, seeds 0 to 99,999 all pass, progress deadlines included. They took 8.0 minutes on 12
 threads: 1.3 billion events, 2.5 million commits, 506,000 epochs, 345,000 crashes, 525,000 pauses
 and 759,000 deletions.
+
+At `f012541`, with concurrent groups, takeovers and reservation cooldowns, `bin/simulate 0 100000` again had no failing seed.
