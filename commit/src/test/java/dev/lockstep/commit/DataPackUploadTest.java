@@ -9,8 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.commit.sequencer.ConflictChecker;
-import dev.lockstep.commit.sequencer.ConflictRecording;
 import dev.lockstep.commit.sequencer.DataPackUploader;
 import dev.lockstep.commit.testing.TestCluster;
 import dev.lockstep.commit.testing.TestCommits;
@@ -114,16 +112,13 @@ class DataPackUploadTest {
   }
 
   private Outcome submitChanges(Function<DataPack, ChangeSet> changes, int paddingBytes) {
-    Attempt attempt = openAttempt(node, "key");
-    DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
-    ChangeSet changeSet = changes.apply(pack);
-    pack.addFile(new byte[paddingBytes]);
-    return node.getCommitter()
-        .uploadAndSubmit(
-            attempt,
-            changeSet,
-            pack.finish(changeSet.toBytes()),
-            ConflictChecker.CONSERVATIVE,
-            ConflictRecording.ALL);
+    return TestCommits.uploadAndSubmit(
+        node,
+        openAttempt(node, "key"),
+        pack -> {
+          ChangeSet changeSet = changes.apply(pack);
+          pack.addFile(new byte[paddingBytes]);
+          return changeSet;
+        });
   }
 }

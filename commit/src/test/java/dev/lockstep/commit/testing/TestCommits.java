@@ -119,18 +119,24 @@ public final class TestCommits {
       case OpenResult.Finished(Outcome outcome) -> outcome;
       case OpenResult.Opened(Attempt attempt) -> {
         try (attempt) {
-          DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
-          ChangeSet changeSet = changes.apply(pack);
-          yield node.getCommitter()
-              .uploadAndSubmit(
-                  attempt,
-                  changeSet,
-                  pack.finish(changeSet.toBytes()),
-                  ConflictChecker.CONSERVATIVE,
-                  ConflictRecording.ALL);
+          yield uploadAndSubmit(node, attempt, changes);
         }
       }
     };
+  }
+
+  /** Builds the data pack of an open attempt and submits it. */
+  public static Outcome uploadAndSubmit(
+      CommitService node, Attempt attempt, Function<DataPack, ChangeSet> changes) {
+    DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
+    ChangeSet changeSet = changes.apply(pack);
+    return node.getCommitter()
+        .uploadAndSubmit(
+            attempt,
+            changeSet,
+            pack.finish(changeSet.toBytes()),
+            ConflictChecker.CONSERVATIVE,
+            ConflictRecording.ALL);
   }
 
   private static Change createAppend(DataPack pack, int tableIndex) {
