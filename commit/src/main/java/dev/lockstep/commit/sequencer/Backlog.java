@@ -7,7 +7,8 @@ import java.util.SequencedMap;
 
 /**
  * The submissions that wait for the serial section or for publication. Their age reveals overload
- * whether the sequencer, the store or the catalog causes it; see journal/overload.md. Thread-safe.
+ * whether the sequencer, the store or the catalog causes it; see journal/write-overload.md.
+ * Thread-safe.
  */
 final class Backlog {
   /** Twice the p99 of a commit on a slow store. */

@@ -52,7 +52,8 @@ public final class DatasetCompactor {
 
   /**
    * Platform threads, because a virtual thread queues behind a saturated node's requests each time
-   * it wakes, and late compaction makes those requests more expensive. See journal/overload.md.
+   * it wakes, and late compaction makes those requests more expensive. See
+   * journal/write-overload.md.
    */
   private final Executor rewritePool = createRewritePool();
 
