@@ -21,6 +21,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** In each case two commits have the same base, and {@code first} commits first. */
 class ConflictTest extends WarehouseTestBase {
+  private static final String INSERT_NO_ROWS =
+      "INSERT INTO fleet.events SELECT id, trips FROM fleet.vehicles WHERE id = 77";
+
   static Stream<Arguments> listRowConflicts() {
     return Stream.of(
         Arguments.of("lost update", upsertVehicle(1), upsertVehicle(1), "changed key (id=1)"),
@@ -106,6 +109,16 @@ class ConflictTest extends WarehouseTestBase {
             createAppend(EVENTS, "{'id':5}"),
             "schema"),
         Arguments.of(
+            "drop column, insert of no rows",
+            createSql("ALTER TABLE fleet.events DROP distance"),
+            createSql(INSERT_NO_ROWS),
+            "schema"),
+        Arguments.of(
+            "drop, insert of no rows",
+            createSql("DROP TABLE fleet.events"),
+            createSql(INSERT_NO_ROWS),
+            "dropped"),
+        Arguments.of(
             "two added columns",
             createSql("ALTER TABLE fleet.events ADD a INT"),
             createSql("ALTER TABLE fleet.events ADD b INT"),
@@ -164,6 +177,14 @@ class ConflictTest extends WarehouseTestBase {
             createAppend(EVENTS, "{'id':1}")),
         Arguments.of(
             "added column", createSql("ALTER TABLE fleet.vehicles ADD a INT"), upsertVehicle(1)),
+        Arguments.of(
+            "added column, insert of no rows",
+            createSql("ALTER TABLE fleet.events ADD a INT"),
+            createSql(INSERT_NO_ROWS)),
+        Arguments.of(
+            "append, insert of no rows",
+            createAppend(EVENTS, "{'id':1}"),
+            createSql(INSERT_NO_ROWS)),
         Arguments.of(
             "updates of other rows",
             createSql("UPDATE fleet.vehicles SET trips = 0 WHERE depot = 'South'"),

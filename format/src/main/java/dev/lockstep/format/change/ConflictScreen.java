@@ -27,6 +27,7 @@ public final class ConflictScreen {
   public static List<TableRead> findUndecided(
       Snapshot snapshot, ChangeSet changeSet, long validatedVersion) {
     return changeSet.readSet().reads().stream()
+        .filter(TableRead::coversRows)
         .filter(read -> isUndecided(snapshot, changeSet, read, validatedVersion))
         .toList();
   }

@@ -15,4 +15,9 @@ public record TableRead(
   public TableRead {
     predicates = List.copyOf(predicates);
   }
+
+  /** Returns false if the commit depends only on the table's definition. */
+  boolean coversRows() {
+    return readsWrittenKeys || !predicates.isEmpty();
+  }
 }

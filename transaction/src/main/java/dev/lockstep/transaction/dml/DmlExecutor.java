@@ -148,7 +148,12 @@ public final class DmlExecutor {
       Target target, ToLongBiFunction<ChangeQuery, TableSession> statement) {
     BoundTable table = workspace.resolveWritableTable(target.table());
     try (TableSession session = workspace.openSession(table)) {
-      return OptionalLong.of(statement.applyAsLong(new ChangeQuery(table, target), session));
+      long rowCount = statement.applyAsLong(new ChangeQuery(table, target), session);
+      if (rowCount == 0) {
+        // No write carries the schema that the statement was bound on.
+        workspace.getReads().recordClientDefinitionRead(table);
+      }
+      return OptionalLong.of(rowCount);
     }
   }
 }

@@ -66,6 +66,13 @@ public final class ReadTracker {
     }
   }
 
+  /** Records a read of the name and schema of {@code table}, which covers none of its rows. */
+  public void recordClientDefinitionRead(BoundTable table) {
+    if (hasNumericBase) {
+      var _ = getReads(table);
+    }
+  }
+
   public List<Long> listTableIds() {
     return List.copyOf(readsByTableId.keySet());
   }
