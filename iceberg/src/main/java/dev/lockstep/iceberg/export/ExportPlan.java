@@ -1,5 +1,7 @@
 package dev.lockstep.iceberg.export;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
@@ -22,13 +24,6 @@ record ExportPlan(List<DataFile> referencedFiles, List<List<FileEntry>> rewrites
 
   static final int MAX_REWRITE_FILES = 1_024;
 
-  /** An entry that can remove rows that have a lower sequence and satisfy {@code filter}. */
-  private record Removal(long sequence, Filter filter) {
-    boolean mayAffect(FileEntry entry) {
-      return sequence > entry.sequence() && filter.mayMatch(entry.content().getBounds());
-    }
-  }
-
   ExportPlan {
     referencedFiles = List.copyOf(referencedFiles);
     rewrites = List.copyOf(rewrites);
@@ -40,29 +35,38 @@ record ExportPlan(List<DataFile> referencedFiles, List<List<FileEntry>> rewrites
    * @param misreadEntryIds the standalone files that Iceberg would misread
    */
   static ExportPlan create(TableSchema schema, List<FileEntry> entries, Set<Long> misreadEntryIds) {
-    List<Removal> removals =
+    List<FileEntry> dataEntries =
         entries.stream()
-            .flatMap(
-                entry ->
-                    findRemovedRows(schema, entry)
-                        .map(filter -> new Removal(entry.sequence(), filter))
-                        .stream())
+            .filter(entry -> !entry.isDelete() && getFile(entry).rowCount() > 0)
             .toList();
+    BoundsTree candidates =
+        new BoundsTree(
+            dataEntries.stream()
+                .filter(entry -> !misreadEntryIds.contains(entry.id()))
+                .filter(entry -> !getFile(entry).location().isPacked())
+                .filter(entry -> !hasConvertedColumn(schema, getFile(entry)))
+                .toList(),
+            schema.primaryKey());
+    for (FileEntry entry : entries) {
+      findRemovedRows(schema, entry)
+          .ifPresent(filter -> candidates.removeOlderEntries(entry.sequence(), filter::mayMatch));
+    }
+    Set<Long> referencedIds =
+        candidates.streamRemainingEntries().map(FileEntry::id).collect(toSet());
     List<DataFile> referencedFiles = new ArrayList<>();
     List<FileEntry> inputs = new ArrayList<>();
-    for (FileEntry entry : entries) {
-      if (entry.content() instanceof EntryContent.Rows(DataFile file) && file.rowCount() > 0) {
-        if (file.location().isPacked()
-            || hasConvertedColumn(schema, file)
-            || misreadEntryIds.contains(entry.id())
-            || removals.stream().anyMatch(removal -> removal.mayAffect(entry))) {
-          inputs.add(entry);
-        } else {
-          referencedFiles.add(file);
-        }
+    for (FileEntry entry : dataEntries) {
+      if (referencedIds.contains(entry.id())) {
+        referencedFiles.add(getFile(entry));
+      } else {
+        inputs.add(entry);
       }
     }
     return new ExportPlan(referencedFiles, groupInputs(inputs));
+  }
+
+  private static DataFile getFile(FileEntry entry) {
+    return entry.content().findFile().orElseThrow();
   }
 
   private static boolean hasConvertedColumn(TableSchema schema, DataFile file) {
@@ -90,7 +94,7 @@ record ExportPlan(List<DataFile> referencedFiles, List<List<FileEntry>> rewrites
     List<List<FileEntry>> groups = new ArrayList<>();
     long groupBytes = 0;
     for (FileEntry input : inputs) {
-      long inputBytes = input.content().findFile().orElseThrow().location().length();
+      long inputBytes = getFile(input).location().length();
       if (groups.isEmpty()
           || groupBytes + inputBytes > MAX_REWRITE_BYTES
           || groups.getLast().size() == MAX_REWRITE_FILES) {
