@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.UrlEscapers;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.cli.client.NodeWatchdog.UnresponsiveNodeException;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -19,7 +20,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +36,14 @@ final class ApiClient implements AutoCloseable {
   private final HttpClient httpClient;
   private final List<URI> urls;
   private final String token;
+  private final Duration nodeTimeout;
   private int urlIndex;
 
-  ApiClient(HttpClient httpClient, List<URI> urls, String token) {
+  ApiClient(HttpClient httpClient, List<URI> urls, String token, Duration nodeTimeout) {
     this.httpClient = httpClient;
     this.urls = List.copyOf(urls);
     this.token = token;
+    this.nodeTimeout = nodeTimeout;
   }
 
   static String encodeSegment(String text) {
@@ -112,11 +114,17 @@ final class ApiClient implements AutoCloseable {
 
   private InputStream sendWithRetries(
       String method, String path, BodyPublisher body, Map<String, String> headers) {
+    int timeoutCount = 0;
     for (int retryCount = 0; ; retryCount++) {
       try {
         return sendOnce(urls.get(urlIndex), method, path, body, headers);
       } catch (LockstepException e) {
-        if (!e.getCode().isRetryable() || retryCount + 1 >= Math.max(MAX_ATTEMPTS, urls.size())) {
+        if (e.getCause() instanceof UnresponsiveNodeException) {
+          timeoutCount++;
+        }
+        if (!e.getCode().isRetryable()
+            || timeoutCount == urls.size()
+            || retryCount + 1 >= Math.max(MAX_ATTEMPTS, urls.size())) {
           throw e;
         }
       }
@@ -135,7 +143,7 @@ final class ApiClient implements AutoCloseable {
     headers.forEach(request::header);
     HttpResponse<InputStream> response;
     try {
-      response = httpClient.send(request.build(), BodyHandlers.ofInputStream());
+      response = new NodeWatchdog(httpClient, request.build(), nodeTimeout).sendRequest();
     } catch (IOException e) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE, "cannot reach %s: %s".formatted(url, e), e);

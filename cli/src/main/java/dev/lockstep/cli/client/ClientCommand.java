@@ -19,6 +19,8 @@ import picocli.CommandLine.Spec;
 
 /** A command that calls the HTTP API and prints the result. */
 abstract class ClientCommand implements Callable<Integer> {
+  static final Duration DEFAULT_NODE_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
   @Spec private @Nullable CommandSpec spec;
@@ -36,11 +38,21 @@ abstract class ClientCommand implements Callable<Integer> {
       description = "The PEM certificate of the authority that signed the nodes' certificates.")
   private @Nullable Path trustedCertificate;
 
+  @Option(
+      names = "--node-timeout",
+      paramLabel = "DURATION",
+      description =
+          "Abandon a request when its node answers no health check for this long. Default: 30s.")
+  private Duration nodeTimeout = DEFAULT_NODE_TIMEOUT;
+
   /** Does the command's work, or throws. */
   abstract void runCommand(ApiClient client) throws IOException;
 
   @Override
   public final Integer call() throws IOException {
+    if (!nodeTimeout.isPositive()) {
+      throw createUsageError("--node-timeout must be positive.");
+    }
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -49,7 +61,7 @@ abstract class ClientCommand implements Callable<Integer> {
       builder.sslContext(PemFiles.createClientSslContext(trustedCertificate));
     }
     try (ApiClient client =
-        new ApiClient(builder.build(), connection.getUrls(), connection.getToken())) {
+        new ApiClient(builder.build(), connection.getUrls(), connection.getToken(), nodeTimeout)) {
       runCommand(client);
     }
     return CommandLine.ExitCode.OK;

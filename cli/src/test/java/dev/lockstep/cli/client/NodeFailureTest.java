@@ -52,7 +52,8 @@ class NodeFailureTest {
   private static ApiClient createClient(String nodeName) {
     ClusterFile file = cluster.readClusterFile();
     URI url = file.getNodeUrls().get(nodeNames.indexOf(nodeName));
-    return new ApiClient(HttpClient.newHttpClient(), List.of(url), file.token());
+    return new ApiClient(
+        HttpClient.newHttpClient(), List.of(url), file.token(), ClientCommand.DEFAULT_NODE_TIMEOUT);
   }
 
   private static JsonNode commitSql(String nodeName, String key, String... statements) {

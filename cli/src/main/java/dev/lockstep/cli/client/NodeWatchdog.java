@@ -1,0 +1,120 @@
+package dev.lockstep.cli.client;
+
+import com.google.common.io.Closeables;
+import dev.lockstep.common.MonotonicClock;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Sends one request, and aborts it if its node stops answering {@code GET /health}. A timeout on
+ * the request itself could not tell a frozen node from a long query or load.
+ */
+final class NodeWatchdog {
+  static final int PROBES_PER_TIMEOUT = 10;
+
+  /** The node answered no health check within the timeout. */
+  static final class UnresponsiveNodeException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnresponsiveNodeException(Duration timeout) {
+      super(
+          "the node answered no health check within --node-timeout=%dms"
+              .formatted(timeout.toMillis()));
+    }
+  }
+
+  private final HttpClient httpClient;
+  private final HttpRequest request;
+  private final Duration timeout;
+  private final Duration probeInterval;
+  private final CompletableFuture<UnresponsiveNodeException> expiry = new CompletableFuture<>();
+  private final Thread prober = Thread.ofVirtual().unstarted(this::probeUntilExpiry);
+
+  NodeWatchdog(HttpClient httpClient, HttpRequest request, Duration timeout) {
+    this.httpClient = httpClient;
+    this.request = request;
+    this.timeout = timeout;
+    this.probeInterval = timeout.dividedBy(PROBES_PER_TIMEOUT);
+  }
+
+  /** Returns the response. The health checks continue until its body is closed. */
+  HttpResponse<InputStream> sendRequest() throws IOException, InterruptedException {
+    CompletableFuture<HttpResponse<InputStream>> response =
+        httpClient.sendAsync(
+            request, _ -> BodySubscribers.mapping(BodySubscribers.ofInputStream(), Body::new));
+    var _ = expiry.thenRun(() -> response.cancel(true));
+    prober.start();
+    try {
+      return response.get();
+    } catch (ExecutionException | CancellationException e) {
+      prober.interrupt();
+      throw translateFailure(
+          e.getCause() instanceof IOException cause ? cause : new IOException(e));
+    }
+  }
+
+  private void probeUntilExpiry() {
+    try {
+      do {
+        Thread.sleep(probeInterval);
+      } while (isResponsive());
+      expiry.complete(new UnresponsiveNodeException(timeout));
+    } catch (InterruptedException _) {
+      // The exchange has ended.
+    }
+  }
+
+  /** Any status counts, because a draining node answers 503 while it finishes its requests. */
+  private boolean isResponsive() throws InterruptedException {
+    URI healthUrl = request.uri().resolve("/health");
+    HttpRequest probe = HttpRequest.newBuilder(healthUrl).timeout(timeout).build();
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    do {
+      try {
+        httpClient.send(probe, BodyHandlers.discarding());
+        return true;
+      } catch (IOException _) {
+        Thread.sleep(probeInterval);
+      }
+    } while (!MonotonicClock.SYSTEM.hasElapsed(startNanos, timeout));
+    return false;
+  }
+
+  private IOException translateFailure(IOException failure) {
+    return expiry.isDone() ? expiry.resultNow() : failure;
+  }
+
+  /** A response body that expiry closes, which fails a blocked read. */
+  private final class Body extends FilterInputStream {
+    Body(InputStream input) {
+      super(input);
+      var _ = expiry.thenRun(this::close);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      try {
+        return super.read(buffer, offset, length);
+      } catch (IOException e) {
+        throw translateFailure(e);
+      }
+    }
+
+    @Override
+    public void close() {
+      prober.interrupt();
+      Closeables.closeQuietly(in);
+    }
+  }
+}
