@@ -16,13 +16,12 @@ import org.slf4j.MDC;
 final class ForwardedQueries {
   private ForwardedQueries() {}
 
-  static ForwardedQuery encodeQuery(
-      String pageId, Principal principal, QueryRequest request, boolean requiresFreeSlot) {
+  static ForwardedQuery.Builder encodeQuery(
+      String pageId, Principal principal, QueryRequest request) {
     ForwardedQuery.Builder query =
         ForwardedQuery.newBuilder()
             .setRequestId(Strings.nullToEmpty(MDC.get(Admission.REQUEST_ID_KEY)))
             .setPageId(pageId)
-            .setRequiresFreeSlot(requiresFreeSlot)
             .setTokenId(principal.tokenId())
             .setGrants(principal.grants().toMessage());
     for (SqlStatement statement : request.statements()) {
@@ -37,7 +36,7 @@ final class ForwardedQueries {
     if (request.timeout() != null) {
       query.setTimeoutMillis(request.timeout().toMillis());
     }
-    return encodeSelector(request.selector(), query).build();
+    return encodeSelector(request.selector(), query);
   }
 
   static Principal decodePrincipal(ForwardedQuery query) {

@@ -62,8 +62,7 @@ public final class QueryMirror {
       return;
     }
     ForwardedQuery query =
-        ForwardedQueries.encodeQuery("", principal, request, /* requiresFreeSlot= */ true)
-            .toBuilder()
+        ForwardedQueries.encodeQuery("", principal, request)
             .setTimeoutMillis(TIMEOUT.toMillis())
             .build();
     for (Member target : targets) {

@@ -145,7 +145,9 @@ public final class QueryService {
           rpcClient.call(
               target.rpcAddress(),
               EXECUTE_PAGE,
-              ForwardedQueries.encodeQuery(pageId, principal, request, requiresFreeSlot),
+              ForwardedQueries.encodeQuery(pageId, principal, request)
+                  .setRequiresFreeSlot(requiresFreeSlot)
+                  .build(),
               FORWARD_TIMEOUT,
               RpcClient.SUSPICION_TIMEOUT));
     } catch (LockstepException e) {
