@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +27,13 @@ final class Quorum {
   /** The outcome of one broadcast. */
   sealed interface Result {}
 
-  record Majority(List<ReplicaResponse> responses) implements Result {}
+  /**
+   * The fastest majority agreed.
+   *
+   * @param withLateResponse waits briefly for one more replica, and returns all responses
+   */
+  record Majority(List<ReplicaResponse> responses, Supplier<List<ReplicaResponse>> withLateResponse)
+      implements Result {}
 
   /** No majority agreed. A retry needs a round above {@code promisedRound}. */
   record NoMajority(long promisedRound) implements Result {}
@@ -56,14 +62,6 @@ final class Quorum {
   }
 
   Result broadcastRequest(ReplicaRequest.Builder request, Map<Member, Long> sessions) {
-    return broadcastRequest(request, sessions, _ -> true);
-  }
-
-  /** Also waits briefly for the last replica if the majority's responses are not conclusive. */
-  Result broadcastRequest(
-      ReplicaRequest.Builder request,
-      Map<Member, Long> sessions,
-      Predicate<List<ReplicaResponse>> isConclusive) {
     BlockingQueue<ReplicaResponse> responses = new LinkedBlockingQueue<>();
     for (Member member : members) {
       ReplicaRequest memberRequest =
@@ -83,12 +81,17 @@ final class Quorum {
         return new NoMajority(response.getRegister().getPromised().getRound());
       }
     }
-    if (successes.size() + failureCount < members.size() && !isConclusive.test(successes)) {
-      List<ReplicaResponse> lateResponses = new ArrayList<>();
-      Queues.drainUninterruptibly(responses, lateResponses, 1, LAST_RESPONSE_TIMEOUT);
-      lateResponses.stream().filter(late -> late.getStatus() == Status.OK).forEach(successes::add);
-    }
-    return new Majority(successes);
+    boolean isComplete = successes.size() + failureCount == members.size();
+    return new Majority(
+        successes, () -> isComplete ? successes : addLateResponse(successes, responses));
+  }
+
+  private static List<ReplicaResponse> addLateResponse(
+      List<ReplicaResponse> successes, BlockingQueue<ReplicaResponse> pending) {
+    List<ReplicaResponse> responses = new ArrayList<>(successes);
+    Queues.drainUninterruptibly(pending, responses, 1, LAST_RESPONSE_TIMEOUT);
+    responses.removeIf(response -> response.getStatus() != Status.OK);
+    return responses;
   }
 
   /** Asks the members that have missed writes to repair themselves, if they are reachable. */

@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +71,10 @@ final class ReplicatedShard implements Shard {
   public ObjectVersion readVersion(ByteString key) {
     var read = ReplicaRequest.newBuilder().setRead(ReplicaRequest.Read.newBuilder().setKey(key));
     while (true) {
+      Majority majority = readMajority(read);
       Optional<ObjectVersion> chosen =
-          findChosenVersion(
-              readMajority(read, responses -> findChosenVersion(responses).isPresent()));
+          findChosenVersion(getRegisters(majority.responses()))
+              .or(() -> findChosenVersion(getRegisters(majority.withLateResponse().get())));
       if (chosen.isPresent()) {
         return chosen.get();
       }
@@ -100,11 +100,11 @@ final class ReplicatedShard implements Shard {
     var scan =
         ReplicaRequest.Scan.newBuilder().setPrefix(prefix).setStartKey(startKey).setLimit(limit);
     List<ReplicaResponse> responses =
-        readMajority(ReplicaRequest.newBuilder().setScan(scan), _ -> true);
+        readMajority(ReplicaRequest.newBuilder().setScan(scan)).responses();
     MergedPages merged = MergedPages.merge(Lists.transform(responses, ReplicaResponse::getPage));
     List<ByteString> unsettledKeys =
         merged.registersByKey().entrySet().stream()
-            .filter(entry -> !isSettled(entry.getValue(), responses.size()))
+            .filter(entry -> !isSettled(entry.getValue()))
             .map(Map.Entry::getKey)
             .toList();
     for (List<ByteString> keys : Lists.partition(unsettledKeys, MAX_CONCURRENT_REPAIRS)) {
@@ -145,11 +145,11 @@ final class ReplicatedShard implements Shard {
   }
 
   /** Returns the version that a majority has accepted with one ballot, if there is one. */
-  private Optional<ObjectVersion> findChosenVersion(List<ReplicaResponse> responses) {
-    return Multimaps.index(getRegisters(responses), Register::getAccepted).asMap().values().stream()
-        .filter(registers -> registers.size() >= quorum.getMajoritySize())
+  private Optional<ObjectVersion> findChosenVersion(List<Register> registers) {
+    return Multimaps.index(registers, Register::getAccepted).asMap().values().stream()
+        .filter(group -> group.size() >= quorum.getMajoritySize())
         .findAny()
-        .map(registers -> Iterables.getLast(registers).getVersion());
+        .map(group -> Iterables.getLast(group).getVersion());
   }
 
   private ObjectVersion changeRegister(
@@ -164,8 +164,8 @@ final class ReplicatedShard implements Shard {
               .setProposerId(random.nextLong())
               .build();
       switch (runRound(key, ballot, change, write)) {
-        case Majority(List<ReplicaResponse> responses) -> {
-          return responses.getFirst().getRegister().getVersion();
+        case Majority majority -> {
+          return majority.responses().getFirst().getRegister().getVersion();
         }
         case NoMajority(long round) -> promisedRound = Math.max(promisedRound, round);
       }
@@ -180,10 +180,10 @@ final class ReplicatedShard implements Shard {
     var prepare = ReplicaRequest.Prepare.newBuilder().setKey(key).setBallot(ballot);
     Quorum.Result promises =
         quorum.broadcastRequest(ReplicaRequest.newBuilder().setPrepare(prepare), sessions);
-    if (!(promises instanceof Majority(List<ReplicaResponse> responses))) {
+    if (!(promises instanceof Majority majority)) {
       return promises;
     }
-    List<Register> registers = getRegisters(responses);
+    List<Register> registers = getRegisters(majority.responses());
     ObjectVersion current =
         Collections.max(registers, Comparator.comparing(Register::getAccepted, Ballots.ORDER))
             .getVersion();
@@ -204,13 +204,11 @@ final class ReplicatedShard implements Shard {
     return quorum.broadcastRequest(ReplicaRequest.newBuilder().setAccept(accept), sessions);
   }
 
-  private List<ReplicaResponse> readMajority(
-      ReplicaRequest.Builder request, Predicate<List<ReplicaResponse>> isConclusive) {
+  private Majority readMajority(ReplicaRequest.Builder request) {
     long startNanos = clock.getNanos();
     for (int attemptCount = 1; ; attemptCount++) {
-      if (quorum.broadcastRequest(request, Map.of(), isConclusive)
-          instanceof Majority(List<ReplicaResponse> responses)) {
-        return responses;
+      if (quorum.broadcastRequest(request, Map.of()) instanceof Majority majority) {
+        return majority;
       }
       sleepBeforeRetry(startNanos, attemptCount);
     }
@@ -228,15 +226,9 @@ final class ReplicatedShard implements Shard {
   /**
    * Returns whether a scanned key can be reported without a read; a missing row accepted nothing.
    */
-  private static boolean isSettled(List<Register> registers, int majoritySize) {
-    return isChosen(registers)
-        && (registers.size() == majoritySize || !registers.getFirst().hasAccepted());
-  }
-
-  /** Returns whether the registers of a majority have accepted the same ballot. */
-  private static boolean isChosen(List<Register> registers) {
-    Ballot ballot = registers.getFirst().getAccepted();
-    return registers.stream().allMatch(register -> register.getAccepted().equals(ballot));
+  private boolean isSettled(List<Register> registers) {
+    return registers.stream().noneMatch(Register::hasAccepted)
+        || findChosenVersion(registers).isPresent();
   }
 
   private static List<Register> getRegisters(List<ReplicaResponse> responses) {
