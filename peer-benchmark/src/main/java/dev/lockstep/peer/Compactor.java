@@ -107,7 +107,7 @@ final class Compactor {
     String sql =
         "COPY (FROM %s ORDER BY %s) TO %s (FORMAT parquet, COMPRESSION zstd, ROW_GROUP_SIZE 16384, FIELD_IDS {%s})"
             .formatted(
-                reader.prepareRelation(shape, inputs),
+                reader.prepareRelation(shape, inputs, _ -> {}),
                 shape.getColumn(Row.Field.TENANT).name(),
                 TableFiles.quotePath(path),
                 fieldIds);

@@ -134,6 +134,7 @@ final class IcebergTarget implements Target {
                 .distinct()
                 .toList());
     LongAdder fileCount = new LongAdder();
+    LongAdder fetchedBytes = new LongAdder();
     List<String> relations =
         Futures.mapConcurrently(
             scans,
@@ -141,7 +142,7 @@ final class IcebergTarget implements Target {
               TableFiles files =
                   queryReader.listFiles(requireNonNull(locations.get(scan.table()))).prune(scan);
               fileCount.add(files.listAllFiles().size());
-              return queryReader.prepareRelation(scan.table().shape(), files);
+              return queryReader.prepareRelation(scan.table().shape(), files, fetchedBytes::add);
             },
             Futures.VIRTUAL_THREADS);
     List<ResultTable> results =
@@ -166,7 +167,7 @@ final class IcebergTarget implements Target {
         results,
         fileCount.sum(),
         0,
-        0);
+        fetchedBytes.sum());
   }
 
   @Override

@@ -65,9 +65,7 @@ public final class PeerCommand implements Callable<Integer> {
       description = "A process whose CPU time, with that of its children, is reported.")
   private Map<String, Long> pidsByRole = new HashMap<>();
 
-  @Option(
-      names = "--cache-mib",
-      description = "The size of the queries' file cache.")
+  @Option(names = "--cache-mib", description = "The size of the queries' file cache.")
   private long cacheMib = 256;
 
   @Option(

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -100,15 +101,23 @@ final class TableReader {
         parts.stream().flatMap(part -> part.deleteFiles().stream()).toList());
   }
 
-  /** Fetches {@code files} and returns a subquery for their live rows. */
-  String prepareRelation(TableShape shape, TableFiles files) {
+  /**
+   * Fetches {@code files} and returns a subquery for their live rows.
+   *
+   * @param fetchListener receives the size of each file that was not cached
+   */
+  String prepareRelation(TableShape shape, TableFiles files, LongConsumer fetchListener) {
     Map<String, Future<CachedFile>> downloads = new HashMap<>();
-    files
-        .listAllFiles()
-        .forEach(
-            file ->
-                downloads.put(
-                    file.location(), localFiles.get(file.location(), _ -> downloadFile(file))));
+    for (ContentFile<?> file : files.listAllFiles()) {
+      downloads.put(
+          file.location(),
+          localFiles.get(
+              file.location(),
+              _ -> {
+                fetchListener.accept(file.fileSizeInBytes());
+                return downloadFile(file);
+              }));
+    }
     Map<String, Path> paths = new HashMap<>();
     downloads.forEach((location, download) -> paths.put(location, Futures.await(download).path()));
     return files.formatRelation(shape, paths);
