@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
-import dev.lockstep.transaction.sql.Lexer;
+import dev.lockstep.query.lexer.Lexer;
+import dev.lockstep.query.lexer.Token;
 import dev.lockstep.transaction.sql.SqlStatements;
-import dev.lockstep.transaction.sql.Token;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;

@@ -11,7 +11,8 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.query.duckdb.SqlLiterals;
-import dev.lockstep.query.sql.Token;
+import dev.lockstep.query.lexer.Lexer;
+import dev.lockstep.query.lexer.Token;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,16 +60,17 @@ public final class DeleteSql {
 
   private static String replaceColumns(String sql, Map<String, String> replacements) {
     StringBuilder replaced = new StringBuilder();
-    List<Token> tokens = Token.tokenize(sql);
-    for (int i = 0; i < tokens.size(); i++) {
-      Token token = tokens.get(i);
-      boolean column =
-          token.kind() == Token.Kind.IDENTIFIER
-              && (i == 0 || !tokens.get(i - 1).text().equals("."));
-      replaced.append(
-          column ? replacements.getOrDefault(token.unquote(), token.text()) : token.text());
+    int position = 0;
+    boolean isFieldName = false;
+    for (Token token : Lexer.tokenize(sql)) {
+      String replacement = replacements.get(token.getUnquotedText());
+      if (replacement != null && token.isIdentifier() && !isFieldName) {
+        replaced.append(sql, position, token.offset()).append(replacement);
+        position = token.getEndOffset();
+      }
+      isFieldName = token.matches(".");
     }
-    return replaced.toString();
+    return replaced.append(sql, position, sql.length()).toString();
   }
 
   /** Groups key deletes by the columns that they compare. */

@@ -2,7 +2,6 @@ package dev.lockstep.query.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -11,8 +10,9 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.query.lexer.Lexer;
+import dev.lockstep.query.lexer.Token;
 import dev.lockstep.query.sql.ConstantEvaluator;
-import dev.lockstep.query.sql.Token;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -95,9 +95,7 @@ record SimplePredicate(List<Comparison> shape, List<String> values) {
     Parser(RowPredicate predicate) {
       this.predicate = predicate;
       predicate.columnTypes().keySet().forEach(id -> columnIds.put(Column.getPhysicalName(id), id));
-      Token.tokenize(predicate.sql()).stream()
-          .filter(token -> !token.text().isBlank())
-          .forEach(tokens::add);
+      tokens.addAll(Lexer.tokenize(predicate.sql()));
     }
 
     List<SimplePredicate> parseDisjunction() {
@@ -142,7 +140,7 @@ record SimplePredicate(List<Comparison> shape, List<String> values) {
             ? closeParenthesis(parseAlternatives(() -> parseOperand(columnId, "="), ","))
             : List.of();
       }
-      String operator = (accept("<") ? "<" : accept(">") ? ">" : "") + (accept("=") ? "=" : "");
+      String operator = tokens.isEmpty() ? "" : tokens.remove().text();
       return OPERATORS.contains(operator) ? parseOperand(columnId, operator) : List.of();
     }
 
@@ -157,10 +155,10 @@ record SimplePredicate(List<Comparison> shape, List<String> values) {
       }
       String sign = integer && accept("-") ? "-" : "";
       if (tokens.isEmpty()
-          || tokens.element().kind() != (integer ? Token.Kind.INTEGER : Token.Kind.STRING)) {
+          || tokens.element().kind() != (integer ? Token.Kind.NUMBER : Token.Kind.STRING)) {
         return List.of();
       }
-      String value = sign + tokens.remove().unquote();
+      String value = sign + tokens.remove().getUnquotedText();
       return isValid(value, type) && (!cast || (accept("AS") && accept(type.name()) && accept(")")))
           ? List.of(
               new SimplePredicate(
@@ -178,7 +176,7 @@ record SimplePredicate(List<Comparison> shape, List<String> values) {
     }
 
     private boolean accept(String text) {
-      boolean found = !tokens.isEmpty() && Ascii.equalsIgnoreCase(tokens.element().text(), text);
+      boolean found = !tokens.isEmpty() && tokens.element().matches(text);
       if (found) {
         tokens.remove();
       }

@@ -12,6 +12,8 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.duckdb.RowBatch;
 import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.query.lexer.Lexer;
+import dev.lockstep.query.lexer.Token;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -45,9 +47,9 @@ public final class ConstantEvaluator {
       return Optional.of(new Constant.Exact(new BigDecimal(sql)));
     }
     if (sql.startsWith("'")) {
-      List<Token> tokens = Token.tokenize(sql);
+      List<Token> tokens = Lexer.tokenize(sql);
       if (tokens.size() == 1) {
-        return Optional.of(new Constant.Untyped(sql, tokens.getFirst().unquote()));
+        return Optional.of(new Constant.Untyped(sql, tokens.getFirst().getUnquotedText()));
       }
     }
     Matcher integer = INTEGER_CAST.matcher(sql);

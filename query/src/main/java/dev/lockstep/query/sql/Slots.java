@@ -1,6 +1,8 @@
 package dev.lockstep.query.sql;
 
 import dev.lockstep.query.duckdb.ErrorTranslator;
+import dev.lockstep.query.lexer.Lexer;
+import dev.lockstep.query.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,12 +15,12 @@ final class Slots {
   private final Map<String, Fragment.Part> partsByToken = new HashMap<>();
 
   /** Returns a unique literal of the given kind that stands for the literal at {@code index}. */
-  String addLiteral(Token.Kind kind, int index) {
+  String addLiteral(Literal.Kind kind, int index) {
     String placeholder =
         switch (kind) {
           case STRING -> "'" + ErrorTranslator.INTERNAL_PREFIX + "literal_" + index + "'";
           case DECIMAL -> (FIRST_NUMBER_PLACEHOLDER + index) + ".5";
-          default -> Integer.toString(FIRST_NUMBER_PLACEHOLDER + index);
+          case INTEGER -> Integer.toString(FIRST_NUMBER_PLACEHOLDER + index);
         };
     partsByToken.put(placeholder, (arguments, _) -> arguments.literals().get(index));
     return placeholder;
@@ -47,18 +49,16 @@ final class Slots {
 
   private Fragment split(String sql, boolean substituteParameters) {
     List<Fragment.Part> parts = new ArrayList<>();
-    StringBuilder text = new StringBuilder();
-    for (Token token : Token.tokenize(sql)) {
+    int position = 0;
+    for (Token token : Lexer.tokenize(sql)) {
       Fragment.Part slot = partsByToken.get(token.text());
-      if (slot == null || (token.kind() == Token.Kind.PARAMETER && !substituteParameters)) {
-        text.append(token.text());
-      } else {
-        parts.add(createText(text.toString()));
+      if (slot != null && (substituteParameters || token.kind() != Token.Kind.PARAMETER)) {
+        parts.add(createText(sql.substring(position, token.offset())));
         parts.add(slot);
-        text.setLength(0);
+        position = token.getEndOffset();
       }
     }
-    parts.add(createText(text.toString()));
+    parts.add(createText(sql.substring(position)));
     return new Fragment(List.copyOf(parts));
   }
 

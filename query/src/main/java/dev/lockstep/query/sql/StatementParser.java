@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.CharMatcher;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.duckdb.Execution;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,18 +36,9 @@ public final class StatementParser {
 
   public Parsed parse(Execution execution, String sql) {
     checkText(sql);
-    List<Token> tokens = Token.tokenize(sql);
-    List<String> literals = new ArrayList<>();
-    StringBuilder shape = new StringBuilder("\0");
-    for (Token token : tokens) {
-      if (token.isLiteral()) {
-        literals.add(token.text());
-        shape.append('\0').append(token.kind().name().charAt(0));
-      } else {
-        shape.append(token.text());
-      }
-    }
-    String key = shape.toString();
+    List<Literal> literals = Literal.findAll(sql);
+    String key =
+        "\0" + Literal.replaceAll(sql, literals, literal -> "\0" + literal.kind().name().charAt(0));
     Template template = templates.getIfPresent(key);
     if (template == null) {
       template = templates.getIfPresent(sql);
@@ -56,13 +47,15 @@ public final class StatementParser {
       ObjectNode query = Ast.parse(execution, sql);
       Slots slots = new Slots();
       Optional<ObjectNode> generalized =
-          literals.isEmpty() ? Optional.of(query) : generalize(execution, query, tokens, slots);
+          literals.isEmpty()
+              ? Optional.of(query)
+              : generalize(execution, query, sql, literals, slots);
       template =
           new TemplateCompiler(execution, generalized.isPresent() ? slots : new Slots())
               .compile(generalized.orElse(query));
       templates.put(generalized.isPresent() ? key : sql, template);
     }
-    return new Parsed(template, literals);
+    return new Parsed(template, literals.stream().map(literal -> literal.token().text()).toList());
   }
 
   static void checkText(String sql) {
@@ -83,20 +76,21 @@ public final class StatementParser {
    * differ in exactly those constants: in {@code FROM 'name'} or {@code #1}, a literal is syntax.
    */
   private static Optional<ObjectNode> generalize(
-      Execution execution, JsonNode query, List<Token> tokens, Slots slots) {
+      Execution execution, JsonNode query, String sql, List<Literal> literals, Slots slots) {
     Map<String, String> originals = new HashMap<>();
-    StringBuilder sql = new StringBuilder();
-    for (Token token : tokens) {
-      String text = token.text();
-      if (token.isLiteral()) {
-        text = slots.addLiteral(token.kind(), originals.size());
-        originals.put(new Token(token.kind(), text).unquote(), token.unquote());
-      }
-      sql.append(text);
-    }
+    String generalizedSql =
+        Literal.replaceAll(
+            sql,
+            literals,
+            literal -> {
+              String placeholder = slots.addLiteral(literal.kind(), originals.size());
+              originals.put(
+                  CharMatcher.is('\'').trimFrom(placeholder), literal.token().getUnquotedText());
+              return placeholder;
+            });
     ObjectNode generalized;
     try {
-      generalized = Ast.parse(execution, sql.toString());
+      generalized = Ast.parse(execution, generalizedSql);
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.INVALID_SQL) {
         throw e;

@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.sql;
 
+import dev.lockstep.query.lexer.Lexer;
+import dev.lockstep.query.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,6 +5,8 @@ import com.google.common.base.Splitter;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.lexer.Lexer;
+import dev.lockstep.query.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,9 +1,9 @@
-package dev.lockstep.transaction.sql;
+package dev.lockstep.query.lexer;
 
 import com.google.common.base.CharMatcher;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.transaction.sql.Token.Kind;
+import dev.lockstep.query.lexer.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,7 +20,6 @@ public final class Lexer {
   private static final CharMatcher WORD_PART = TAG_PART.or(CharMatcher.is('$')).precomputed();
   private static final CharMatcher NUMBER_PART = DIGIT.or(CharMatcher.anyOf("._"));
   private static final CharMatcher LINE_PART = CharMatcher.noneOf("\r\n");
-  private static final List<String> COMPOUND_SYMBOLS = List.of("<=", ">=", "<>", "!=", "::", "==");
 
   private final String sql;
   private int position;
@@ -114,10 +113,18 @@ public final class Lexer {
       skipWhile(DIGIT);
       return Kind.PARAMETER;
     }
-    boolean isCompound =
-        COMPOUND_SYMBOLS.stream().anyMatch(symbol -> sql.startsWith(symbol, position));
-    position += isCompound ? 2 : 1;
+    position += isAtCompoundSymbol() ? 2 : 1;
     return Kind.SYMBOL;
+  }
+
+  private boolean isAtCompoundSymbol() {
+    char second = getChar(1);
+    return switch (getChar(0)) {
+      case '<' -> second == '=' || second == '>';
+      case '>', '!', '=' -> second == '=';
+      case ':' -> second == ':';
+      default -> false;
+    };
   }
 
   private void skipNumber() {
@@ -173,7 +180,8 @@ public final class Lexer {
     return position + distance < sql.length() ? sql.charAt(position + distance) : '\0';
   }
 
-  static LockstepException createError(String problem, int offset) {
+  /** Returns an {@code INVALID_SQL} error for the character at the 0-based {@code offset}. */
+  public static LockstepException createError(String problem, int offset) {
     return new LockstepException(
         ErrorCode.INVALID_SQL, "syntax error at position %d: %s".formatted(offset + 1, problem));
   }

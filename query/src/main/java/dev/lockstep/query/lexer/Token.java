@@ -1,4 +1,4 @@
-package dev.lockstep.transaction.sql;
+package dev.lockstep.query.lexer;
 
 import com.google.common.base.Ascii;
 
@@ -27,6 +27,11 @@ public record Token(Kind kind, String text, int offset, String separator) {
   /** Returns whether this token is the unquoted keyword or the symbol {@code expected}. */
   public boolean matches(String expected) {
     return (kind == Kind.WORD || kind == Kind.SYMBOL) && Ascii.equalsIgnoreCase(text, expected);
+  }
+
+  /** Returns the index after the last character in the source. */
+  public int getEndOffset() {
+    return offset + text.length();
   }
 
   public boolean isIdentifier() {

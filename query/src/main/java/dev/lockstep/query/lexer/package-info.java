@@ -1,0 +1,5 @@
+/** Splits SQL text into tokens, for queries, DDL, DML and the PostgreSQL protocol alike. */
+@NullMarked
+package dev.lockstep.query.lexer;
+
+import org.jspecify.annotations.NullMarked;

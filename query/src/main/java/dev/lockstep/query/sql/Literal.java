@@ -1,0 +1,72 @@
+package dev.lockstep.query.sql;
+
+import com.google.common.base.CharMatcher;
+import dev.lockstep.query.lexer.Lexer;
+import dev.lockstep.query.lexer.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * A plain string or number in SQL text, which a placeholder may replace. That decides nothing about
+ * what a statement may do, which is judged on DuckDB's own syntax tree.
+ */
+record Literal(Kind kind, Token token) {
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+
+  enum Kind {
+    STRING,
+    INTEGER,
+    DECIMAL
+  }
+
+  /** Returns the literals of {@code sql}, in order. */
+  static List<Literal> findAll(String sql) {
+    List<Literal> literals = new ArrayList<>();
+    for (Token token : Lexer.tokenize(sql)) {
+      findKind(token)
+          .filter(_ -> !hasAffix(sql, token))
+          .ifPresent(kind -> literals.add(new Literal(kind, token)));
+    }
+    return literals;
+  }
+
+  private static Optional<Kind> findKind(Token token) {
+    return switch (token.kind()) {
+      case STRING -> Optional.of(Kind.STRING);
+      case NUMBER -> findNumberKind(token.text());
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<Kind> findNumberKind(String text) {
+    String nonDigits = DIGIT.removeFrom(text);
+    if (nonDigits.isEmpty()) {
+      return Optional.of(Kind.INTEGER);
+    }
+    return nonDigits.equals(".") && !text.startsWith(".") && !text.endsWith(".")
+        ? Optional.of(Kind.DECIMAL)
+        : Optional.empty();
+  }
+
+  /** Adjacent letters change the meaning, as in {@code X'ff'}, {@code U&'a'} or {@code 0x1F}. */
+  private static boolean hasAffix(String sql, Token token) {
+    int index = token.kind() == Token.Kind.STRING ? token.offset() - 1 : token.getEndOffset();
+    return index >= 0
+        && index < sql.length()
+        && (Character.isLetter(sql.charAt(index)) || sql.charAt(index) == '&');
+  }
+
+  /** Returns {@code sql} with each of its {@code literals} replaced, in order. */
+  static String replaceAll(
+      String sql, List<Literal> literals, Function<Literal, String> toReplacement) {
+    StringBuilder replaced = new StringBuilder(sql.length());
+    int position = 0;
+    for (Literal literal : literals) {
+      replaced.append(sql, position, literal.token.offset()).append(toReplacement.apply(literal));
+      position = literal.token.getEndOffset();
+    }
+    return replaced.append(sql, position, sql.length()).toString();
+  }
+}
