@@ -17,6 +17,7 @@ public final class Attempt implements AutoCloseable {
   private final @Nullable Fingerprint fingerprint;
   private final long epoch;
   private final boolean canAttachDataPack;
+  private final ClientConnection connection;
   private final Consumer<Attempt> abandonAction;
   private final AtomicBoolean isFinished = new AtomicBoolean();
 
@@ -26,12 +27,14 @@ public final class Attempt implements AutoCloseable {
       @Nullable Fingerprint fingerprint,
       long epoch,
       boolean canAttachDataPack,
+      ClientConnection connection,
       Consumer<Attempt> abandonAction) {
     this.key = key;
     this.stagingPrefix = stagingPrefix;
     this.fingerprint = fingerprint;
     this.epoch = epoch;
     this.canAttachDataPack = canAttachDataPack;
+    this.connection = connection;
     this.abandonAction = abandonAction;
   }
 
@@ -75,6 +78,11 @@ public final class Attempt implements AutoCloseable {
   /** Returns whether the sequencer offered to store the data pack. */
   boolean canAttachDataPack() {
     return canAttachDataPack;
+  }
+
+  /** Returns whether the client that sent the request has disconnected. */
+  boolean isOrphaned() {
+    return !connection.isOpen();
   }
 
   AttemptReference toReference() {

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Renews all open attempts of a node with one request to the sequencer. Thread-safe. */
 final class AttemptRenewer {
   private static final Logger LOG = LoggerFactory.getLogger(AttemptRenewer.class);
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
   private final SequencerClient client;
   private final Scheduler scheduler;
@@ -44,8 +44,14 @@ final class AttemptRenewer {
   void runRenewals() {
     while (!scheduler.waitFor(stop, RENEWAL_INTERVAL)) {
       RenewRequest.Builder renewal = RenewRequest.newBuilder();
-      attemptsById.values().forEach(attempt -> renewal.addAttempts(attempt.toReference()));
-      if (renewal.getAttemptsCount() > 0) {
+      for (Attempt attempt : attemptsById.values()) {
+        if (attempt.isOrphaned()) {
+          renewal.addOrphanedAttempts(attempt.toReference());
+        } else {
+          renewal.addAttempts(attempt.toReference());
+        }
+      }
+      if (renewal.getAttemptsCount() + renewal.getOrphanedAttemptsCount() > 0) {
         sendRenewal(renewal.build());
       }
     }

@@ -77,7 +77,7 @@ public final class CommitService implements AutoCloseable {
     Warehouse.openWarehouse(catalog, store, config.scheduler());
     CommitService service = new CommitService(config, catalog, store, nodeCache);
     service.headTracker.readLatest();
-    config.scheduler().execute(service.renewer::runRenewals);
+    config.scheduler().executeDedicated(service.renewer::runRenewals);
     if (config.hasSequencerDuty()) {
       service.sequencer.startDuty();
     }

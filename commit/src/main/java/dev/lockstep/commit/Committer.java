@@ -80,13 +80,23 @@ public final class Committer {
    * @throws KeyReusedException if the key has an outcome for another fingerprint
    */
   public OpenResult openAttempt(String key, Fingerprint fingerprint) {
-    return sendOpen(createOpenRequest(key).setFingerprint(fingerprint.value()), 0);
+    return openAttempt(key, fingerprint, ClientConnection.ALWAYS_OPEN);
+  }
+
+  /**
+   * Like {@link #openAttempt(String, Fingerprint)}, for a client that may disconnect. From then on
+   * no attempt is opened, and an open one is renewed only while a retry of the request waits for
+   * it.
+   */
+  public OpenResult openAttempt(String key, Fingerprint fingerprint, ClientConnection connection) {
+    return sendOpen(createOpenRequest(key).setFingerprint(fingerprint.value()), 0, connection);
   }
 
   /** Opens an attempt under a generated key, for work that no client retries. */
   public Attempt openMaintenanceAttempt() {
     String key = "maintenance-" + StagingPrefix.generate(scheduler.getRandom()).attemptId();
-    return switch (sendOpen(createOpenRequest(key).setFingerprint(0).setIsMaintenance(true), 0)) {
+    OpenRequest.Builder open = createOpenRequest(key).setFingerprint(0).setIsMaintenance(true);
+    return switch (sendOpen(open, 0, ClientConnection.ALWAYS_OPEN)) {
       case OpenResult.Opened(Attempt attempt) -> attempt;
       case OpenResult.Finished _ -> throw new IllegalStateException("duplicate random key=" + key);
     };
@@ -99,7 +109,7 @@ public final class Committer {
    * @throws LockstepException with {@code UNAVAILABLE} while another attempt for the key is open
    */
   public OpenResult openClientAttempt(String key) {
-    return sendOpen(createOpenRequest(key), 0);
+    return sendOpen(createOpenRequest(key), 0, ClientConnection.ALWAYS_OPEN);
   }
 
   /**
@@ -124,10 +134,12 @@ public final class Committer {
    *
    * @throws LockstepException with {@code ATTEMPT_DISCARDED} if the attempt is not open
    */
-  public OpenResult resumeAttempt(String key, String attemptId, Fingerprint fingerprint) {
+  public OpenResult resumeAttempt(
+      String key, String attemptId, Fingerprint fingerprint, ClientConnection connection) {
     return sendOpen(
         createOpenRequest(key).setFingerprint(fingerprint.value()).setClaimedAttemptId(attemptId),
-        locator.readLatestLease().epoch());
+        locator.readLatestLease().epoch(),
+        connection);
   }
 
   /** Commits {@code changeSet}, or records any conflict as the outcome of the key. */
@@ -217,7 +229,8 @@ public final class Committer {
     };
   }
 
-  private OpenResult sendOpen(OpenRequest.Builder open, long minEpoch) {
+  private OpenResult sendOpen(
+      OpenRequest.Builder open, long minEpoch, ClientConnection connection) {
     SequencerRequest request =
         SequencerRequest.newBuilder().setMinEpoch(minEpoch).setOpen(open).build();
     Deadline deadline = Deadline.createAfter(scheduler, OPEN_TIMEOUT);
@@ -226,12 +239,12 @@ public final class Committer {
     boolean waitsForOpenAttempt = open.hasFingerprint();
     SequencerResponse response;
     do {
-      response = client.sendRequest(request, deadline);
+      response = client.sendRequest(request, deadline, connection::isOpen);
     } while (response.hasPending() && waitsForOpenAttempt && !deadline.hasPassed());
     String key = open.getKey();
     Fingerprint fingerprint = open.hasFingerprint() ? new Fingerprint(open.getFingerprint()) : null;
     return switch (response.getResultCase()) {
-      case OPENED -> new OpenResult.Opened(createAttempt(key, fingerprint, response));
+      case OPENED -> new OpenResult.Opened(createAttempt(key, fingerprint, response, connection));
       case FINISHED -> new OpenResult.Finished(readOutcome(response, key, fingerprint));
       case PENDING ->
           throw new LockstepException(
@@ -247,7 +260,10 @@ public final class Committer {
   }
 
   private Attempt createAttempt(
-      String key, @Nullable Fingerprint fingerprint, SequencerResponse response) {
+      String key,
+      @Nullable Fingerprint fingerprint,
+      SequencerResponse response,
+      ClientConnection connection) {
     StagingPrefix prefix = new StagingPrefix(response.getOpened());
     Attempt attempt =
         new Attempt(
@@ -256,6 +272,7 @@ public final class Committer {
             fingerprint,
             response.getEpoch(),
             response.getAcceptsDataPack(),
+            connection,
             this::discardAttempt);
     if (fingerprint != null) {
       renewer.addAttempt(attempt);

@@ -244,14 +244,18 @@ class CommitterTest {
     assertThat(committer.renewAttempt("key", id)).isTrue();
 
     Attempt attempt =
-        ((OpenResult.Opened) committer.resumeAttempt("key", id, getFingerprint("key"))).attempt();
+        ((OpenResult.Opened)
+                committer.resumeAttempt(
+                    "key", id, getFingerprint("key"), ClientConnection.ALWAYS_OPEN))
+            .attempt();
     Outcome outcome =
         committer.submit(
             attempt, commits.stageChanges(attempt, appendFiles(0)), ConflictChecker.CONSERVATIVE);
 
     assertThat(outcome).isEqualTo(new Committed(2));
     assertThat(committer.renewAttempt("key", id)).isFalse();
-    assertThat(committer.resumeAttempt("key", id, getFingerprint("key")))
+    assertThat(
+            committer.resumeAttempt("key", id, getFingerprint("key"), ClientConnection.ALWAYS_OPEN))
         .isEqualTo(new OpenResult.Finished(outcome));
   }
 
@@ -262,7 +266,8 @@ class CommitterTest {
     committer.abandonAttempt("key", id);
 
     assertErrorCode(
-        () -> committer.resumeAttempt("key", id, getFingerprint("key")),
+        () ->
+            committer.resumeAttempt("key", id, getFingerprint("key"), ClientConnection.ALWAYS_OPEN),
         ErrorCode.ATTEMPT_DISCARDED);
   }
 

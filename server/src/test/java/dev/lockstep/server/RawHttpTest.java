@@ -8,6 +8,7 @@ import dev.lockstep.common.ErrorCode;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Scanner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,12 +19,18 @@ class RawHttpTest extends SingleNodeTest {
   private static Socket sendCommit(TestClient target, String key, String headers, String body)
       throws IOException {
     Socket socket = new Socket(target.url().getHost(), target.url().getPort());
+    writeCommit(socket, target, key, headers, body);
+    return socket;
+  }
+
+  private static void writeCommit(
+      Socket socket, TestClient target, String key, String headers, String body)
+      throws IOException {
     String request =
         "POST /v1/commits HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n"
                 .formatted(target.token())
             + "Idempotency-Key: %s\r\n%s\r\n\r\n%s".formatted(key, headers, body);
     socket.getOutputStream().write(request.getBytes(UTF_8));
-    return socket;
   }
 
   private static String readStatus(Socket socket) throws IOException {
@@ -49,6 +56,33 @@ class RawHttpTest extends SingleNodeTest {
       assertThat(readStatus(socket)).isEqualTo("HTTP/1.1 400");
     }
     assertThat(client.query("SELECT * FROM " + events).expectRows()).isEqualTo("[]");
+  }
+
+  @Test
+  void stopsWaitingCommitOfClosedConnectionAndKeepsOpenConnectionUsable() throws IOException {
+    String body = TestClient.formatAppend(events, "[{\"id\": 1}]");
+    String length = "Content-Length: " + body.length();
+    String blockingAttempt =
+        client
+            .send("POST", "/v1/intents", "", "Idempotency-Key", dataset)
+            .expectOk()
+            .required("attempt")
+            .asText();
+    try (Socket open = sendCommit(client, dataset, length, body);
+        Socket closed = sendCommit(client, dataset, length, body)) {
+      closed.shutdownOutput();
+      assertThat(new String(closed.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 503")
+          .contains("the client has closed its connection");
+
+      client
+          .send("DELETE", "/v1/intents/" + blockingAttempt, "", "Idempotency-Key", dataset)
+          .expectOk();
+      assertThat(readStatus(open)).isEqualTo("HTTP/1.1 200");
+      writeCommit(open, client, dataset, length, body);
+      Scanner responses = new Scanner(open.getInputStream(), UTF_8);
+      assertThat(responses.findWithinHorizon("HTTP/1.1 \\d{3}", 0)).isEqualTo("HTTP/1.1 200");
+    }
   }
 
   @Test

@@ -8,6 +8,8 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.outcome.Outcome;
@@ -32,7 +34,9 @@ import dev.lockstep.simulation.workload.Requests;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -175,6 +179,61 @@ class CrashTest {
         });
   }
 
+  @Test
+  void discardsAttemptOfLiveNodeAfterClientDisconnects() {
+    world.runScript(
+        () -> {
+          var _ = openOrphanedAttempt();
+
+          assertResolved(false);
+        });
+  }
+
+  @Test
+  void keepsOrphanedAttemptOpenWhileRetryWaitsForIt() {
+    world.runScript(
+        () -> {
+          Attempt attempt = openOrphanedAttempt();
+          Committer committer = callNode(1, Node::getCommitter);
+          Runnable retry = () -> committer.openAttempt(REQUEST.key(), REQUEST.getFingerprint());
+          Supplier<Boolean> retries =
+              () -> IntStream.range(0, 4).anyMatch(_ -> Requests.tryRequest(retry));
+
+          assertThat(world.controller().getResult(getProcess(1).startTask(retries))).isFalse();
+          assertThat(world.observer().getOpenAttemptIds()).containsExactly(attempt.getId());
+          assertResolved(false);
+        });
+  }
+
+  @Test
+  void opensNoAttemptForDisconnectedClient() {
+    world.runScript(
+        () -> {
+          assertThat(Requests.tryRequest(() -> openAttempt(() -> false))).isFalse();
+          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
+        });
+  }
+
+  @Test
+  void resolvesAttemptOfDeadNodeBeforeItsLeaseEndsForWaitingRetry() {
+    world.runScript(
+        () -> {
+          int sequencerIndex = findNode(true);
+          int writerIndex = findNode(false);
+          var _ =
+              startCommit(
+                  writerIndex,
+                  false,
+                  Step.FILE_UPLOADED,
+                  () -> getProcess(writerIndex).killProcess());
+          long startNanos = world.controller().getNanos();
+
+          assertThat(commitRequest(sequencerIndex, REQUEST)).isEqualTo(FIRST_COMMIT);
+          assertThat(world.controller().getElapsedSince(startNanos))
+              .isLessThan(Duration.ofSeconds(5));
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4, 6, 9, 11})
   void resolvesDeadWriterWithin30SecondsDuringRepeatedFailovers(int failoverIntervalSeconds) {
@@ -267,6 +326,22 @@ class CrashTest {
         });
   }
 
+  private Attempt openOrphanedAttempt() {
+    AtomicBoolean isOpen = new AtomicBoolean(true);
+    Attempt attempt = openAttempt(isOpen::get);
+    isOpen.set(false);
+    return attempt;
+  }
+
+  private Attempt openAttempt(ClientConnection connection) {
+    return getAttempt(
+        callNode(
+            0,
+            node ->
+                node.getCommitter()
+                    .openAttempt(REQUEST.key(), REQUEST.getFingerprint(), connection)));
+  }
+
   /** Starts the commit on a node, and blocks until {@code newFault} has run after {@code step}. */
   private CompletableFuture<Outcome> startCommit(
       int nodeIndex, boolean isUpload, Step step, Runnable newFault) {
@@ -308,7 +383,11 @@ class CrashTest {
         isUpload
             ? getAttempt(
                 node.getCommitter()
-                    .resumeAttempt(REQUEST.key(), opened.getId(), REQUEST.getFingerprint()))
+                    .resumeAttempt(
+                        REQUEST.key(),
+                        opened.getId(),
+                        REQUEST.getFingerprint(),
+                        ClientConnection.ALWAYS_OPEN))
             : opened;
     finishStep(Step.ATTEMPT_RESUMED, node.scheduler());
     ChangeSet changeSet =

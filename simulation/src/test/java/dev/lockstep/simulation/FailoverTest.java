@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.OpenResult;
+import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -118,6 +119,24 @@ class FailoverTest {
   }
 
   @Test
+  void discardsAttemptOfDeadNodeDuringStoreOutage() {
+    world.runScript(
+        () -> {
+          int writerIndex = findNode(false);
+          var _ =
+              callNode(
+                  writerIndex, node -> node.getCommitter().openAttempt("key", new Fingerprint(1)));
+          world.cluster().getProcess(writerIndex).killProcess();
+          storeFault = FailoverTest::failRequest;
+
+          assertThat(
+                  world.waitUntil(
+                      () -> world.observer().getOpenAttemptIds().isEmpty(), Duration.ofSeconds(30)))
+              .isTrue();
+        });
+  }
+
+  @Test
   void finishesStartOnStoreThatIsSlowForAllNodes() {
     world.runScript(
         () -> {
@@ -165,21 +184,36 @@ class FailoverTest {
     world.runScript(
         () -> {
           Attempt attempt = openClientAttempt();
-          for (int index = 0; index < Cluster.NODE_COUNT; index++) {
-            world.cluster().getProcess(index).killProcess();
-          }
-          storeFault = FailoverTest::failRequest;
-          world.controller().sleep(OBSERVATION_TIME);
-          long epoch = world.observer().getEpoch();
-          storeFault = _ -> {};
-          assertThat(world.waitUntil(() -> world.observer().getEpoch() > epoch, OBSERVATION_TIME))
-              .isTrue();
+          stopSequencers(Duration.ofSeconds(11));
           world.controller().sleep(Duration.ofSeconds(5));
 
           assertThat(world.observer().getOpenAttemptIds()).containsExactly(attempt.getId());
           world.controller().sleep(Duration.ofSeconds(3));
           assertThat(world.observer().getOpenAttemptIds()).isEmpty();
         });
+  }
+
+  @Test
+  void resolvesIntentBeforeFirstRequestAfterLongOutage() {
+    world.runScript(
+        () -> {
+          var _ = openClientAttempt();
+          stopSequencers(OBSERVATION_TIME);
+
+          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
+        });
+  }
+
+  /** Returns as soon as a sequencer accepts requests again. */
+  private void stopSequencers(Duration duration) {
+    storeFault = FailoverTest::failRequest;
+    for (int index = 0; index < Cluster.NODE_COUNT; index++) {
+      world.cluster().getProcess(index).killProcess();
+    }
+    world.controller().sleep(duration);
+    storeFault = _ -> {};
+    Runnable lookup = () -> callNode(0, node -> node.getCommitter().findOutcome("other"));
+    assertThat(world.waitUntil(() -> Requests.tryRequest(lookup), OBSERVATION_TIME)).isTrue();
   }
 
   private Attempt openClientAttempt() {

@@ -1,6 +1,7 @@
 package dev.lockstep.transaction;
 
 import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.UnrecordedConflictException;
 import dev.lockstep.commit.outcome.Fingerprint;
@@ -43,6 +44,7 @@ final class CommitExecution {
   private final SchemaCache schemaCache;
   private final RetryQueues retryQueues;
   private final CommitRequest request;
+  private final ClientConnection connection;
   private final Fingerprint fingerprint;
   private final OptionalLong baseVersion;
   private final List<OptionalLong> rowCounts = new ArrayList<>();
@@ -56,11 +58,13 @@ final class CommitExecution {
       Dependencies dependencies,
       SchemaCache schemaCache,
       RetryQueues retryQueues,
-      CommitRequest request) {
+      CommitRequest request,
+      ClientConnection connection) {
     this.dependencies = dependencies;
     this.schemaCache = schemaCache;
     this.retryQueues = retryQueues;
     this.request = request;
+    this.connection = connection;
     this.fingerprint = RequestFingerprints.compute(request);
     this.baseVersion =
         request.base() instanceof BaseVersion.Numbered(long version)
@@ -103,8 +107,10 @@ final class CommitExecution {
     String clientAttemptId = request.clientAttemptId();
     OpenResult opened =
         clientAttemptId == null
-            ? dependencies.committer().openAttempt(request.key(), fingerprint)
-            : dependencies.committer().resumeAttempt(request.key(), clientAttemptId, fingerprint);
+            ? dependencies.committer().openAttempt(request.key(), fingerprint, connection)
+            : dependencies
+                .committer()
+                .resumeAttempt(request.key(), clientAttemptId, fingerprint, connection);
     return switch (opened) {
       case OpenResult.Finished(Outcome outcome) -> Optional.of(toResult(outcome, true));
       case OpenResult.Opened(Attempt attempt) -> {

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.format.root.Snapshot;
@@ -31,7 +32,12 @@ public final class TransactionManager {
    *     key; with {@code OUTCOME_UNKNOWN}; or with another code, which leaves the key unused
    */
   public CommitResult commit(CommitRequest request) {
-    return new CommitExecution(dependencies, schemaCache, retryQueues, request).run();
+    return commit(request, ClientConnection.ALWAYS_OPEN);
+  }
+
+  /** Like {@link #commit(CommitRequest)}, but starts no execution after the client has left. */
+  public CommitResult commit(CommitRequest request, ClientConnection connection) {
+    return new CommitExecution(dependencies, schemaCache, retryQueues, request, connection).run();
   }
 
   /**

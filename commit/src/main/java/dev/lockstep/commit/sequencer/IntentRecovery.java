@@ -8,7 +8,10 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.storage.ObjectNotFoundException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -24,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class IntentRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(IntentRecovery.class);
   private static final int MAX_CONCURRENT_RECOVERIES = 1000;
+
+  /** Bounds how long a new term tries to roll attempts forward before it accepts requests. */
+  private static final Duration INHERITED_RECOVERY_TIMEOUT = Duration.ofSeconds(2);
 
   private final SequencerContext context;
   private final TermFence fence;
@@ -46,12 +52,40 @@ final class IntentRecovery {
     leaseAges.restoreAges(context.catalog(), intents.listAll());
   }
 
+  /**
+   * Resolves the intents that expired between terms. After a long outage they are already late, so
+   * they go before the requests that have queued up.
+   */
+  void resolveInheritedIntents() {
+    CompletableFuture<?>[] resolutions =
+        startRecoveries().stream().map(OpenIntent::getResolution).toArray(CompletableFuture[]::new);
+    context.scheduler().waitFor(CompletableFuture.allOf(resolutions), INHERITED_RECOVERY_TIMEOUT);
+    var _ = context.scheduler().mapConcurrently(listOverdueIntents(), intents::tryDiscard);
+  }
+
   /** Blocks until the term ends. */
   void runScans() {
     do {
-      intents.listAll().stream().filter(OpenIntent::hasExpired).forEach(this::startRecovery);
+      var _ = startRecoveries();
+      // A roll-forward needs the store and the serial section. A discard needs only the catalog.
+      for (OpenIntent intent : listOverdueIntents()) {
+        fence.startTask("an overdue discard", () -> intents.tryDiscard(intent));
+      }
       leaseAges.storeAges(intents.listAll());
     } while (!fence.waitForEnd(StoredLeaseAges.INTERVAL));
+  }
+
+  /** Returns the expired intents. */
+  private List<OpenIntent> startRecoveries() {
+    List<OpenIntent> expired = intents.listAll().stream().filter(OpenIntent::hasExpired).toList();
+    expired.forEach(this::startRecovery);
+    return expired;
+  }
+
+  private List<OpenIntent> listOverdueIntents() {
+    return intents.listAll().stream()
+        .filter(intent -> intent.isOpen() && intent.getLeaseAge().isOverdue())
+        .toList();
   }
 
   private void startRecovery(OpenIntent intent) {

@@ -118,6 +118,11 @@ final class IntentTable {
           .filter(intent -> !request.getFromClient() || intent.getIntent().fingerprint() == null)
           .ifPresent(OpenIntent::renewLease);
     }
+    for (AttemptReference attempt : request.getOrphanedAttemptsList()) {
+      findAttempt(attempt.getKey(), attempt.getAttemptId())
+          .filter(OpenIntent::isAwaited)
+          .ifPresent(OpenIntent::renewLease);
+    }
     return areAllOpen ? Responses.PENDING : Responses.ABSENT;
   }
 
@@ -188,6 +193,9 @@ final class IntentTable {
     if (existing.isOwnedBy(request.getOwnerToken())) {
       existing.renewLease();
       return Responses.createOpened(existing.getIntent().getAttemptId());
+    }
+    if (request.hasFingerprint()) {
+      existing.markAwaited();
     }
     scheduler.waitFor(existing.getResolution(), MAX_PENDING_WAIT);
     return Responses.PENDING;

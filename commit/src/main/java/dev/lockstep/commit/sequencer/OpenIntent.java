@@ -36,6 +36,9 @@ final class OpenIntent {
     IN_BATCH
   }
 
+  /** Three of a node's renewal intervals. */
+  private static final Duration AWAITED_LEASE_DURATION = Duration.ofSeconds(3);
+
   private final MonotonicClock clock;
   private final CompletableFuture<SequencerResponse> resolution = new CompletableFuture<>();
 
@@ -45,6 +48,9 @@ final class OpenIntent {
   private long renewedAtNanos;
   private Duration downtime = Duration.ZERO;
   private @Nullable Deadline deferralDeadline;
+
+  /** Set while a retry has waited for this attempt since the last renewal. */
+  private @Nullable Deadline awaitedLeaseDeadline;
 
   OpenIntent(Intent intent, MonotonicClock clock) {
     this.intent = intent;
@@ -155,6 +161,20 @@ final class OpenIntent {
   synchronized void renewLease() {
     renewedAtNanos = clock.getNanos();
     downtime = Duration.ZERO;
+    awaitedLeaseDeadline = null;
+  }
+
+  /**
+   * Shortens the lease of a node's attempt, because a dead node would otherwise delay the retry.
+   */
+  synchronized void markAwaited() {
+    if (awaitedLeaseDeadline == null && intent.fingerprint() != null) {
+      awaitedLeaseDeadline = Deadline.createAfter(clock, AWAITED_LEASE_DURATION);
+    }
+  }
+
+  synchronized boolean isAwaited() {
+    return awaitedLeaseDeadline != null;
   }
 
   synchronized void restoreLeaseAge(LeaseAge age) {
@@ -167,6 +187,7 @@ final class OpenIntent {
   }
 
   synchronized boolean hasExpired() {
-    return isOpen() && getLeaseAge().hasExpired();
+    boolean isBlockingRetry = awaitedLeaseDeadline != null && awaitedLeaseDeadline.hasPassed();
+    return isOpen() && (isBlockingRetry || getLeaseAge().hasExpired());
   }
 }

@@ -12,6 +12,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -40,8 +41,17 @@ public final class SequencerClient {
    *     taken effect, or may still do so
    */
   public SequencerResponse sendRequest(SequencerRequest request, Deadline deadline) {
+    return sendRequest(request, deadline, () -> true);
+  }
+
+  /** Like {@link #sendRequest}, but sends nothing more once {@code isNeeded} is false. */
+  public SequencerResponse sendRequest(
+      SequencerRequest request, Deadline deadline, BooleanSupplier isNeeded) {
     byte[] encodedRequest = request.toByteArray();
     for (int retryCount = 0; ; retryCount++) {
+      if (!isNeeded.getAsBoolean()) {
+        throw new LockstepException(ErrorCode.UNAVAILABLE, "the client has closed its connection");
+      }
       SequencerResponse response = sendOnce(encodedRequest, retryCount > 0, deadline);
       if (!response.hasRetry()) {
         return response;

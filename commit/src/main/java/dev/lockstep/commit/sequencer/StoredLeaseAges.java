@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The catalog entry through which a term passes the ages of its leases to the next one, so that a
  * failover does not postpone recovery. Not thread-safe.
  *
- * <p>Downtime is the difference of two nodes' wall clocks. A wrong value moves the expiry of a
- * lease only within the bounds that {@link LeaseAge} sets on its uptime.
+ * <p>Downtime is the difference of two nodes' wall clocks. Too large a value makes live writers
+ * resend their commits, and too small a value postpones recovery by the length of the outage.
  */
 final class StoredLeaseAges {
   /** How often a term with open intents calls {@link #storeAges}. Younger leases are omitted. */

@@ -97,6 +97,7 @@ final class Term {
     IntentRecovery recovery =
         new IntentRecovery(context, fence, intents, request -> term.handleRequest(request.build()));
     fence.startDedicatedTask("the serial section", serial::runBatches);
+    recovery.resolveInheritedIntents();
     fence.startTask("the recovery scan", recovery::runScans);
     return term;
   }

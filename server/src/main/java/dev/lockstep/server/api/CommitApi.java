@@ -15,6 +15,7 @@ import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.server.service.RunQueue;
+import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
 import io.helidon.http.HeaderNames;
 import java.io.IOException;
@@ -47,10 +48,8 @@ final class CommitApi {
     CommitResult result;
     try (UploadedParts parts = new UploadedParts(services.uploadDirectory())) {
       CommitFields fields = readRequest(exchange, parts);
-      result =
-          services
-              .transactions()
-              .commit(fields.toRequest(key, principal, parts, services.snapshots()));
+      CommitRequest request = fields.toRequest(key, principal, parts, services.snapshots());
+      result = services.transactions().commit(request, exchange.monitorConnection());
     } catch (KeyReusedException e) {
       throw new ApiException(
           e,

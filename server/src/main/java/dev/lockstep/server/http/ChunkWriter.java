@@ -1,14 +1,10 @@
 package dev.lockstep.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
 
 import io.helidon.common.buffers.BufferData;
 import io.helidon.common.buffers.DataWriter;
-import io.helidon.http.HttpPrologue;
-import io.helidon.webserver.ConnectionContext;
 import io.helidon.webserver.ServerConnectionException;
-import io.helidon.webserver.http1.Http1ConnectionListener;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
@@ -19,18 +15,6 @@ import java.nio.ByteBuffer;
 final class ChunkWriter {
   private static final byte[] LINE_END = "\r\n".getBytes(US_ASCII);
 
-  /** Each connection has one thread, which also runs its handlers. */
-  private static final ThreadLocal<DataWriter> CONNECTION_WRITER = new ThreadLocal<>();
-
-  /** The server must add this to its receive listeners. */
-  static final Http1ConnectionListener LISTENER =
-      new Http1ConnectionListener() {
-        @Override
-        public void prologue(ConnectionContext context, HttpPrologue prologue) {
-          CONNECTION_WRITER.set(context.dataWriter());
-        }
-      };
-
   private final DataWriter connection;
   private ByteBuffer frame = ByteBuffer.allocate(0);
 
@@ -40,7 +24,7 @@ final class ChunkWriter {
 
   /** Must be called on the thread of the request's handler. */
   static ChunkWriter forCurrentRequest() {
-    return new ChunkWriter(requireNonNull(CONNECTION_WRITER.get()));
+    return new ChunkWriter(CurrentConnection.getContext().dataWriter());
   }
 
   /** {@code length} must be positive, because an empty chunk ends the response. */

@@ -83,6 +83,8 @@ final class Dispatcher {
         LOG.debug("request finished: operation=\"{}\" status={}", operation, status);
       }
     }
+    // After an exception Helidon closes the socket, which ends the monitor's read.
+    body.stopMonitor();
   }
 
   private record Match(Route route, Map<String, String> pathParameters) {}

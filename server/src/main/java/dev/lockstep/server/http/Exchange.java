@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
+import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.auth.Principal;
@@ -106,6 +107,11 @@ public final class Exchange {
   /** Returns the body. A declared length above {@code limit} is refused before it is read. */
   public InputStream openBody(Limits limit) {
     return requestBody.openStream(limit);
+  }
+
+  /** Ends the reading of the body, and returns the connection, whose closing it then detects. */
+  public ClientConnection monitorConnection() {
+    return requestBody.startMonitor();
   }
 
   public void setHeader(HeaderName name, String value) {

@@ -7,6 +7,7 @@ import dev.lockstep.common.TlsFiles;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.service.Admission;
+import io.helidon.common.socket.SocketOptions;
 import io.helidon.common.tls.Tls;
 import io.helidon.webserver.WebServer;
 import io.helidon.webserver.WebServerConfig;
@@ -16,14 +17,19 @@ import io.helidon.webserver.http1.Http1Config;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.List;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Serves routes on Helidon, with one virtual thread per connection. */
 public final class HttpServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+
+  // Keepalive probes detect a dead client host within 10 s. Helidon's server applies no read
+  // timeout.
+  private static final int KEEPALIVE_IDLE_SECONDS = 4;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
+  private static final int KEEPALIVE_PROBE_COUNT = 6;
 
   private final WebServer server;
   private volatile @Nullable Dispatcher dispatcher;
@@ -37,13 +43,23 @@ public final class HttpServer implements AutoCloseable {
             .shutdownHook(false)
             // Helidon's NIO sockets write 8 KiB per system call; see journal/bulk-transfer.md.
             .useNio(false)
-            .connectionOptions(options -> options.tcpNoDelay(true).readTimeout(READ_TIMEOUT))
-            .addProtocol(Http1Config.builder().addReceiveListener(ChunkWriter.LISTENER).build())
+            .connectionOptions(HttpServer::configureSocket)
+            .addProtocol(
+                Http1Config.builder().addReceiveListener(CurrentConnection.LISTENER).build())
             .routing(routing -> routing.any(this::handleRequest));
     if (tls != null) {
       builder.tls(Tls.builder().sslContext(PemFiles.createSslContext(tls)).build());
     }
     server = builder.build();
+  }
+
+  private static void configureSocket(SocketOptions.Builder options) {
+    options
+        .tcpNoDelay(true)
+        .socketKeepAlive(true)
+        .putSocketOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
+        .putSocketOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS)
+        .putSocketOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT);
   }
 
   /** Starts listening. Every request gets 503 until {@link #serveRoutes} is called. */

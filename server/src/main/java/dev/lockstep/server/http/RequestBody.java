@@ -1,5 +1,6 @@
 package dev.lockstep.server.http;
 
+import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
@@ -21,6 +22,7 @@ final class RequestBody {
 
   private final ServerRequest request;
   private @Nullable InputStream stream;
+  private @Nullable DisconnectMonitor monitor;
 
   RequestBody(ServerRequest request) {
     this.request = request;
@@ -59,6 +61,20 @@ final class RequestBody {
       }
     } catch (IOException | RuntimeException e) {
       throw new CloseConnectionException("the request body is incomplete", e);
+    }
+  }
+
+  /** Drops the rest of the body, and watches the connection until {@link #stopMonitor}. */
+  ClientConnection startMonitor() {
+    discardRest();
+    monitor = DisconnectMonitor.start(CurrentConnection.getContext().dataReader());
+    return monitor;
+  }
+
+  /** Returns the connection's input to Helidon. The response must have been sent. */
+  void stopMonitor() {
+    if (monitor != null) {
+      monitor.stop();
     }
   }
 

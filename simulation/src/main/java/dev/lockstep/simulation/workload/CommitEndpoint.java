@@ -1,6 +1,7 @@
 package dev.lockstep.simulation.workload;
 
 import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.sequencer.ConflictRecording;
@@ -34,7 +35,9 @@ public record CommitEndpoint(History history, Node node) {
   public Outcome commitUpload(Request request, String attemptId, EntryContent file) {
     return completeAttempt(
         request,
-        node.getCommitter().resumeAttempt(request.key(), attemptId, request.getFingerprint()),
+        node.getCommitter()
+            .resumeAttempt(
+                request.key(), attemptId, request.getFingerprint(), ClientConnection.ALWAYS_OPEN),
         (_, _) -> file);
   }
 
