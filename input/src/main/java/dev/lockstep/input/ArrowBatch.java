@@ -2,6 +2,12 @@ package dev.lockstep.input;
 
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.arrow.ArrowColumnReader;
+import dev.lockstep.input.arrow.ArrowCursor;
+import dev.lockstep.input.arrow.ArrowFingerprints;
+import dev.lockstep.input.reader.NamedRow;
+import dev.lockstep.input.reader.NamedRowReader;
+import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.staging.ColumnReader;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
@@ -38,7 +44,7 @@ public final class ArrowBatch implements RowSource {
       private final ArrowCursor cursor = new ArrowCursor(batch, dictionaries);
 
       @Override
-      @Nullable NamedRow readNamedRow() {
+      protected @Nullable NamedRow readNamedRow() {
         return cursor.readRow();
       }
 

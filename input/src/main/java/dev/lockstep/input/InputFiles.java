@@ -1,5 +1,10 @@
 package dev.lockstep.input;
 
+import dev.lockstep.input.arrow.ArrowFileRows;
+import dev.lockstep.input.csv.CsvRows;
+import dev.lockstep.input.json.NdjsonRows;
+import dev.lockstep.input.parquet.ParquetRows;
+import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.staging.RowSource;
 import java.nio.file.Path;
 

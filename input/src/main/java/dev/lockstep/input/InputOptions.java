@@ -85,7 +85,7 @@ public record InputOptions(
     return Charset.forName(name);
   }
 
-  InputOptions withDelimiter(char newDelimiter) {
+  public InputOptions withDelimiter(char newDelimiter) {
     return new InputOptions(newDelimiter, decimalSeparator, dateOrder, nullValue, encoding);
   }
 }

@@ -5,6 +5,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.input.json.JsonRowParser;
+import dev.lockstep.input.reader.NamedRow;
+import dev.lockstep.input.value.InputFailures;
 import dev.lockstep.staging.InvalidInputException;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
@@ -49,7 +52,7 @@ public final class JsonRows {
       }
       return rows;
     } catch (IOException e) {
-      throw ConvertingReader.describeFailure(e);
+      throw InputFailures.describeFailure(e);
     }
   }
 }

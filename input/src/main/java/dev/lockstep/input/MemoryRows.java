@@ -3,6 +3,9 @@ package dev.lockstep.input;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.reader.NamedRow;
+import dev.lockstep.input.reader.NamedRowReader;
+import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.util.Iterator;
@@ -41,7 +44,7 @@ public final class MemoryRows implements RowSource {
       private long rowCount;
 
       @Override
-      @Nullable NamedRow readNamedRow() {
+      protected @Nullable NamedRow readNamedRow() {
         if (!iterator.hasNext()) {
           return null;
         }

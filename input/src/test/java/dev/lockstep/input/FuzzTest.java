@@ -8,6 +8,7 @@ import com.google.common.primitives.Bytes;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.input.value.TextValues;
 import dev.lockstep.staging.InvalidInputException;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.Stager;

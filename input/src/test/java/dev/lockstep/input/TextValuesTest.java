@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import dev.lockstep.input.value.TextValues;
 import dev.lockstep.staging.InvalidInputException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package dev.lockstep.postgres.copy;
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.input.TextValues;
+import dev.lockstep.input.value.TextValues;
 import dev.lockstep.postgres.wire.SqlState;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.input.TextValues;
+import dev.lockstep.input.value.TextValues;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.staging.ColumnMatcher;

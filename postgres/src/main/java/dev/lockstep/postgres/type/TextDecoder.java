@@ -6,7 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.primitives.UnsignedBytes;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.input.TextValues;
+import dev.lockstep.input.value.TextValues;
 import dev.lockstep.postgres.wire.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;

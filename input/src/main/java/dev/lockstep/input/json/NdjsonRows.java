@@ -1,0 +1,63 @@
+package dev.lockstep.input.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.google.common.hash.Hasher;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.input.reader.NamedRow;
+import dev.lockstep.input.reader.NamedRowReader;
+import dev.lockstep.staging.RowReader;
+import dev.lockstep.staging.RowSource;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A file of JSON objects, either one after another or in arrays. */
+public record NdjsonRows(InputFile file, InputOptions options) implements RowSource {
+  /** Python's json module writes NaN and Infinity without quotes. */
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+
+  @Override
+  public RowReader openReader(TableSchema schema) {
+    return new ObjectReader(schema);
+  }
+
+  @Override
+  public void updateFingerprint(Hasher hasher) {
+    file.updateFingerprint(hasher, options);
+  }
+
+  private final class ObjectReader extends NamedRowReader {
+    private @Nullable JsonParser parser;
+    private @Nullable JsonRowParser rowParser;
+
+    ObjectReader(TableSchema schema) {
+      super(schema, options);
+    }
+
+    @Override
+    protected @Nullable NamedRow readNamedRow() throws IOException {
+      if (parser == null || rowParser == null) {
+        parser = register(FACTORY.createParser(register(file.openStream())));
+        rowParser = new JsonRowParser(parser);
+      }
+      JsonToken token = parser.nextToken();
+      while (token == JsonToken.END_ARRAY
+          || (token == JsonToken.START_ARRAY
+              && parser.getParsingContext().getNestingDepth() == 1)) {
+        token = parser.nextToken();
+      }
+      return token == null ? null : rowParser.parseRow();
+    }
+
+    @Override
+    public String describePosition() {
+      return "%s, line %d"
+          .formatted(file.displayName(), parser == null ? 1 : parser.currentLocation().getLineNr());
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.lockstep.input.reader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.value.InputFailures;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+
+/** A local file that may be compressed with gzip. */
+public record InputFile(Path path, String displayName) {
+  /** Bounds the work that a small compressed upload can cause. */
+  private static final long MAX_DECOMPRESSED_BYTES = 64L << 30;
+
+  private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  public boolean isCompressed() throws IOException {
+    try (InputStream input = Files.newInputStream(path)) {
+      return Arrays.equals(input.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
+    }
+  }
+
+  /** Opens the decompressed content. The stream supports {@link InputStream#mark}. */
+  public InputStream openStream() throws IOException {
+    boolean isCompressed = isCompressed();
+    InputStream input = Files.newInputStream(path);
+    try {
+      return new BufferedInputStream(isCompressed ? decompress(input) : input, BUFFER_BYTES);
+    } catch (IOException e) {
+      input.close();
+      throw e;
+    }
+  }
+
+  private InputStream decompress(InputStream input) throws IOException {
+    return new GZIPInputStream(input, BUFFER_BYTES) {
+      private long byteCount;
+
+      @Override
+      public int read(byte[] buffer, int offset, int length) throws IOException {
+        if (byteCount > MAX_DECOMPRESSED_BYTES) {
+          throw new LockstepException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "%s: the decompressed size exceeds the limit of %d bytes"
+                  .formatted(displayName, MAX_DECOMPRESSED_BYTES));
+        }
+        try {
+          int readCount = super.read(buffer, offset, length);
+          byteCount += readCount;
+          return readCount;
+        } catch (EOFException e) {
+          // Some parsers take an EOFException for the regular end of their input.
+          throw new IOException("the gzip stream is truncated", e);
+        }
+      }
+    };
+  }
+
+  /** Adds the decompressed bytes, since gzip headers hold a name and a time that vary. */
+  public void updateFingerprint(Hasher hasher, InputOptions options) {
+    try (InputStream input = openStream()) {
+      long byteCount = 0;
+      // InputStream.transferTo would read 16 KiB at a time.
+      byte[] buffer = new byte[BUFFER_BYTES];
+      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+        hasher.putBytes(buffer, 0, length);
+        byteCount += length;
+      }
+      hasher
+          .putLong(byteCount)
+          .putString(options.equals(InputOptions.DEFAULT) ? "" : options.toString(), UTF_8);
+    } catch (IOException e) {
+      throw InputFailures.describeFailure(e).withPosition(displayName);
+    }
+  }
+}
