@@ -110,14 +110,7 @@ class TransactionTest extends EndpointTestBase {
 
     other.abort(Runnable::run);
 
-    TestNodes.waitUntil(
-        () ->
-            endpoint
-                .node()
-                .getServices()
-                .metrics()
-                .formatText()
-                .contains("lockstep_postgres_sessions 1.0"));
+    waitUntilOtherSessionEnds();
     assertThat(query(READ_BOTH)).containsExactly("0|0");
   }
 
@@ -126,14 +119,7 @@ class TransactionTest extends EndpointTestBase {
     execute(other, "SET idle_in_transaction_session_timeout = 100");
     execute(other, "BEGIN; " + WRITE_BOTH);
 
-    TestNodes.waitUntil(
-        () ->
-            endpoint
-                .node()
-                .getServices()
-                .metrics()
-                .formatText()
-                .contains("lockstep_postgres_sessions 1.0"));
+    waitUntilOtherSessionEnds();
 
     assertThatThrownBy(() -> execute(other, "COMMIT")).isInstanceOf(SQLException.class);
     assertThat(query(READ_BOTH)).containsExactly("0|0");
@@ -232,5 +218,16 @@ class TransactionTest extends EndpointTestBase {
     assertThat(query(other, "SHOW lockstep.committed_version"))
         .containsExactly(Long.toString(getCommittedVersion()));
     assertThat(query(READ_BOTH)).containsExactly("2|2");
+  }
+
+  private void waitUntilOtherSessionEnds() {
+    TestNodes.waitUntil(
+        () ->
+            endpoint
+                .node()
+                .getServices()
+                .metrics()
+                .formatText()
+                .contains("lockstep_postgres_sessions 1.0"));
   }
 }

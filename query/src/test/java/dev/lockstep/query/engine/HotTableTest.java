@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.InternalSession;
@@ -149,16 +148,7 @@ class HotTableTest extends EngineTestBase {
     warehouse.insert("f.t", row(1));
     warmUp("FROM f.t");
     warehouse.insert("f.t", row(2));
-    String pack =
-        warehouse
-            .getTable("f.t")
-            .listEntries(Filter.all())
-            .getLast()
-            .content()
-            .findFile()
-            .orElseThrow()
-            .location()
-            .objectKey();
+    String pack = warehouse.getLastFileLocation("f.t").objectKey();
     warehouse.compact(openEngine(config -> config.withDecodedFileBytes(0)), "f.t");
     warehouse.objects.deleteObjects(List.of(pack));
 

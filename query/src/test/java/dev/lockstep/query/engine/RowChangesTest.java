@@ -62,16 +62,7 @@ class RowChangesTest extends EngineTestBase {
         warehouse.stageRows("f.t", List.<Object[]>of(row(2))));
     assertThat(query("FROM f.t")).isEqualTo("2");
     assertThat(warehouse.store.getByteCount(RequestType.GET))
-        .isEqualTo(
-            warehouse
-                .getTable("f.t")
-                .listEntries(Filter.all())
-                .getLast()
-                .content()
-                .findFile()
-                .orElseThrow()
-                .location()
-                .length());
+        .isEqualTo(warehouse.getLastFileLocation("f.t").length());
   }
 
   @Test

@@ -74,6 +74,16 @@ final class TestWarehouse {
     return getSnapshot().getTable(TableName.parse(name));
   }
 
+  FileLocation getLastFileLocation(String name) {
+    return getTable(name)
+        .listEntries(Filter.all())
+        .getLast()
+        .content()
+        .findFile()
+        .orElseThrow()
+        .location();
+  }
+
   /** Creates a table, and its dataset if needed. Each column is a name and a type. */
   void createTable(String name, String columnList, String... primaryKey) {
     TableName table = TableName.parse(name);
