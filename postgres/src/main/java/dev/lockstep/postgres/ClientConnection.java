@@ -10,6 +10,7 @@ import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.service.TcpKeepalive;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -71,6 +72,9 @@ final class ClientConnection {
     try {
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
+      for (var option : TcpKeepalive.OPTIONS.entrySet()) {
+        socket.setOption(option.getKey(), option.getValue());
+      }
       try {
         handleStartup();
       } catch (ConnectionFailure e) {

@@ -7,6 +7,7 @@ import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.service.RunQueue;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
@@ -112,6 +113,7 @@ final class CommandRunner {
 
   /** The client has seen no result of a lone statement, so a conflict simply executes it again. */
   private OptionalLong commitOperation(Operation operation) {
+    RunQueue.SYSTEM.admitCommit();
     String key =
         settings.findValue(Setting.IDEMPOTENCY_KEY).orElse("statement-" + UUID.randomUUID());
     BaseVersion base =

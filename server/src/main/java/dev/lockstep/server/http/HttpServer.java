@@ -7,6 +7,7 @@ import dev.lockstep.common.TlsFiles;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.service.Admission;
+import dev.lockstep.server.service.TcpKeepalive;
 import io.helidon.common.socket.SocketOptions;
 import io.helidon.common.tls.Tls;
 import io.helidon.webserver.WebServer;
@@ -18,18 +19,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Serves routes on Helidon, with one virtual thread per connection. */
 public final class HttpServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
-
-  // Keepalive probes detect a dead client host within 10 s. Helidon's server applies no read
-  // timeout.
-  private static final int KEEPALIVE_IDLE_SECONDS = 4;
-  private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
-  private static final int KEEPALIVE_PROBE_COUNT = 6;
 
   private final WebServer server;
   private volatile @Nullable Dispatcher dispatcher;
@@ -54,12 +48,8 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static void configureSocket(SocketOptions.Builder options) {
-    options
-        .tcpNoDelay(true)
-        .socketKeepAlive(true)
-        .putSocketOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
-        .putSocketOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS)
-        .putSocketOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT);
+    options.tcpNoDelay(true).socketKeepAlive(true);
+    TcpKeepalive.OPTIONS.forEach(options::putSocketOption);
   }
 
   /** Starts listening. Every request gets 503 until {@link #serveRoutes} is called. */

@@ -5,6 +5,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.service.Limits;
+import io.helidon.common.socket.HelidonSocket;
 import io.helidon.http.HeaderValues;
 import io.helidon.webserver.CloseConnectionException;
 import io.helidon.webserver.http.ServerRequest;
@@ -12,12 +13,15 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a request, and what happens to its unread rest after an error. */
 final class RequestBody {
   private static final long MAX_BYTES_TO_KEEP_ALIVE = 1 << 20;
   private static final Duration MAX_LINGER_TIME = Duration.ofSeconds(10);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final ServerRequest request;
@@ -95,17 +99,32 @@ final class RequestBody {
 
   /** Reports a client that stops sending as the client's error, not as a defect of the node. */
   private static final class ConnectionStream extends FilterInputStream {
+    private final HelidonSocket socket = CurrentConnection.getContext().serverSocket();
+
     ConnectionStream(InputStream input) {
       super(input);
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) {
+      // Helidon's server ignores its read timeout option, and only closing the socket ends a read.
+      CompletableFuture<Boolean> hasTimedOut =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, READ_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      var _ = hasTimedOut.thenAccept(this::closeIfTimedOut);
       try {
         return super.read(buffer, offset, length);
       } catch (IOException | RuntimeException e) {
         throw new LockstepException(
             ErrorCode.INVALID_REQUEST, "the request body is incomplete or malformed", e);
+      } finally {
+        hasTimedOut.complete(false);
+      }
+    }
+
+    private void closeIfTimedOut(boolean hasTimedOut) {
+      if (hasTimedOut) {
+        socket.close();
       }
     }
   }
