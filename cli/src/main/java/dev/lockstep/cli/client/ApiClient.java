@@ -146,7 +146,7 @@ final class ApiClient implements AutoCloseable {
       response = new NodeWatchdog(httpClient, request.build(), nodeTimeout).sendRequest();
     } catch (IOException e) {
       throw new LockstepException(
-          ErrorCode.UNAVAILABLE, "cannot reach %s: %s".formatted(url, e), e);
+          ErrorCode.UNAVAILABLE, "cannot reach %s: %s".formatted(url, describeFailure(e)), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("the request was interrupted", e);
@@ -157,11 +157,19 @@ final class ApiClient implements AutoCloseable {
     return response.body();
   }
 
+  /** The JDK's exceptions often have no message, so their class name is included. */
+  private static String describeFailure(IOException failure) {
+    return failure instanceof UnresponsiveNodeException
+        ? String.valueOf(failure.getMessage())
+        : failure.toString();
+  }
+
   private static JsonNode readJson(InputStream body) {
     try (body) {
       return JSON.readTree(body);
     } catch (IOException e) {
-      throw new LockstepException(ErrorCode.UNAVAILABLE, "cannot read the response: " + e, e);
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE, "cannot read the response: " + describeFailure(e), e);
     }
   }
 }

@@ -53,7 +53,8 @@ class ApiClientTest {
 
     try (ApiClient client = createClient(startNode(_ -> requestCount.incrementAndGet(), _ -> {}))) {
       assertThatThrownBy(() -> client.sendCommit("k1", "application/json", BodyPublishers.noBody()))
-          .hasMessageContainingAll("--node-timeout", "--key k1");
+          .hasMessageContainingAll("--node-timeout", "--key k1")
+          .hasMessageNotContaining("Exception");
     }
     assertThat(requestCount).hasValue(1);
   }
