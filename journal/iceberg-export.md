@@ -47,6 +47,17 @@ Nothing larger than this table was measured.
 With a retention of 20 s, a version that was loaded every 5 s for 70 s kept its export. The next
 version, loaded once, answered 410 by then, and every other export was gone.
 
+## Planning
+
+In a keyed table every data file can replace rows of every older one, and the first planner compared
+all pairs. `BoundsTree` now indexes the files that could stay in place, and each upsert or delete removes
+those that it may affect. Each node splits on the key column that best separates its halves, because in
+a key such as (tenant, event id) the first column can overlap in every file.
+
+`ExportPlan.create` on 20,000 files with disjoint key ranges, in alternate runs on four shared cores, took
+11.6, 7.3 and 12.1 s before, and 0.37, 0.44 and 1.54 s after. An unkeyed table's files stay in the order
+of the file index, so deletes on a column that does not follow that order still test most files.
+
 ## What went wrong
 
 - **UUID filters returned no rows.** UUID columns were first exported as Iceberg's `uuid`, and a test
