@@ -4,8 +4,8 @@ import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.cluster.rpc.RpcServer;
-import dev.lockstep.commit.sequencer.SequencerService;
-import dev.lockstep.commit.sequencer.SequencerTransport;
+import dev.lockstep.commit.request.SequencerService;
+import dev.lockstep.commit.request.SequencerTransport;
 import java.time.Duration;
 
 /** Carries the commit protocol's opaque messages between nodes. */

@@ -2,10 +2,10 @@ package dev.lockstep.commit;
 
 import dev.lockstep.commit.proto.CommitProtos.RenewRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
+import dev.lockstep.commit.request.SequencerClient;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
-import dev.lockstep.commit.sequencer.SequencerClient;
 import dev.lockstep.common.LockstepException;
 import java.time.Duration;
 import java.util.Map;

@@ -2,10 +2,10 @@ package dev.lockstep.commit;
 
 import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.outcome.OutcomePolicy;
+import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
-import dev.lockstep.commit.sequencer.SequencerTransport;
 
 /**
  * The settings of one node's {@link CommitService}.

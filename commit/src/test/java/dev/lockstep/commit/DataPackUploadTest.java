@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.commit.sequencer.DataPackUploader;
+import dev.lockstep.commit.request.DataPackUploader;
 import dev.lockstep.commit.testing.TestCluster;
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.common.ErrorCode;

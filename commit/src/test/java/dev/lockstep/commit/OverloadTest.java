@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.commit.sequencer.ConflictChecker;
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.testing.TestCluster;
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.common.ErrorCode;

@@ -6,7 +6,7 @@ import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.commit.sequencer.ConflictRecording;
+import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.root.Snapshot;

@@ -2,6 +2,7 @@ package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.request.Responses;
 import dev.lockstep.format.root.RootPointer;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,6 +6,7 @@ import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.OutcomeUpdate;
 import dev.lockstep.commit.outcome.OutcomeWriter;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.CallerRunsPool;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.ChangeSet;

@@ -1,11 +1,13 @@
 package dev.lockstep.commit.sequencer;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static dev.lockstep.commit.sequencer.ValidationLoop.getCheckedVersion;
+import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
 
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
+import dev.lockstep.commit.request.DataPackUploader;
+import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;

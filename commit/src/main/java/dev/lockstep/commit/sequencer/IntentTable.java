@@ -11,6 +11,7 @@ import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
 import dev.lockstep.commit.proto.CommitProtos.RenewRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.data.StagingPrefix;

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.commit.request.ConflictChecker;
+
 /**
  * What higher modules contribute to the sequencer.
  *

@@ -6,6 +6,7 @@ import dev.lockstep.commit.election.LeaseLocator;
 import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.Messages;

@@ -1,6 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
 import java.time.Duration;

@@ -9,6 +9,7 @@ import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
 import dev.lockstep.commit.warehouse.PackHistory;

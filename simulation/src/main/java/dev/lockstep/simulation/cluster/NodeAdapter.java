@@ -1,8 +1,8 @@
 package dev.lockstep.simulation.cluster;
 
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.commit.sequencer.ConflictChecker;
 import dev.lockstep.storage.ObjectStore;
 
 /**

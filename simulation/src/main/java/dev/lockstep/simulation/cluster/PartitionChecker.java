@@ -1,7 +1,7 @@
 package dev.lockstep.simulation.cluster;
 
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.commit.sequencer.ConflictChecker;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.Table;

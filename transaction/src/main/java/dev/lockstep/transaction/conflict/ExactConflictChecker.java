@@ -1,9 +1,9 @@
 package dev.lockstep.transaction.conflict;
 
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.commit.sequencer.ConflictChecker;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;

@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.request;
 
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;

@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.request;
 
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.proto.CommitProtos.ErrorRecord;
@@ -7,37 +7,39 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.root.RootPointer;
 
 /** Creates sequencer responses. {@code commit.proto} defines their meaning. */
-final class Responses {
-  static final SequencerResponse PENDING = SequencerResponse.newBuilder().setPending(true).build();
-  static final SequencerResponse ABSENT = SequencerResponse.newBuilder().setAbsent(true).build();
+public final class Responses {
+  public static final SequencerResponse PENDING =
+      SequencerResponse.newBuilder().setPending(true).build();
+  public static final SequencerResponse ABSENT =
+      SequencerResponse.newBuilder().setAbsent(true).build();
 
   private Responses() {}
 
-  static SequencerResponse createRetry(String cause) {
+  public static SequencerResponse createRetry(String cause) {
     return SequencerResponse.newBuilder().setRetry(cause).build();
   }
 
-  static SequencerResponse createOpened(String attemptId) {
+  public static SequencerResponse createOpened(String attemptId) {
     return SequencerResponse.newBuilder().setOpened(attemptId).build();
   }
 
-  static SequencerResponse createFinished(KeyOutcome outcome) {
+  public static SequencerResponse createFinished(KeyOutcome outcome) {
     return SequencerResponse.newBuilder().setFinished(outcome.toProto()).build();
   }
 
-  static SequencerResponse createNeedsValidation(RootPointer published) {
+  public static SequencerResponse createNeedsValidation(RootPointer published) {
     return SequencerResponse.newBuilder().setNeedsValidation(published.toBytes()).build();
   }
 
-  static SequencerResponse createScreened(long version) {
+  public static SequencerResponse createScreened(long version) {
     return SequencerResponse.newBuilder().setScreened(version).build();
   }
 
-  static SequencerResponse createVote(boolean isEpochFailing) {
+  public static SequencerResponse createVote(boolean isEpochFailing) {
     return SequencerResponse.newBuilder().setIsEpochFailing(isEpochFailing).build();
   }
 
-  static SequencerResponse createError(ErrorCode code, String message) {
+  public static SequencerResponse createError(ErrorCode code, String message) {
     return SequencerResponse.newBuilder()
         .setError(ErrorRecord.newBuilder().setCode(code.name()).setMessage(message))
         .build();

@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.request;
 
 /**
  * The sequencer as other nodes see it. Messages are opaque to the transport, and every request is

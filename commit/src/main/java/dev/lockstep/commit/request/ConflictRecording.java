@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.request;
 
 /** Which conflicts become the final outcome of a key. The others only discard the attempt. */
 public enum ConflictRecording {

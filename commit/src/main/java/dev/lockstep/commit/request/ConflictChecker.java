@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.request;
 
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.root.Snapshot;

@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.request;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -23,7 +23,7 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   private static final int MAX_INTENTS_FOR_ATTACHMENT = 40;
 
   /** Returns whether a sequencer with {@code intentCount} open intents offers to store a pack. */
-  static boolean offersAttachment(int intentCount) {
+  public static boolean offersAttachment(int intentCount) {
     return intentCount <= MAX_INTENTS_FOR_ATTACHMENT;
   }
 
@@ -34,7 +34,7 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
         : new DataPackState.Uploading(startUpload(prefix, pack));
   }
 
-  CompletableFuture<?> startUpload(StagingPrefix prefix, byte[] pack) {
+  public CompletableFuture<?> startUpload(StagingPrefix prefix, byte[] pack) {
     return CompletableFuture.runAsync(
         () -> store.putIfAbsent(prefix.getDataPackKey(), pack), scheduler);
   }

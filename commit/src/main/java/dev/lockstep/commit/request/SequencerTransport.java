@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.request;
 
 /** Carries requests to the {@link SequencerService} of another node. */
 @FunctionalInterface

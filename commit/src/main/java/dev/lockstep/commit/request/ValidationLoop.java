@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.request;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
@@ -96,7 +96,7 @@ public final class ValidationLoop {
   }
 
   /** Returns the version up to which {@code submit} is known to have no row conflict. */
-  static long getCheckedVersion(SubmitRequestOrBuilder submit) {
+  public static long getCheckedVersion(SubmitRequestOrBuilder submit) {
     return Math.max(submit.getValidatedVersion(), submit.getScreenedVersion());
   }
 

@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.request;
 
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.LeaseLocator;
