@@ -123,7 +123,7 @@ after the first attempt, however long that had waited, and one more attempt ran 
 now includes the first attempt's waits, and no attempt starts after it. The first execution is
 excluded, so that a long statement can execute again.
 
-An attempt that is open when the catalog or the store fails still stays pending for the whole outage.
+That was not enough; [failover.md](failover.md#whose-life-a-lease-measures) has the fix.
 
 ## Schemas
 

@@ -42,9 +42,33 @@ retransmission backoff; packets were not captured. A peer that is silent for 3 s
 connection, and closing the old one discards its unsent data.
 
 **A live node outlasts its client.** On an overloaded machine a node can work on a request, and renew
-its intent, after the client's 20 s timeout. The checker counts that time too. This remains: it gave
+its intent, after the client's 20 s timeout. The checker counts that time too. It gave
 the two longest cases of the next 30-minute run, 19.7 and 16.7 s, both while the cold cluster was overloaded. Outside
 those two minutes the longest was 12.0 s.
+
+On a more overloaded machine it gave 9,722 violations, of up to 162 s.
+
+## Whose life a lease measures
+
+A lease measured the node's life, but P5 is about the writer. Timeouts on re-execution had only shortened the excess.
+
+| Option | Verdict |
+|---|---|
+| Discard the attempt when the client disconnects | Not built. A load that outlasts its client's timeout would be cancelled on every retry, and never commit. |
+| Let lookups keep an attempt alive | Not built. A polling client could hold a key pending without limit. |
+| Helidon's own idle monitor | Not used. Its source marks a connection as closed once the socket's timeout passes. |
+| Finish the attempt, but renew it only while its client or a retry is connected | Chosen. A second thread reads the socket once a commit has run for 1 s. |
+
+With the chosen rule and the deadlines below, the same 30-minute run had no violation, and its longest pending intent was 22.6 s.
+That run was overloaded too: over 10,000 commit requests timed out. The rules were not measured separately on processes; each has
+a test in simulated time.
+
+A wrong guess surfaced here. The server's 60 s read timeout had never worked, because Helidon 4.5 applies that option only to
+clients. The body's stream now has its own timer, and TCP keepalive finds dead hosts.
+
+The sequencer's knowledge that a retry is waiting also explains the benchmark's commits that took over 10 s after a
+sequencer was killed. That node had also been executing commits, and their retries waited for the whole lease. An awaited
+lease now lasts 3 s.
 
 ## The lease across a failover
 
@@ -53,7 +77,9 @@ those two minutes the longest was 12.0 s.
 | Count only sequencer time, from the first failover (0.1.0) | Up to 20 s plus all outages |
 | A short fixed lease for inherited intents | Not built. It could expire an attempt sooner than the documented 10 s. |
 | Count all elapsed time | Not built. An outage of 10 s would discard every running bulk upload. |
-| 10 s in all, of which 6 s with a sequencer | Chosen. It costs one catalog write a second while any intent is open. |
+| 10 s in all, of which 6 s with a sequencer | It costs one catalog write a second while any intent is open. Total outages on 25 machines still left intents pending for 50 s. |
+| Answer lookups of late intents with `UNAVAILABLE` | Not built. It would satisfy the checker, and resolve nothing sooner. |
+| **Also at most 20 s in all, and a discard at 23 s** | Chosen. An outage of 20 s costs the running uploads. With local outages of all nodes, the catalog and the store, of 10 to 28 s, the longest was 23.2 s. |
 
 A discard is now one catalog write of its own. In a batch it waited behind packs that a store outage held up.
 
