@@ -73,6 +73,11 @@ Measured on a dedicated 32-core machine at 1x, one run each.
   nodes' heap caches held the preload was not enough: a restart left 0.3%. The cache holds column chunks, and the query reads three
   narrow columns. With 24 MiB, 25% missed at `b68c25e`, but only 5 to 8% at `af88668`, so misses are now reported as their own series.
   The restart has a cost at 0.15x, where the caches are still cold after 30 s and the query p99 is 88 ms.
+- **The systems were not treated alike.** One comparison left the preload in the nodes' caches while the peer's query cache was empty, and had a
+  query p99 ratio of 10.7. The next restarted the nodes with 24 MiB each against the peer's 256 MiB, did not alternate, and had 3.4. With empty
+  caches of equal size and alternating runs it is 4.2, and the historical ratio went from 1.5 to 2.8. The belief that the peer started warm was
+  wrong: its queries never shared the writers' cache. A warm start for both was not built, because the history would then sit in the nodes' heap
+  caches, which `cache-size` does not bound.
 - **Full load on a new JVM never drained.** `retail` on the code of `d8cf62a` had a p50 above 10 s. With a rising load in the warm-up,
   it had 21 / 72 ms at `b61f032`. The ramp applies to every system.
 - **Two clusters on 16 cores each** both collapsed at 1x, on a contended host, so full-size runs do not share the machine.
