@@ -50,8 +50,19 @@ That guess was wrong, or incomplete: [overload.md](overload.md) has the four cau
 
 ## Reservations formed a convoy on 25 machines
 
-Commit `a70c558`, with the faults of the [current run](../docs/cluster-benchmarks.md#faults). After the sixth partition, commit
+Commit `a70c558`, with faults like those of the [current run](../docs/cluster-benchmarks.md#faults). After the sixth partition, commit
 p50 stayed at 3.5 s for the remaining 15 minutes, and intents stayed pending for up to 58 s: 131 violations of P5. No other
 check failed. [conflict-detection.md](conflict-detection.md) has the cause and the fix. The rerun recovered from every
-partition, but still broke P5 after the total outages. A node does not notice that its HTTP client has left, so it keeps an
-intent alive for a request that nobody awaits; cancelling on disconnect is the next thing to try.
+partition, but still broke P5 after the total outages. With [leases that follow the client](failover.md#whose-life-a-lease-measures),
+the third run had no violation. Its fault schedule and seeds were the same, but the targets of the partitions, the disk and loss
+rates and the restart delays had not been recorded, and were chosen again.
+
+## The load generator did not recover from a burst
+
+In a soak on one machine, killing one of three nodes overloaded the other two for a minute. Afterwards query p50 stayed between 0.4 and 4 s
+for nine minutes, on idle cores. Cleanup was about to start, and was the wrong first suspect.
+
+Thread dumps of the generator showed 1,950 threads waiting for the lock of the JDK's HTTP connection pool, which scans a
+list for each request. The burst had left 6,900 connections, and the pool uses them in turn, so none expired. Closing most of them
+at once aborted requests in flight, and 5,500 failed. Closing idle ones gradually, down to 800, brought p50 back to 39 ms at once.
+`lockstep bench` now keeps at most 1,000 idle connections.
