@@ -36,7 +36,7 @@ was put down to the machine. Then both limits alternated at 1x, with two nodes o
 
 No request failed with 256 KiB. The larger limit gains 20 ms while cores are free, and collapses when the host takes some away, as it did with
 seeds 1 and 3. The likely cause is that the sequencer's node then receives, stores and pushes the data of all writers; that was not profiled. The
-guess that the limit of 40 open intents would protect it was wrong. **The limit should return to 256 KiB.**
+guess that the limit of 40 open intents would protect it was wrong. **The limit is 256 KiB again.**
 
 **What would reach the target.** Rows in JSON cost about 60 ms of CPU in sequence, and one PUT with the swap takes 66 ms, so no limit gets below 110 ms.
 It takes both columnar input, which needs no parsing or conversion per value, and attachment that is limited by bytes per second on a dedicated sequencer.

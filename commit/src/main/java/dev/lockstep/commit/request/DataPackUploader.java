@@ -12,10 +12,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   /**
-   * Later commits are published after an attached pack is stored, so its transfer must be short: 13
-   * ms at 80 MB/s, against 30 ms for the PUT in sequence that attachment saves.
+   * Later commits are published after an attached pack is stored, so its transfer must be short.
    */
-  public static final int MAX_ATTACHED_PACK_BYTES = 1 << 20;
+  public static final int MAX_ATTACHED_PACK_BYTES = 256 << 10;
 
   /**
    * Reached at about 400 commits/s, or sooner if the sequencer falls behind. Beyond that the
