@@ -56,4 +56,7 @@ The first change alone did nothing here, because one table held the history. The
 more rewriting: with this many deletes, shorter rounds apply fewer of them at a time. Running large rewrites beside the
 rounds would remove the wait, but needs plans that exclude files in use.
 
+In the repeated soak, outside a node failure, the backlog peaked at 14,200 against a mean of 9,400, and files per query at 7.3 against 4.8.
+Write amplification was 3.8. Running rewrites beside the rounds was therefore not built.
+
 Measured write amplification, files per query and backlog are in [the cluster benchmarks](../docs/cluster-benchmarks.md).

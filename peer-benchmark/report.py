@@ -244,7 +244,8 @@ def plot_series(csv_path: Path, path: Path, patterns: list[str]) -> None:
         lines = {name: points for name, points in series.items() if re.fullmatch(pattern, name)}
         if lines:
             title = ", ".join(sorted({name.partition("{")[0] for name in lines}))
-            panels.append(draw_panel(title, "minutes", lines, is_logarithmic=False))
+            # One stall would flatten every other latency on a linear axis.
+            panels.append(draw_panel(title, "minutes", lines, is_logarithmic=title.endswith("_ms")))
         else:
             print(f"no series in {csv_path} matches {pattern}", file=sys.stderr)
     write_svg(panels, path)
