@@ -66,9 +66,10 @@ a test in simulated time.
 A wrong guess surfaced here. The server's 60 s read timeout had never worked, because Helidon 4.5 applies that option only to
 clients. The body's stream now has its own timer, and TCP keepalive finds dead hosts.
 
-The sequencer's knowledge that a retry is waiting also explains the benchmark's commits that took over 10 s after a
-sequencer was killed. That node had also been executing commits, and their retries waited for the whole lease. An awaited
-lease now lasts 3 s.
+The sequencer's knowledge that a retry is waiting also explains part of the benchmark's slow commits after a sequencer was
+killed. That node had been executing commits too, and their retries waited for the whole lease. An awaited lease now lasts 3 s.
+In alternating runs, the commit p99 of seconds 10 to 20 after the kill was 8,880, 9,667 and 15,196 ms before, and 606, 343 and 3,602 ms after.
+The guess that this was the only cause was wrong; see [the restarted node](missed-targets.md#commits-through-a-restarted-node).
 
 ## The lease across a failover
 

@@ -76,6 +76,15 @@ The comparison measures seconds 30 to 60. A longer warm-up for both systems woul
 
 **What would reach the target.** A node that becomes a dataset's owner could fetch the small files of all its tables in the background, instead of each at its first query.
 
+## Commits through a restarted node
+
+At the reference load on three nodes, the commit rate falls to a third for about 10 s once a restarted node is ready. The builds before and after
+the change to [leases](failover.md#whose-life-a-lease-measures) both do that. In thread dumps of that node, 80 to 190 commits wait for metadata: the
+version index, the root manifest, the dataset and then the tables, with all 256 permits for range reads in use at times. Its `SchemaCache` is empty, so every
+commit resolves its tables at its own base version. A writer has one commit in flight and picks a node at random, so soon most of them wait there.
+
+**What would remove it.** The node could fill its `SchemaCache` from the latest version before it reports ready. That was not built.
+
 ## One core
 
 With every duty, the node uses 0.84 to 0.90 of its core at 33 queries/s and 5 commits/s, so its p99 is queueing. Thread CPU time over 35 s, in its third minute:
