@@ -65,4 +65,5 @@ for nine minutes, on idle cores. Cleanup was about to start, and was the wrong f
 Thread dumps of the generator showed 1,950 threads waiting for the lock of the JDK's HTTP connection pool, which scans a
 list for each request. The burst had left 6,900 connections, and the pool uses them in turn, so none expired. Closing most of them
 at once aborted requests in flight, and 5,500 failed. Closing idle ones gradually, down to 800, brought p50 back to 39 ms at once.
-`lockstep bench` now keeps at most 1,000 idle connections.
+`lockstep bench` now keeps at most 1,000 idle connections. In one pair of runs that paused the nodes for 7 s, the query p99
+40 s later was 706 ms without the limit, on 4,083 connections, and 19 ms with it.
