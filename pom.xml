@@ -14,27 +14,27 @@
   </licenses>
 
   <modules>
-    <module>common</module>
-    <module>format</module>
-    <module>storage</module>
-    <module>catalog</module>
-    <module>catalog-server</module>
-    <module>store-server</module>
-    <module>staging</module>
-    <module>input</module>
-    <module>client</module>
-    <module>commit</module>
-    <module>query</module>
-    <module>transaction</module>
-    <module>maintenance</module>
-    <module>simulation</module>
-    <module>cluster</module>
-    <module>server</module>
-    <module>postgres</module>
-    <module>iceberg</module>
-    <module>benchmark</module>
-    <module>chaos</module>
-    <module>cli</module>
+    <module>core/common</module>
+    <module>core/format</module>
+    <module>core/parquet</module>
+    <module>core/object-store</module>
+    <module>core/catalog</module>
+    <module>core/commit</module>
+    <module>engine/ingest</module>
+    <module>engine/query</module>
+    <module>engine/transaction</module>
+    <module>engine/maintenance</module>
+    <module>server/cluster</module>
+    <module>server/node</module>
+    <module>server/postgres</module>
+    <module>server/iceberg</module>
+    <module>server/catalog-server</module>
+    <module>server/store-server</module>
+    <module>server/cli</module>
+    <module>clients/java</module>
+    <module>testing/simulation</module>
+    <module>testing/chaos</module>
+    <module>testing/benchmark</module>
   </modules>
 
   <properties>
@@ -217,14 +217,14 @@
     <profile>
       <id>peer</id>
       <modules>
-        <module>peer-benchmark</module>
+        <module>testing/peers</module>
       </modules>
     </profile>
     <!-- Spark is several hundred MB of jars, so only bin/test-iceberg builds its tests. -->
     <profile>
       <id>spark</id>
       <modules>
-        <module>spark-test</module>
+        <module>testing/spark</module>
       </modules>
     </profile>
     <!-- Linters and the nullness checker. -Dquick turns them off. -->
@@ -294,7 +294,7 @@
             <artifactId>maven-checkstyle-plugin</artifactId>
             <version>3.6.0</version>
             <configuration>
-              <configLocation>${maven.multiModuleProjectDirectory}/config/checkstyle.xml</configLocation>
+              <configLocation>${maven.multiModuleProjectDirectory}/.mvn/checkstyle.xml</configLocation>
               <consoleOutput>true</consoleOutput>
               <sourceDirectories>
                 <directory>${project.basedir}/src/main/java</directory>

@@ -1,0 +1,93 @@
+package dev.lockstep.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.Messages;
+import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.proto.SchemaProtos;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.RowSource;
+import dev.lockstep.staging.Stager;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.S3Credentials;
+import dev.lockstep.storage.StoreLocation;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets another process upload rows for one table of an open transaction. It holds no secret, and
+ * its user needs access to the object store only.
+ */
+public final class StagingHandle implements Serializable {
+  private static final long serialVersionUID = 1;
+
+  private final StoreAddress address;
+  private final String attemptId;
+  private final String table;
+  private final long tableId;
+  private final byte[] schema;
+
+  /** Creates the handle for the table that {@code response} of {@code GET /v1/tables} describes. */
+  StagingHandle(StoreAddress address, String attemptId, String table, JsonNode response) {
+    this.address = address;
+    this.attemptId = attemptId;
+    this.table = table;
+    this.tableId = response.required("table_id").asLong();
+    this.schema = Base64.getDecoder().decode(response.required("schema").asText());
+  }
+
+  public TableSchema getSchema() {
+    return TableSchema.fromProto(Messages.parse(SchemaProtos.TableSchema.parser(), schema));
+  }
+
+  /**
+   * Uploads {@code rows}. They become part of the commit only if the result is passed to the
+   * transaction, so a task may be retried or run speculatively.
+   *
+   * @param credentials null for the AWS default chain
+   */
+  public StagedRows stageRows(RowSource rows, @Nullable S3Credentials credentials) {
+    try (ObjectStore store = address.openStore(credentials, null)) {
+      return stageRows(rows, store);
+    }
+  }
+
+  /**
+   * Like {@link #stageRows(RowSource, S3Credentials)}, through a store that the caller has opened.
+   */
+  public StagedRows stageRows(RowSource rows, ObjectStore store) {
+    checkArgument(
+        store.getLocation().equals(StoreLocation.parse(address.location())),
+        "the store is at %s, but the cluster uses %s",
+        store.getLocation(),
+        address.location());
+    Stager stager = createStager(store, attemptId, new SecureRandom());
+    StagedRows staged = addRows(rows, stager);
+    stager.finish(ByteString.EMPTY);
+    return staged;
+  }
+
+  static Stager createStager(ObjectStore store, String attemptId, RandomGenerator random) {
+    return Stager.createPartial(
+        store,
+        new StagingPrefix(attemptId),
+        Path.of(System.getProperty("java.io.tmpdir", ".")),
+        random);
+  }
+
+  /** Adds {@code rows} to {@code stager}, which must be finished before they are committed. */
+  StagedRows addRows(RowSource rows, Stager stager) {
+    try {
+      return new StagedRows(attemptId, table, tableId, stager.stageRows(getSchema(), rows));
+    } catch (InvalidInputException e) {
+      throw e.withPosition("table " + table);
+    }
+  }
+}

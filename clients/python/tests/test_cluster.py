@@ -1,0 +1,117 @@
+"""Tests against a real cluster."""
+
+import datetime
+import json
+import subprocess
+import uuid
+from collections.abc import Iterator
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import lockstep
+from lockstep import Append, Delete, Overwrite, Sql, Upsert
+
+LAUNCHER = Path(__file__).parents[3] / "bin" / "lockstep"
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory: pytest.TempPathFactory) -> Iterator[lockstep.Client]:
+    directory = tmp_path_factory.mktemp("cluster")
+    options = ["--nodes", "1", "--catalog-nodes", "1"]
+    try:
+        subprocess.run([LAUNCHER, "cluster", "up", "--dir", directory, *options], check=True)
+        connected = lockstep.Client.from_cluster_directory(directory)
+        connected.commit("schema", [Sql("CREATE SCHEMA fleet")])
+        yield connected
+    finally:
+        subprocess.run([LAUNCHER, "cluster", "down", "--dir", directory], check=True)
+
+
+def create_table(client: lockstep.Client, columns: str) -> str:
+    table = f"fleet.t{uuid.uuid4().hex}"
+    client.commit(table, [Sql(f"CREATE TABLE {table} ({columns})")])
+    return table
+
+
+def read_rows(client: lockstep.Client, table: str) -> list[Any]:
+    rows = client.query(f"FROM {table} ORDER BY 1").table.to_pylist()
+    return [tuple(row.values()) for row in rows]
+
+
+def test_commits_to_several_tables_once(client: lockstep.Client) -> None:
+    events = create_table(client, "id BIGINT, speed INTEGER, kind VARCHAR")
+    totals = create_table(client, "id BIGINT, total BIGINT, PRIMARY KEY (id)")
+    frame = pd.DataFrame({"ID": [1, 2], "speed": [80, None], "kind": pd.Categorical(["a", None])})
+    operations: list[lockstep.Operation] = [
+        Append(events, frame),
+        Upsert(totals, pa.table({"id": [1, 1], "total": [5, 6]})),
+    ]
+
+    first = client.commit("batch 1", operations, base_version="latest")
+    second = client.commit("batch 1", operations, base_version="latest")
+
+    assert (first.replayed, second) == (False, lockstep.CommitResult(first.version, replayed=True))
+    assert client.find_outcome("batch 1") == lockstep.Outcome("committed", first.version)
+    assert read_rows(client, events) == [(1, 80, "a"), (2, None, None)]
+    assert read_rows(client, totals) == [(1, 6)]
+
+
+def test_round_trips_every_type(client: lockstep.Client) -> None:
+    instant = datetime.datetime(1969, 7, 20, 20, 17, 40, 123456, datetime.UTC)
+    columns = {
+        "BOOLEAN": pa.array([True]),
+        "SMALLINT": pa.array([200], pa.uint8()),
+        "BIGINT": pa.array([2**63 - 1], pa.uint64()),
+        "FLOAT": pa.array([1.5], pa.float32()),
+        "DOUBLE": pa.array([float("inf")]),
+        "DECIMAL(30,2)": pa.array([Decimal("-1234567890123456789012.34")]),
+        "VARCHAR": pa.array(["Zoë 😀"], pa.string_view()),
+        "BLOB": pa.array([b"\x00\xff"], pa.large_binary()),
+        "JSON": pa.array([json.dumps({"a": 1})], pa.large_string()),
+        "DATE": pa.array([instant.date()]),
+        "TIMESTAMP": pa.array([instant.replace(tzinfo=None)], pa.timestamp("ns")),
+        "TIMESTAMPTZ": pa.array([instant], pa.timestamp("us", "+02:00")),
+    }
+    data = pa.table({f"c{index}": array for index, array in enumerate(columns.values())})
+    table = create_table(client, ", ".join(f"c{i} {name}" for i, name in enumerate(columns)))
+
+    client.commit("types", [Append(table, data)])
+
+    assert read_rows(client, table) == [tuple(data.to_pylist()[0].values())]
+    assert client.query(f"SELECT 1 FROM {table} WHERE c11 = $1", [instant]).table.num_rows == 1
+
+
+def test_bad_value_commits_nothing(client: lockstep.Client) -> None:
+    table = create_table(client, "id SMALLINT")
+    operations = [Append(table, pa.table({"id": ids})) for ids in ([1], [2, 40_000])]
+
+    with pytest.raises(lockstep.LockstepError, match=r"INVALID_DATA.*row 2: column 'id'"):
+        client.commit("bad", operations)
+
+    assert read_rows(client, table) == []
+
+
+def test_transaction_reruns_after_conflict_and_replays(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT, total BIGINT")
+    client.commit("seed", [Append(table, pa.table({"id": [1, 2], "total": [10, 0]}))])
+    versions = []
+
+    def double_total(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        versions.append(snapshot.version)
+        total = snapshot.query(f"SELECT sum(total)::BIGINT FROM {table} WHERE id = 1")[0][0].as_py()
+        if len(versions) == 1:
+            client.commit("rival", [Append(table, pa.table({"id": [1], "total": [1]}))])
+        rows = pa.table({"id": [1], "total": [2 * total]})
+        return [Overwrite(table, "id = 1", rows), Delete(table, "id = 2")]
+
+    first = client.run_transaction("double", double_total)
+    after_restart = client.run_transaction("double", double_total)
+
+    assert len(versions) == 2
+    assert after_restart == lockstep.CommitResult(first.version, replayed=True)
+    assert read_rows(client, table) == [(1, 22)]

@@ -1,0 +1,106 @@
+package dev.lockstep.parquet;
+
+import com.google.common.math.IntMath;
+import java.util.Optional;
+
+/** The distinct values of a buffer in order of first occurrence, and each value's entry index. */
+final class Dictionary {
+  private static final int SLOTS_PER_ENTRY = 4;
+
+  /** Values that were chosen to collide cost their dictionary, instead of quadratic time. */
+  private static final int MAX_PROBE_COUNT = 64;
+
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  private final ColumnBuffer values;
+  private final int[] entryIndexes;
+
+  /** For each entry, the index of its first occurrence in {@link #values}. */
+  private final int[] firstIndexes;
+
+  /** For each entry, the result of {@link #computeKey}. */
+  private final long[] keys;
+
+  /** An open-addressing table of entry indexes plus one. Zero marks a free slot. */
+  private final int[] slots;
+
+  private int size;
+
+  private Dictionary(ColumnBuffer values, int maxSize) {
+    this.values = values;
+    this.entryIndexes = new int[values.getValueCount()];
+    this.firstIndexes = new int[maxSize];
+    this.keys = new long[maxSize];
+    this.slots = new int[IntMath.ceilingPowerOfTwo(SLOTS_PER_ENTRY * maxSize)];
+  }
+
+  /** Returns empty if {@code values} has more than {@code maxSize} distinct values. */
+  static Optional<Dictionary> build(ColumnBuffer values, int maxSize) {
+    Dictionary dictionary = new Dictionary(values, maxSize);
+    return dictionary.tryAddValues() ? Optional.of(dictionary) : Optional.empty();
+  }
+
+  private boolean tryAddValues() {
+    int shift = Long.numberOfLeadingZeros(slots.length - 1L);
+    for (int index = 0; index < entryIndexes.length; index++) {
+      long key = computeKey(index);
+      long product = key * HASH_MULTIPLIER;
+      int slot = (int) (((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> shift);
+      for (int probeCount = 0; slots[slot] != 0 && !isEntry(slots[slot] - 1, key, index); ) {
+        if (++probeCount == MAX_PROBE_COUNT) {
+          return false;
+        }
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      if (slots[slot] == 0) {
+        if (size == keys.length) {
+          return false;
+        }
+        keys[size] = key;
+        firstIndexes[size] = index;
+        slots[slot] = ++size;
+      }
+      entryIndexes[index] = slots[slot] - 1;
+    }
+    return true;
+  }
+
+  /**
+   * Returns a number itself, and a hash of a binary value. For a binary value of fewer than 8
+   * bytes, the hash is non-negative and identifies it.
+   */
+  private long computeKey(int index) {
+    if (!values.isBinary()) {
+      return values.getNumber(index);
+    }
+    byte[] bytes = values.getBytes();
+    int startOffset = values.getOffset(index);
+    int endOffset = (int) values.getNumber(index);
+    boolean isShort = endOffset - startOffset < Long.BYTES;
+    long multiplier = isShort ? 1 << Byte.SIZE : HASH_MULTIPLIER;
+    long key = 1;
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      key = key * multiplier + Byte.toUnsignedInt(bytes[offset]);
+    }
+    return isShort ? key : key | Long.MIN_VALUE;
+  }
+
+  private boolean isEntry(int entryIndex, long key, int index) {
+    return keys[entryIndex] == key
+        && (!values.isBinary()
+            || key >= 0
+            || values.compareBytes(firstIndexes[entryIndex], index) == 0);
+  }
+
+  ColumnBuffer copyEntries() {
+    ColumnBuffer entries = new ColumnBuffer(values.getColumn(), size);
+    for (int i = 0; i < size; i++) {
+      entries.addValueOf(values, firstIndexes[i]);
+    }
+    return entries;
+  }
+
+  int[] getEntryIndexes() {
+    return entryIndexes;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.lockstep.parquet;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.github.luben.zstd.Zstd;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
+import io.airlift.compress.lz4.Lz4Decompressor;
+import io.airlift.compress.snappy.SnappyDecompressor;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32;
+import java.util.zip.GZIPInputStream;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** Reads, verifies and decompresses the pages of one column chunk. */
+@SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
+final class PageReader {
+  /** DuckDB, whose pages are the largest, ends a page at 100 MiB. */
+  private static final int MAX_PAGE_BYTES = 128 << 20;
+
+  /**
+   * A data page or a dictionary page.
+   *
+   * @param valueCount includes NULLs
+   * @param definitionLevels null if the page cannot hold a NULL
+   */
+  record Page(
+      boolean isDictionary,
+      int valueCount,
+      @Nullable HybridDecoder definitionLevels,
+      Encoding encoding,
+      ByteBuffer values) {
+    boolean hasDictionaryIndexes() {
+      return encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
+    }
+  }
+
+  private final ByteSource source;
+  private final ParquetColumn column;
+  private final ColumnMetaData chunk;
+  private final long endOffset;
+  private long offset;
+  private boolean hasDictionary;
+
+  PageReader(ByteSource source, RowGroup rowGroup, ParquetColumn column) {
+    this.source = source;
+    this.column = column;
+    this.chunk = column.getChunk(rowGroup);
+    this.offset = ParquetFooter.getChunkOffset(chunk);
+    this.endOffset = offset + chunk.getTotal_compressed_size();
+  }
+
+  Page readPage() throws IOException {
+    while (true) {
+      CountingInputStream input =
+          new CountingInputStream(ByteStreams.limit(source.openStream(offset), endOffset - offset));
+      PageHeader header = Util.readPageHeader(input);
+      byte[] content = readContent(header, input);
+      offset += input.getCount();
+      int size = header.getUncompressed_page_size();
+      switch (header.getType()) {
+        case DICTIONARY_PAGE -> {
+          return openDictionaryPage(header, decompress(content, 0, size));
+        }
+        case DATA_PAGE -> {
+          return openDataPage(header.getData_page_header(), decompress(content, 0, size));
+        }
+        case DATA_PAGE_V2 -> {
+          return openDataPageV2(header.getData_page_header_v2(), content, size);
+        }
+        case INDEX_PAGE -> {}
+      }
+    }
+  }
+
+  private byte[] readContent(PageHeader header, InputStream input) throws IOException {
+    int length = header.getCompressed_page_size();
+    if (Math.max(length, header.getUncompressed_page_size()) > MAX_PAGE_BYTES) {
+      throw new InvalidInputException("a page exceeds the limit of " + MAX_PAGE_BYTES + " bytes");
+    }
+    checkState(length <= endOffset - offset, "a page is truncated");
+    byte[] content = new byte[length];
+    checkState(input.readNBytes(content, 0, length) == length, "a page is truncated");
+    if (header.isSetCrc()) {
+      CRC32 checksum = new CRC32();
+      checksum.update(content);
+      checkState((int) checksum.getValue() == header.getCrc(), "a page fails its checksum");
+    }
+    return content;
+  }
+
+  private Page openDictionaryPage(PageHeader header, ByteBuffer page) {
+    int valueCount = header.getDictionary_page_header().getNum_values();
+    checkState(
+        !hasDictionary && valueCount >= 0 && valueCount <= page.remaining() + 1,
+        "the dictionary is malformed");
+    hasDictionary = true;
+    return new Page(/* isDictionary= */ true, valueCount, null, Encoding.PLAIN, page);
+  }
+
+  private Page openDataPage(DataPageHeader header, ByteBuffer page) {
+    HybridDecoder levels = null;
+    if (!column.isRequired()) {
+      checkState(
+          header.getDefinition_level_encoding() == Encoding.RLE,
+          "definition levels are not RLE-encoded");
+      levels = new HybridDecoder(PageBytes.readSlice(page, page.getInt()), 1);
+    }
+    return new Page(
+        /* isDictionary= */ false, header.getNum_values(), levels, header.getEncoding(), page);
+  }
+
+  private Page openDataPageV2(DataPageHeaderV2 header, byte[] content, int size)
+      throws IOException {
+    ByteBuffer page = ByteBuffer.wrap(content).position(header.getRepetition_levels_byte_length());
+    ByteBuffer levels = PageBytes.readSlice(page, header.getDefinition_levels_byte_length());
+    return new Page(
+        /* isDictionary= */ false,
+        header.getNum_values(),
+        column.isRequired() ? null : new HybridDecoder(levels, 1),
+        header.getEncoding(),
+        header.isIs_compressed()
+            ? decompress(content, page.position(), size - page.position())
+            : PageBytes.readSlice(page, page.remaining()));
+  }
+
+  private ByteBuffer decompress(byte[] input, int inputOffset, int size) throws IOException {
+    int length = input.length - inputOffset;
+    if (chunk.getCodec() == CompressionCodec.UNCOMPRESSED || length == 0) {
+      return ByteBuffer.wrap(input, inputOffset, length).order(ByteOrder.LITTLE_ENDIAN);
+    }
+    byte[] output = new byte[size];
+    long actualSize =
+        switch (chunk.getCodec()) {
+          case ZSTD -> Zstd.decompressByteArray(output, 0, size, input, inputOffset, length);
+          case SNAPPY ->
+              new SnappyDecompressor().decompress(input, inputOffset, length, output, 0, size);
+          case LZ4_RAW ->
+              new Lz4Decompressor().decompress(input, inputOffset, length, output, 0, size);
+          case GZIP -> {
+            try (InputStream gzip =
+                new GZIPInputStream(new ByteArrayInputStream(input, inputOffset, length))) {
+              yield gzip.readNBytes(output, 0, size);
+            }
+          }
+          default ->
+              throw new InvalidInputException(
+                  "compression %s is not supported; use ZSTD, SNAPPY, GZIP or LZ4_RAW"
+                      .formatted(chunk.getCodec()));
+        };
+    checkState(actualSize == size, "a page has %s bytes instead of %s", actualSize, size);
+    return ByteBuffer.wrap(output).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.lockstep.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.io.IOException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** Compresses the pages of one column chunk and appends them to an empty buffer. */
+final class PageWriter {
+  /** Below this size, setting up zstd costs the writer and every reader more than it saves. */
+  private static final int MIN_COMPRESSED_PAGE_BYTES = 1024;
+
+  private static final int ZSTD_LEVEL = 1;
+
+  /** Pooled rather than thread-local, because each request runs on a new virtual thread. */
+  private static final BlockingQueue<ZstdCompressCtx> IDLE_COMPRESSORS =
+      new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
+
+  private final ByteSink output;
+  private final ByteSink page = new ByteSink();
+  private byte[] compressed = new byte[0];
+  private @Nullable CompressionCodec codec;
+  private long savedBytes;
+
+  PageWriter(ByteSink output) {
+    this.output = output;
+  }
+
+  /** Returns the buffer that receives the content of the next page. */
+  ByteSink getPage() {
+    return page;
+  }
+
+  /** Returns the offset in the chunk of the next page. */
+  int getOffset() {
+    return output.getSize();
+  }
+
+  /** Writes the buffered page. The first page of a chunk decides the codec for all of them. */
+  void writePage(PageHeader header, boolean isOnlyPage) throws IOException {
+    if (codec == null) {
+      boolean isSmall = isOnlyPage && page.getSize() < MIN_COMPRESSED_PAGE_BYTES;
+      codec = isSmall ? CompressionCodec.UNCOMPRESSED : CompressionCodec.ZSTD;
+    }
+    boolean isCompressed = codec == CompressionCodec.ZSTD;
+    int size = isCompressed ? compressPage() : page.getSize();
+    Util.writePageHeader(
+        header.setUncompressed_page_size(page.getSize()).setCompressed_page_size(size), output);
+    output.write(isCompressed ? compressed : page.getArray(), 0, size);
+    savedBytes += page.getSize() - size;
+    page.clear();
+  }
+
+  /** Returns metadata with the chunk's codec and sizes. */
+  ColumnMetaData describeChunk() {
+    return new ColumnMetaData()
+        .setCodec(requireNonNull(codec))
+        .setTotal_compressed_size(output.getSize())
+        .setTotal_uncompressed_size(output.getSize() + savedBytes);
+  }
+
+  private int compressPage() {
+    int maxSize = Math.toIntExact(Zstd.compressBound(page.getSize()));
+    if (compressed.length < maxSize) {
+      compressed = new byte[maxSize];
+    }
+    ZstdCompressCtx compressor = IDLE_COMPRESSORS.poll();
+    if (compressor == null) {
+      compressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
+    }
+    try {
+      return compressor.compressByteArray(
+          compressed, 0, maxSize, page.getArray(), 0, page.getSize());
+    } finally {
+      if (!IDLE_COMPRESSORS.offer(compressor)) {
+        compressor.close();
+      }
+    }
+  }
+}

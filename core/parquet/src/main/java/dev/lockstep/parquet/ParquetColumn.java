@@ -1,0 +1,178 @@
+package dev.lockstep.parquet;
+
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.parquet.Annotation.Decimal;
+import dev.lockstep.parquet.Annotation.Int;
+import dev.lockstep.parquet.Annotation.Simple;
+import dev.lockstep.parquet.Annotation.Timestamp;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.UUID;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+
+/** A column of a Parquet file from any writer. */
+@SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
+public final class ParquetColumn {
+  private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+
+  private final int index;
+  private final SchemaElement element;
+  private final Annotation annotation;
+
+  ParquetColumn(int index, SchemaElement element) {
+    if (!element.isSetType()
+        || element.getNum_children() > 0
+        || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
+      throw new InvalidInputException(
+          "column '%s' is nested; flatten it or convert it to JSON text"
+              .formatted(element.getName()));
+    }
+    Annotation found = Annotation.find(element);
+    if (found == null) {
+      throw new InvalidInputException(
+          "column '%s' has the unsupported Parquet type %s"
+              .formatted(
+                  element.getName(),
+                  element.isSetLogicalType()
+                      ? element.getLogicalType()
+                      : element.getConverted_type()));
+    }
+    this.index = index;
+    this.element = element;
+    this.annotation = found;
+  }
+
+  public String getName() {
+    return element.getName();
+  }
+
+  /**
+   * Returns whether a SQL cast to {@code target} succeeds for every value, and loses nothing except
+   * fractions of a microsecond.
+   */
+  public boolean canCastTo(ColumnType target) {
+    TypeKind kind = target.kind();
+    return switch (annotation) {
+      case Int(int bitWidth, boolean signed) ->
+          (signed ? bitWidth : bitWidth + 1) <= getBitWidth(kind);
+      case Decimal(int precision, int scale) ->
+          kind == TypeKind.DECIMAL
+              && scale <= target.scale()
+              && precision - scale <= target.precision() - target.scale();
+      case Timestamp _ -> isTimestamp(kind);
+      case Simple.INT96 -> isTimestamp(kind);
+      case Simple.BOOLEAN -> kind == TypeKind.BOOLEAN;
+      case Simple.FLOAT -> kind == TypeKind.FLOAT || kind == TypeKind.DOUBLE;
+      case Simple.DOUBLE -> kind == TypeKind.DOUBLE;
+      case Simple.STRING -> kind == TypeKind.VARCHAR;
+      case Simple.JSON -> kind == TypeKind.JSON || kind == TypeKind.VARCHAR;
+      case Simple.BINARY -> kind == TypeKind.BLOB;
+      case Simple.UUID -> kind == TypeKind.UUID;
+      case Simple.DATE -> kind == TypeKind.DATE;
+      case Simple.NULL -> true;
+    };
+  }
+
+  /** Returns whether this column has the logical type that Lockstep writes for {@code column}. */
+  public boolean hasTypeOf(Column column) {
+    return annotation.equals(Annotation.find(ParquetTypes.createSchemaElement(column)));
+  }
+
+  public boolean hasNanosecondUnit() {
+    return annotation instanceof Timestamp timestamp && timestamp.unit() == ChronoUnit.NANOS;
+  }
+
+  private static boolean isTimestamp(TypeKind kind) {
+    return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
+  }
+
+  private static int getBitWidth(TypeKind kind) {
+    return switch (kind) {
+      case SMALLINT -> Short.SIZE;
+      case INTEGER -> Integer.SIZE;
+      case BIGINT -> Long.SIZE;
+      default -> 0;
+    };
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public SchemaElement getElement() {
+    return element;
+  }
+
+  public ColumnMetaData getChunk(RowGroup rowGroup) {
+    return rowGroup.getColumns().get(index).getMeta_data();
+  }
+
+  Annotation getAnnotation() {
+    return annotation;
+  }
+
+  boolean isRequired() {
+    return element.getRepetition_type() == FieldRepetitionType.REQUIRED;
+  }
+
+  /**
+   * Converts a stored value (a Boolean, Integer, Long, Float, Double or byte array) to the Java
+   * class of the closest column type.
+   */
+  Object decodeValue(Object stored) {
+    return switch (annotation) {
+      case Int(_, boolean signed) -> signed ? stored : decodeUnsigned(stored);
+      case Decimal(_, int scale) ->
+          stored instanceof byte[] bytes
+              ? new BigDecimal(new BigInteger(bytes), scale)
+              : BigDecimal.valueOf(((Number) stored).longValue(), scale);
+      case Timestamp(ChronoUnit unit, boolean utc) -> {
+        Instant instant = Instant.EPOCH.plus((Long) stored, unit);
+        yield utc ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
+      }
+      case Simple simple -> decodeSimple(simple, stored);
+    };
+  }
+
+  private static Object decodeSimple(Simple annotation, Object stored) {
+    return switch (annotation) {
+      case BOOLEAN, FLOAT, DOUBLE, BINARY, NULL -> stored;
+      case STRING, JSON -> Utf8.decode((byte[]) stored);
+      case DATE -> LocalDate.ofEpochDay((Integer) stored);
+      case UUID -> {
+        ByteBuffer bytes = ByteBuffer.wrap((byte[]) stored);
+        yield new UUID(bytes.getLong(), bytes.getLong());
+      }
+      case INT96 -> {
+        ByteBuffer bytes = ByteBuffer.wrap((byte[]) stored).order(ByteOrder.LITTLE_ENDIAN);
+        yield Instant.EPOCH
+            .plusNanos(bytes.getLong())
+            .plus(bytes.getInt() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS);
+      }
+    };
+  }
+
+  private static Object decodeUnsigned(Object stored) {
+    if (stored instanceof Integer value) {
+      return Integer.toUnsignedLong(value);
+    }
+    return new BigDecimal(Long.toUnsignedString((Long) stored));
+  }
+
+  @Override
+  public String toString() {
+    return "'%s' (%s)".formatted(getName(), annotation);
+  }
+}

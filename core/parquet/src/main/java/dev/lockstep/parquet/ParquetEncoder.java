@@ -1,0 +1,137 @@
+package dev.lockstep.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.schema.Column;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds one Parquet file in memory. Not thread-safe.
+ *
+ * <p>Most files hold a few hundred rows, so the fixed cost per file dominates. This class therefore
+ * writes pages and the footer directly, with no page index, Bloom filter or schema copy. See
+ * journal/parquet-encoding.md.
+ */
+public final class ParquetEncoder {
+  /** DuckDB's own row group size, which is its unit of parallelism. */
+  public static final int MAX_ROW_GROUP_ROW_COUNT = 122_880;
+
+  static final byte[] MAGIC = {'P', 'A', 'R', '1'};
+
+  /** parquet-java ignores string statistics unless it can parse the writer's name and version. */
+  private static final String CREATED_BY = "lockstep version 1.0.0";
+
+  private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
+
+  /** A smaller row group is encoded sooner than its columns are handed to other threads. */
+  private static final int MIN_PARALLEL_ROW_COUNT = 16_384;
+
+  private final List<Column> columns;
+  private final ByteSink output = new ByteSink();
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final Map<Integer, ColumnBounds> bounds = new HashMap<>();
+  private long rowCount;
+  private int drainedBytes;
+
+  public ParquetEncoder(List<Column> columns) {
+    this.columns = List.copyOf(columns);
+    output.write(MAGIC);
+  }
+
+  /** Writes {@code rows}, which have the form of {@link RowReader#readRow} and are not empty. */
+  public void writeRowGroup(List<@Nullable Object[]> rows) {
+    checkArgument(!rows.isEmpty(), "rows is empty");
+    writeChunks(encodeChunks(rows));
+  }
+
+  /** Writes a row group, given the chunk of each column. */
+  void writeChunks(List<EncodedChunk> encodedChunks) {
+    long groupRowCount = encodedChunks.getFirst().metadata().getNum_values();
+    int offset = getSize();
+    List<ColumnChunk> chunks = new ArrayList<>();
+    long uncompressedBytes = 0;
+    for (EncodedChunk chunk : encodedChunks) {
+      chunks.add(new ColumnChunk(0).setMeta_data(chunk.describeAt(getSize())));
+      output.write(chunk.pages().getArray(), 0, chunk.pages().getSize());
+      uncompressedBytes += chunk.metadata().getTotal_uncompressed_size();
+      bounds.merge(chunk.columnId(), chunk.bounds(), ColumnBounds::union);
+    }
+    rowGroups.add(
+        new RowGroup(chunks, uncompressedBytes, groupRowCount)
+            .setFile_offset(offset)
+            .setTotal_compressed_size(getSize() - offset));
+    rowCount += groupRowCount;
+  }
+
+  private List<EncodedChunk> encodeChunks(List<@Nullable Object[]> rows) {
+    IntStream indexes = IntStream.range(0, columns.size());
+    return (rows.size() < MIN_PARALLEL_ROW_COUNT ? indexes : indexes.parallel())
+        .mapToObj(index -> EncodedChunk.encodeColumn(extractColumn(rows, index)))
+        .toList();
+  }
+
+  private ColumnBuffer extractColumn(List<@Nullable Object[]> rows, int columnIndex) {
+    ColumnBuffer values = new ColumnBuffer(columns.get(columnIndex), rows.size());
+    for (@Nullable Object[] row : rows) {
+      values.addObject(row[columnIndex]);
+    }
+    return values;
+  }
+
+  /** Moves the bytes so far to {@code target}, so that they take no memory. */
+  public void drainTo(OutputStream target) throws IOException {
+    target.write(output.getArray(), 0, output.getSize());
+    drainedBytes = getSize();
+    output.clear();
+  }
+
+  /** Writes the footer and returns the file, without the bytes that were drained. */
+  public byte[] finish() {
+    List<SchemaElement> schema = new ArrayList<>();
+    schema.add(new SchemaElement("table").setNum_children(columns.size()));
+    columns.forEach(column -> schema.add(ParquetTypes.createSchemaElement(column)));
+    FileMetaData footer =
+        new FileMetaData(1, schema, rowCount, rowGroups)
+            .setCreated_by(CREATED_BY)
+            .setColumn_orders(Collections.nCopies(columns.size(), TYPE_ORDER));
+    int footerOffset = output.getSize();
+    try {
+      Util.writeFileMetaData(footer, output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    output.writeInt(output.getSize() - footerOffset);
+    output.write(MAGIC);
+    return output.toByteArray();
+  }
+
+  public int getSize() {
+    return drainedBytes + output.getSize();
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public Bounds getBounds() {
+    return new Bounds(bounds);
+  }
+}

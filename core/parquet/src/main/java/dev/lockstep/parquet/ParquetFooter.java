@@ -1,0 +1,173 @@
+package dev.lockstep.parquet;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+
+/** The validated footer of a flat Parquet file from any writer. */
+@SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
+public final class ParquetFooter {
+  private static final int MAX_FOOTER_BYTES = 64 << 20;
+
+  private final FileMetaData metadata;
+  private final List<ParquetColumn> columns = new ArrayList<>();
+
+  private ParquetFooter(FileMetaData metadata, long bodyLength) {
+    this.metadata = metadata;
+    for (SchemaElement element : Iterables.skip(metadata.getSchema(), 1)) {
+      columns.add(new ParquetColumn(columns.size(), element));
+    }
+    checkFooter(!columns.isEmpty(), "it has no columns");
+    long rowCount = 0;
+    for (RowGroup rowGroup : metadata.getRow_groups()) {
+      checkFooter(rowGroup.getColumnsSize() == columns.size(), "a row group lacks columns");
+      checkFooter(rowGroup.getNum_rows() >= 0, "a row count is negative");
+      if (rowGroup.getNum_rows() > 0) {
+        rowGroup.getColumns().forEach(chunk -> checkChunk(chunk, rowGroup, bodyLength));
+      }
+      rowCount += rowGroup.getNum_rows();
+    }
+    checkFooter(rowCount == metadata.getNum_rows(), "its row counts disagree");
+  }
+
+  private static void checkChunk(ColumnChunk chunk, RowGroup rowGroup, long bodyLength) {
+    checkFooter(chunk.isSetMeta_data() && !chunk.isSetCrypto_metadata(), "a column is encrypted");
+    checkFooter(Strings.isNullOrEmpty(chunk.getFile_path()), "a column is stored in another file");
+    ColumnMetaData metadata = chunk.getMeta_data();
+    checkFooter(metadata.getNum_values() == rowGroup.getNum_rows(), "its row counts disagree");
+    long offset = getChunkOffset(metadata);
+    long length = metadata.getTotal_compressed_size();
+    checkFooter(
+        offset >= 0 && length >= 0 && length <= bodyLength - offset,
+        "a column lies outside the file");
+  }
+
+  /** Some writers store zero for a missing dictionary page. */
+  public static long getChunkOffset(ColumnMetaData chunk) {
+    return chunk.getDictionary_page_offset() > 0
+        ? Math.min(chunk.getDictionary_page_offset(), chunk.getData_page_offset())
+        : chunk.getData_page_offset();
+  }
+
+  /**
+   * Reads the footer of a local file.
+   *
+   * @throws InvalidInputException if the file is not Parquet, or has a column that no table can
+   *     hold
+   */
+  public static ParquetFooter read(FileChannel file) throws IOException {
+    long fileSize = file.size();
+    byte[] suffix = readSuffix(file, (int) Math.min(fileSize, ParquetTail.FOOTER_SUFFIX_BYTES));
+    return parse(readSuffix(file, getTailLength(suffix, fileSize)), fileSize);
+  }
+
+  /** Reads the footer of a file that is in memory. */
+  public static ParquetFooter read(byte[] content) {
+    int tailOffset = content.length - getTailLength(content, content.length);
+    return parse(Arrays.copyOfRange(content, tailOffset, content.length), content.length);
+  }
+
+  private static byte[] readSuffix(FileChannel file, int length) throws IOException {
+    return Channels.newInputStream(file.position(file.size() - length)).readNBytes(length);
+  }
+
+  /** Returns the length of the footer and what follows it, given the last bytes of the file. */
+  public static int getTailLength(byte[] suffix, long fileSize) {
+    int offset = suffix.length - ParquetTail.FOOTER_SUFFIX_BYTES;
+    byte[] magic = ParquetEncoder.MAGIC;
+    checkFooter(
+        offset >= 0
+            && Arrays.equals(suffix, offset + Integer.BYTES, suffix.length, magic, 0, magic.length),
+        "it does not end with 'PAR1', so it is truncated, encrypted or of another format");
+    int footerLength = ByteBuffer.wrap(suffix).order(ByteOrder.LITTLE_ENDIAN).getInt(offset);
+    checkFooter(
+        footerLength > 0
+            && footerLength
+                <= Math.min(MAX_FOOTER_BYTES, fileSize - ParquetTail.FOOTER_SUFFIX_BYTES),
+        "its footer length exceeds the file or the limit of " + MAX_FOOTER_BYTES + " bytes");
+    return footerLength + ParquetTail.FOOTER_SUFFIX_BYTES;
+  }
+
+  /** Parses {@code tail}, the last {@link #getTailLength} bytes of a file. */
+  public static ParquetFooter parse(byte[] tail, long fileSize) {
+    FileMetaData metadata;
+    try {
+      metadata =
+          Util.readFileMetaData(new ByteArrayInputStream(tail), /* maxMessageSize= */ tail.length);
+    } catch (IOException | RuntimeException e) {
+      throw new InvalidInputException("not a valid Parquet file: its footer is malformed", e);
+    }
+    return new ParquetFooter(metadata, fileSize - tail.length);
+  }
+
+  private static void checkFooter(boolean condition, String problem) {
+    if (!condition) {
+      throw new InvalidInputException("not a valid Parquet file: " + problem);
+    }
+  }
+
+  public long getRowCount() {
+    return metadata.getNum_rows();
+  }
+
+  public List<ParquetColumn> getColumns() {
+    return Collections.unmodifiableList(columns);
+  }
+
+  public List<String> getColumnNames() {
+    return columns.stream().map(ParquetColumn::getName).toList();
+  }
+
+  /** Returns the bounds of each table column, given the file column that holds it. */
+  public Bounds computeBounds(Map<Column, ParquetColumn> fileColumns) {
+    Map<Integer, ColumnBounds> bounds = new HashMap<>();
+    fileColumns.forEach(
+        (column, fileColumn) -> bounds.put(column.id(), computeBounds(fileColumn, column.type())));
+    return new Bounds(bounds);
+  }
+
+  /** Returns bounds that hold for {@code column} after a cast to {@code type}, which it allows. */
+  public ColumnBounds computeBounds(ParquetColumn column, ColumnType type) {
+    return getRowGroups().stream()
+        .map(rowGroup -> computeBounds(rowGroup, column, type))
+        .reduce(ColumnBounds::union)
+        .orElseGet(() -> ColumnBounds.of(null, null, false));
+  }
+
+  /** Like {@link #computeBounds(ParquetColumn, ColumnType)}, for one row group. */
+  public ColumnBounds computeBounds(RowGroup rowGroup, ParquetColumn column, ColumnType type) {
+    boolean hasTypeOrder =
+        column.getIndex() < metadata.getColumn_ordersSize()
+            && metadata.getColumn_orders().get(column.getIndex()).isSetTYPE_ORDER();
+    return new StatisticsReader(column, type, hasTypeOrder).readBounds(column.getChunk(rowGroup));
+  }
+
+  /** Returns the row groups that have rows. */
+  public List<RowGroup> getRowGroups() {
+    return metadata.getRow_groups().stream()
+        .filter(rowGroup -> rowGroup.getNum_rows() > 0)
+        .toList();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.lockstep.input;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.input.json.JsonRowParser;
+import dev.lockstep.input.reader.NamedRow;
+import dev.lockstep.input.value.InputFailures;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.RowSource;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the {@code rows} array of a commit request. */
+public final class JsonRows {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private JsonRows() {}
+
+  /**
+   * Reads the array that starts at the current token of {@code parser}, and leaves the parser at
+   * its end.
+   *
+   * @throws IOException if the JSON is malformed
+   */
+  public static RowSource read(JsonParser parser) throws IOException {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      throw new LockstepException(ErrorCode.INVALID_REQUEST, "rows must be an array of objects");
+    }
+    JsonRowParser rowParser = new JsonRowParser(parser);
+    List<NamedRow> rows = new ArrayList<>();
+    try {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        rows.add(rowParser.parseRow());
+      }
+    } catch (InvalidInputException e) {
+      throw e.withPosition("row " + (rows.size() + 1));
+    }
+    return new MemoryRows(rows);
+  }
+
+  /** Parses the text of a JSON array of objects. */
+  public static RowSource parse(String json) {
+    try (JsonParser parser = FACTORY.createParser(json)) {
+      parser.nextToken();
+      RowSource rows = read(parser);
+      if (parser.nextToken() != null) {
+        throw new InvalidInputException("unexpected text after the array of rows");
+      }
+      return rows;
+    } catch (IOException e) {
+      throw InputFailures.describeFailure(e);
+    }
+  }
+}

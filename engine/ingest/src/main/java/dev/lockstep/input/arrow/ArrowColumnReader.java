@@ -1,0 +1,136 @@
+package dev.lockstep.input.arrow;
+
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.ColumnTasks;
+import dev.lockstep.input.value.Temporals;
+import dev.lockstep.input.value.ValueConverter;
+import dev.lockstep.parquet.ColumnBuffer;
+import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.Utf8;
+import dev.lockstep.staging.ColumnMatcher;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float4Vector;
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.VariableWidthFieldVector;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the vectors of Arrow record batches, without boxing values that need no conversion. */
+public final class ArrowColumnReader implements ColumnReader {
+  /** Smaller batches are copied sooner than their columns are handed to other threads. */
+  private static final int MIN_PARALLEL_ROW_COUNT = 4_096;
+
+  /** The batches after the first. Each is valid until the next one is read. */
+  public interface Batches extends Closeable {
+    @Nullable ArrowCursor readBatch() throws IOException;
+
+    @Override
+    default void close() throws IOException {}
+  }
+
+  private final List<Column> columns;
+  private final ValueConverter converter;
+  private final Batches laterBatches;
+  private @Nullable ArrowCursor batch;
+
+  /** For each column, how many rows of the batch have been copied. */
+  private int[] copiedCounts;
+
+  public ArrowColumnReader(
+      ArrowCursor firstBatch, Batches laterBatches, TableSchema schema, InputOptions options) {
+    this.columns = new ColumnMatcher(schema).getColumns(firstBatch.getNames());
+    this.converter = new ValueConverter(options);
+    this.laterBatches = laterBatches;
+    this.batch = firstBatch;
+    this.copiedCounts = new int[columns.size()];
+  }
+
+  @Override
+  public List<Column> getColumns() {
+    return columns;
+  }
+
+  @Override
+  public void fillBuffers(List<ColumnBuffer> buffers) throws IOException {
+    while (batch != null && copyBatch(batch, buffers)) {
+      batch = laterBatches.readBatch();
+      copiedCounts = new int[columns.size()];
+    }
+  }
+
+  /** Returns whether the rest of {@code source} did fit. */
+  private boolean copyBatch(ArrowCursor source, List<ColumnBuffer> buffers) {
+    IntStream indexes = IntStream.range(0, columns.size());
+    ColumnTasks.runAll(
+        source.getRowCount() < MIN_PARALLEL_ROW_COUNT ? indexes : indexes.parallel(),
+        index -> copyVector(source, index, buffers.get(index)));
+    return IntStream.of(copiedCounts).allMatch(count -> count == source.getRowCount());
+  }
+
+  private void copyVector(ArrowCursor source, int columnIndex, ColumnBuffer target) {
+    FieldVector vector = source.getVector(columnIndex);
+    IntConsumer directCopier = findDirectCopier(vector, target);
+    boolean hasNulls = vector.getNullCount() > 0;
+    int row = copiedCounts[columnIndex];
+    for (; row < source.getRowCount() && target.getWritableRowCount() > 0; row++) {
+      if (directCopier == null) {
+        Object value = source.decodeValue(columnIndex, row);
+        target.addObject(value == null ? null : converter.convertValue(value, target.getColumn()));
+      } else if (hasNulls && vector.isNull(row)) {
+        target.addNulls(1);
+      } else {
+        directCopier.accept(row);
+      }
+    }
+    copiedCounts[columnIndex] = row;
+  }
+
+  /** Returns what copies the non-null value of a row, or null if values need a conversion. */
+  private static @Nullable IntConsumer findDirectCopier(FieldVector vector, ColumnBuffer target) {
+    if (vector.getField().getDictionary() != null) {
+      return null;
+    }
+    ArrowType type = vector.getField().getType();
+    TypeKind kind = target.getColumn().type().kind();
+    return switch (vector) {
+      case BitVector bits when kind == TypeKind.BOOLEAN -> row -> target.addLong(bits.get(row));
+      case IntVector integers when kind == TypeKind.INTEGER || kind == TypeKind.BIGINT ->
+          row -> target.addLong(integers.get(row));
+      case BigIntVector integers when kind == TypeKind.BIGINT ->
+          row -> target.addLong(integers.get(row));
+      case Float4Vector floats when kind == TypeKind.FLOAT ->
+          row -> target.addFloat(floats.get(row));
+      case Float8Vector doubles when kind == TypeKind.DOUBLE ->
+          row -> target.addDouble(doubles.get(row));
+      case TimeStampVector timestamps
+          when (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
+              && ((ArrowType.Timestamp) type).getUnit() == TimeUnit.MICROSECOND ->
+          row -> target.addLong(Temporals.checkMicros(timestamps.get(row)));
+      case VariableWidthFieldVector _ when kind == TypeKind.VARCHAR ->
+          row -> {
+            byte[] text = ArrowCursor.readBytes(vector, row);
+            Utf8.checkWellFormed(text, 0, text.length);
+            target.addBytes(text, 0, text.length);
+          };
+      default -> null;
+    };
+  }
+
+  @Override
+  public void close() throws IOException {
+    laterBatches.close();
+  }
+}

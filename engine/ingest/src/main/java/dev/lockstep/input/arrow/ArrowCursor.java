@@ -1,0 +1,186 @@
+package dev.lockstep.input.arrow;
+
+import com.google.common.base.Strings;
+import dev.lockstep.input.reader.NamedRow;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.Utf8;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DateMilliVector;
+import org.apache.arrow.vector.ExtensionTypeVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float2Vector;
+import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.UInt8Vector;
+import org.apache.arrow.vector.ValueVector;
+import org.apache.arrow.vector.VariableWidthFieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.dictionary.Dictionary;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over one Arrow record batch, and decodes its values to plain Java values. */
+public final class ArrowCursor {
+  private static final int MAX_VALUE_BYTES = 64 << 20;
+
+  /** Decodes a value of one vector. Choosing it once spares each value a switch on the type. */
+  @FunctionalInterface
+  private interface Decoder {
+    @Nullable Object decodeValue(int index);
+  }
+
+  private final List<String> names;
+  private final List<FieldVector> vectors;
+  private final List<Decoder> decoders;
+  private final int rowCount;
+  private int rowNumber;
+
+  public ArrowCursor(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
+    this.vectors = batch.getFieldVectors();
+    this.names = vectors.stream().map(FieldVector::getName).map(Strings::nullToEmpty).toList();
+    this.decoders = vectors.stream().map(vector -> createDecoder(vector, dictionaries)).toList();
+    // Rows without columns take no space, so their number is not limited by the input's size.
+    this.rowCount = vectors.isEmpty() ? 0 : batch.getRowCount();
+  }
+
+  private ArrowCursor(ArrowCursor source, int rowNumber) {
+    this.names = source.names;
+    this.vectors = source.vectors;
+    this.decoders = source.decoders;
+    this.rowCount = source.rowCount;
+    this.rowNumber = rowNumber;
+  }
+
+  /** Returns an independent cursor whose next row has the index {@code rowIndex}. */
+  ArrowCursor copyAt(int rowIndex) {
+    return new ArrowCursor(this, rowIndex);
+  }
+
+  void skipRows(int count) {
+    rowNumber += count;
+  }
+
+  List<String> getNames() {
+    return names;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  FieldVector getVector(int columnIndex) {
+    return vectors.get(columnIndex);
+  }
+
+  /** Returns the number of rows that have been read. */
+  public int getRowNumber() {
+    return rowNumber;
+  }
+
+  public @Nullable NamedRow readRow() {
+    if (rowNumber >= rowCount) {
+      return null;
+    }
+    int index = rowNumber++;
+    @Nullable Object[] values = new Object[vectors.size()];
+    for (int i = 0; i < values.length; i++) {
+      try {
+        values[i] = decodeValue(i, index);
+      } catch (InvalidInputException e) {
+        throw e.withPosition("column '%s'".formatted(names.get(i)));
+      }
+    }
+    return new NamedRow(names, values);
+  }
+
+  @Nullable Object decodeValue(int columnIndex, int rowIndex) {
+    return decoders.get(columnIndex).decodeValue(rowIndex);
+  }
+
+  private static Decoder createDecoder(ValueVector vector, DictionaryProvider dictionaries) {
+    DictionaryEncoding encoding = vector.getField().getDictionary();
+    if (encoding == null || !(vector instanceof BaseIntVector indexes)) {
+      return createPlainDecoder(vector);
+    }
+    Dictionary dictionary = dictionaries.lookup(encoding.getId());
+    int entryCount = dictionary == null ? 0 : dictionary.getVector().getValueCount();
+    Decoder entries = dictionary == null ? _ -> null : createPlainDecoder(dictionary.getVector());
+    return skipNulls(
+        vector,
+        index -> {
+          long entry = indexes.getValueAsLong(index);
+          if (entry < 0 || entry >= entryCount) {
+            throw new InvalidInputException("the dictionary has no entry " + entry);
+          }
+          return entries.decodeValue((int) entry);
+        });
+  }
+
+  private static Decoder skipNulls(ValueVector vector, Decoder values) {
+    return vector.getNullCount() == 0
+        ? values
+        : index -> vector.isNull(index) ? null : values.decodeValue(index);
+  }
+
+  private static Decoder createPlainDecoder(ValueVector vector) {
+    Decoder values =
+        switch (vector) {
+          case ExtensionTypeVector<?> extension ->
+              createPlainDecoder(extension.getUnderlyingVector());
+          case UInt8Vector unsigned -> unsigned::getObjectNoOverflow;
+          case BaseIntVector integers -> integers::getValueAsLong;
+          case Float2Vector halves -> halves::getValueAsFloat;
+          case DateDayVector dates -> index -> LocalDate.ofEpochDay(dates.get(index));
+          case DateMilliVector dates -> dates::getObject;
+          case TimeStampVector timestamps -> createTimestampDecoder(timestamps);
+          default ->
+              switch (vector.getField().getType().getTypeID()) {
+                case Utf8, LargeUtf8, Utf8View -> index -> Utf8.decode(readBytes(vector, index));
+                case Binary, LargeBinary, BinaryView -> index -> readBytes(vector, index);
+                case Bool, FloatingPoint, Decimal, FixedSizeBinary -> vector::getObject;
+                default ->
+                    _ -> {
+                      throw new InvalidInputException(
+                          "Arrow type %s is not supported; convert it to text"
+                              .formatted(vector.getField().getType()));
+                    };
+              };
+        };
+    return skipNulls(vector, values);
+  }
+
+  /** Checks the length first, because Arrow allocates whatever a damaged offset implies. */
+  static byte[] readBytes(ValueVector vector, int index) {
+    VariableWidthFieldVector values = (VariableWidthFieldVector) vector;
+    if (values.getValueLength(index) > MAX_VALUE_BYTES) {
+      throw new InvalidInputException(
+          "the value exceeds the limit of " + MAX_VALUE_BYTES + " bytes");
+    }
+    return values.get(index);
+  }
+
+  private static Decoder createTimestampDecoder(TimeStampVector vector) {
+    ArrowType.Timestamp type = (ArrowType.Timestamp) vector.getField().getType();
+    ChronoUnit unit =
+        switch (type.getUnit()) {
+          case SECOND -> ChronoUnit.SECONDS;
+          case MILLISECOND -> ChronoUnit.MILLIS;
+          case MICROSECOND -> ChronoUnit.MICROS;
+          case NANOSECOND -> ChronoUnit.NANOS;
+        };
+    return index -> {
+      Instant instant = Instant.EPOCH.plus(vector.get(index), unit);
+      return type.getTimezone() == null
+          ? LocalDateTime.ofInstant(instant, ZoneOffset.UTC)
+          : instant;
+    };
+  }
+}

@@ -1,0 +1,125 @@
+package dev.lockstep.input.arrow;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.input.reader.NamedRow;
+import dev.lockstep.input.reader.RowFingerprint;
+import dev.lockstep.parquet.InvalidInputException;
+import java.io.IOException;
+import org.apache.arrow.compression.CommonsCompressionFactory;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.OutOfMemoryException;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.util.ValueVectorUtility;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the rows of an Arrow IPC stream, holding one record batch in memory. */
+public final class ArrowStream implements ArrowColumnReader.Batches {
+  private static final long MAX_BATCH_BYTES = 1L << 30;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ArrowStream.class);
+
+  private final InputFile file;
+  private final BufferAllocator allocator = new RootAllocator(MAX_BATCH_BYTES);
+  private @Nullable ArrowStreamReader reader;
+  private @Nullable ArrowCursor cursor;
+  private long earlierRowCount;
+
+  public ArrowStream(InputFile file) {
+    this.file = file;
+  }
+
+  public @Nullable NamedRow readRow() throws IOException {
+    return translateErrors(
+        () -> {
+          NamedRow row = cursor == null ? null : cursor.readRow();
+          while (row == null && readBatch() != null) {
+            row = requireNonNull(cursor).readRow();
+          }
+          return row;
+        });
+  }
+
+  @Override
+  public @Nullable ArrowCursor readBatch() throws IOException {
+    return translateErrors(
+        () -> {
+          if (reader == null) {
+            reader =
+                new ArrowStreamReader(
+                    new ArrowMessageReader(file.openStream(), allocator),
+                    allocator,
+                    CommonsCompressionFactory.INSTANCE);
+          }
+          if (!reader.loadNextBatch()) {
+            return null;
+          }
+          earlierRowCount = getRowNumber();
+          cursor = null;
+          ValueVectorUtility.validate(reader.getVectorSchemaRoot());
+          cursor = new ArrowCursor(reader.getVectorSchemaRoot(), reader);
+          return cursor;
+        });
+  }
+
+  /** Adds all remaining batches to {@code fingerprint}. */
+  void addBatches(RowFingerprint fingerprint) throws IOException {
+    translateErrors(
+        () -> {
+          for (ArrowCursor batch = readBatch(); batch != null; batch = readBatch()) {
+            ArrowFingerprints.addBatch(batch, fingerprint);
+          }
+          return null;
+        });
+  }
+
+  private interface Read<T> {
+    @Nullable T run() throws IOException;
+  }
+
+  private static <T> @Nullable T translateErrors(Read<T> read) throws IOException {
+    try {
+      return read.run();
+    } catch (LockstepException e) {
+      throw e;
+    } catch (OutOfMemoryException e) {
+      throw new InvalidInputException(
+          "a record batch exceeds the limit of %d bytes; write smaller batches"
+              .formatted(MAX_BATCH_BYTES),
+          e);
+    } catch (RuntimeException e) {
+      // Arrow reports damaged input with whichever exception it runs into.
+      throw new InvalidInputException("not a valid Arrow stream: " + e, e);
+    }
+  }
+
+  private long getRowNumber() {
+    return earlierRowCount + (cursor == null ? 0 : cursor.getRowNumber());
+  }
+
+  String describePosition() {
+    return getRowNumber() == 0
+        ? file.displayName()
+        : file.displayName() + ", row " + getRowNumber();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (reader != null) {
+      reader.close();
+    }
+    try {
+      allocator.close();
+    } catch (IllegalStateException e) {
+      // Arrow does not release a message that it fails to decode. That failure is the one to
+      // report.
+      LOG.warn(
+          "Arrow did not release the memory of a damaged message in {}", file.displayName(), e);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.lockstep.input.csv;
+
+import com.google.common.base.CharMatcher;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.ColumnMatcher;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The header of a CSV file, which also reveals its dialect.
+ *
+ * @param isPadded whether the writer puts spaces around delimiters
+ * @param recordIndex the number of title and blank records above the header
+ * @param names the trimmed fields; an unnamed column has an empty one
+ */
+record CsvHeader(
+    char delimiter, boolean isPadded, int recordIndex, long lineNumber, List<String> names) {
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final int MAX_TITLE_RECORD_COUNT = 50;
+
+  /**
+   * Returns the candidate with the most names that are columns of the table. If it has other names
+   * too, matching it fails with a message that names them.
+   */
+  static CsvHeader find(InputFile file, InputOptions options, ColumnMatcher matcher)
+      throws IOException {
+    CsvHeader best = null;
+    InvalidInputException firstFailure = null;
+    for (char delimiter : options.delimiter() == null ? DELIMITERS : List.of(options.delimiter())) {
+      try {
+        CsvHeader header = findCandidate(file, options.encoding(), delimiter, matcher);
+        if (header != null
+            && (best == null || header.countMatches(matcher) > best.countMatches(matcher))) {
+          best = header;
+        }
+      } catch (InvalidInputException e) {
+        // Quoted fields are malformed under every delimiter except the right one.
+        firstFailure = firstFailure == null ? e : firstFailure;
+      }
+      if (best != null && best.countMatches(matcher) == best.getColumnNames().size()) {
+        break;
+      }
+    }
+    if (best == null) {
+      throw firstFailure != null
+          ? firstFailure
+          : new InvalidInputException("the file is empty; it needs a header with the column names");
+    }
+    return best;
+  }
+
+  private static @Nullable CsvHeader findCandidate(
+      InputFile file, Charset encoding, char delimiter, ColumnMatcher matcher) throws IOException {
+    try (CsvRecords records = new CsvRecords(file, encoding, delimiter, /* trimsFields= */ false)) {
+      CsvHeader first = null;
+      for (int index = 0; index <= MAX_TITLE_RECORD_COUNT; index++) {
+        @Nullable String[] fields = records.readRecord();
+        if (fields == null) {
+          break;
+        }
+        CsvHeader header = fromFields(delimiter, index, records.getLineNumber(), fields);
+        int nameCount = header.getColumnNames().size();
+        // Only records with one field are skipped as titles. A longer one could be data.
+        if (nameCount > 1) {
+          return first == null || header.countMatches(matcher) > 0 ? header : first;
+        }
+        if (nameCount == 1 && first == null) {
+          first = header;
+        }
+      }
+      return first;
+    }
+  }
+
+  private static CsvHeader fromFields(
+      char delimiter, int recordIndex, long lineNumber, @Nullable String[] fields) {
+    List<String> texts = Arrays.stream(fields).map(field -> field == null ? "" : field).toList();
+    boolean isPadded =
+        texts.size() > 1 && texts.stream().skip(1).allMatch(text -> text.startsWith(" "));
+    // A quote after a space is not recognized until the dialect is known to be padded.
+    CharMatcher padding =
+        CharMatcher.whitespace().or(isPadded ? CharMatcher.is('"') : CharMatcher.none());
+    return new CsvHeader(
+        delimiter,
+        isPadded,
+        recordIndex,
+        lineNumber,
+        texts.stream().map(padding::trimFrom).toList());
+  }
+
+  List<String> getColumnNames() {
+    return names.stream().filter(name -> !name.isEmpty()).toList();
+  }
+
+  private long countMatches(ColumnMatcher matcher) {
+    return names.stream().filter(matcher::hasColumn).count();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.lockstep.input.csv;
+
+import com.google.common.base.CharMatcher;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.ConvertingReader;
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.parquet.InvalidInputException;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows below the header of a CSV file. */
+final class CsvReader extends ConvertingReader {
+  private final InputFile file;
+  private final InputOptions options;
+  private @Nullable CsvRecords records;
+  private List<String> names = List.of();
+  private int[] columnIndexes = new int[0];
+  private long lineNumber = 1;
+
+  /** In a file of one column: the NULLs, and the record after them, that are not yet returned. */
+  private long pendingNullCount;
+
+  private @Nullable String @Nullable [] pendingFields;
+
+  CsvReader(InputFile file, TableSchema schema, InputOptions options) {
+    super(schema, options);
+    this.file = file;
+    this.options = options;
+  }
+
+  @Override
+  protected @Nullable Object @Nullable [] readNextRow() throws IOException {
+    if (records == null) {
+      records = openRecords();
+    }
+    if (pendingFields == null) {
+      pendingFields = readNonBlankRecord(records);
+      if (pendingFields == null) {
+        return null;
+      }
+    }
+    lineNumber = records.getLineNumber() - pendingNullCount;
+    if (pendingNullCount > 0) {
+      pendingNullCount--;
+      return convertRow(columnIndexes, new Object[1]);
+    }
+    @Nullable String[] fields = pendingFields;
+    pendingFields = null;
+    return convertRow(columnIndexes, selectValues(fields));
+  }
+
+  private CsvRecords openRecords() throws IOException {
+    CsvHeader header = CsvHeader.find(file, options, getMatcher());
+    lineNumber = header.lineNumber();
+    names = header.names();
+    columnIndexes = getMatcher().matchColumns(header.getColumnNames());
+    setOptions(options.withDelimiter(header.delimiter()));
+    CsvRecords opened =
+        register(new CsvRecords(file, options.encoding(), header.delimiter(), header.isPadded()));
+    for (int i = 0; i <= header.recordIndex(); i++) {
+      opened.readRecord();
+    }
+    return opened;
+  }
+
+  /** Skips blank rows. With a single column, those that precede another row stand for NULL. */
+  private @Nullable String @Nullable [] readNonBlankRecord(CsvRecords source) throws IOException {
+    try {
+      @Nullable String[] fields = source.readRecord();
+      while (fields != null && isBlankRecord(fields)) {
+        pendingNullCount += names.size() == 1 ? 1 : 0;
+        fields = source.readRecord();
+      }
+      return fields;
+    } finally {
+      lineNumber = source.getLineNumber();
+    }
+  }
+
+  private boolean isBlankRecord(@Nullable String[] fields) {
+    if (fields.length == 1 && names.size() > 1) {
+      return CsvRecords.isBlank(fields[0]);
+    }
+    for (String field : fields) {
+      if (field != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Object[] selectValues(@Nullable String[] fields) {
+    @Nullable Object[] values = new Object[columnIndexes.length];
+    int valueCount = 0;
+    boolean repeatsHeader = columnIndexes.length > 1;
+    for (int i = 0; i < fields.length; i++) {
+      String field = fields[i];
+      if (i < names.size() && !names.get(i).isEmpty()) {
+        repeatsHeader = repeatsHeader && field != null && isSameName(field, names.get(i));
+        values[valueCount] = isNull(field, getColumn(columnIndexes[valueCount])) ? null : field;
+        valueCount++;
+      } else if (!CsvRecords.isBlank(field)) {
+        throw new InvalidInputException(
+            "field %d has no column name in the header; quote values that contain the delimiter"
+                .formatted(i + 1));
+      }
+    }
+    if (valueCount < values.length) {
+      throw new InvalidInputException(
+          "the row has %d fields, but the header has %d".formatted(fields.length, names.size()));
+    }
+    if (repeatsHeader) {
+      throw new InvalidInputException(
+          "the header occurs again; load concatenated files one by one");
+    }
+    return values;
+  }
+
+  private static boolean isSameName(String field, String name) {
+    return CharMatcher.is('\uFEFF').trimLeadingFrom(field).strip().equalsIgnoreCase(name);
+  }
+
+  /** Writers that quote every field write NULL as "", which only text and bytes can hold. */
+  private boolean isNull(@Nullable String field, Column column) {
+    TypeKind kind = column.type().kind();
+    return field == null
+        || field.equals(options.nullValue())
+        || (kind != TypeKind.VARCHAR && kind != TypeKind.BLOB && field.isBlank());
+  }
+
+  @Override
+  public String describePosition() {
+    return "%s, line %d".formatted(file.displayName(), lineNumber);
+  }
+}

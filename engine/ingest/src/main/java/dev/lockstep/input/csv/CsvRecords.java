@@ -1,0 +1,108 @@
+package dev.lockstep.input.csv;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.parquet.InvalidInputException;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.FilterReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
+import java.util.Iterator;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.csv.QuoteMode;
+import org.jspecify.annotations.Nullable;
+
+/** Splits a file into records of fields. An unquoted empty field is null. */
+final class CsvRecords implements Closeable {
+  /** Without a limit, an unclosed quote would pull the rest of the file into memory. */
+  private static final int MAX_RECORD_CHARS = 16 << 20;
+
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  private final CSVParser parser;
+  private final Iterator<CSVRecord> records;
+  private long recordChars;
+  private long lineNumber = 1;
+
+  /** With {@code trimsFields}, spaces around a field or its quotes are not part of it. */
+  CsvRecords(InputFile file, Charset encoding, char delimiter, boolean trimsFields)
+      throws IOException {
+    BufferedReader text =
+        new BufferedReader(new InputStreamReader(file.openStream(), encoding.newDecoder()));
+    try {
+      text.mark(1);
+      if (text.read() != BYTE_ORDER_MARK) {
+        text.reset();
+      }
+    } catch (IOException e) {
+      text.close();
+      throw e;
+    }
+    parser =
+        CSVFormat.RFC4180
+            .builder()
+            .setDelimiter(delimiter)
+            .setIgnoreSurroundingSpaces(trimsFields)
+            .setQuoteMode(QuoteMode.ALL_NON_NULL)
+            .get()
+            .parse(new RecordLimit(text));
+    records = parser.iterator();
+  }
+
+  /** Returns the fields of the next record, or null at the end. */
+  @Nullable String @Nullable [] readRecord() throws IOException {
+    recordChars = 0;
+    lineNumber = parser.getCurrentLineNumber() + 1;
+    try {
+      return records.hasNext() ? records.next().values() : null;
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CSVException cause) {
+        throw new InvalidInputException(
+            "malformed CSV; close each quoted field and double the quotes inside it: "
+                + cause.getMessage(),
+            cause);
+      }
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  /** Returns the line on which the last record starts. */
+  long getLineNumber() {
+    return lineNumber;
+  }
+
+  static boolean isBlank(@Nullable String field) {
+    return field == null || field.isBlank();
+  }
+
+  @Override
+  public void close() throws IOException {
+    parser.close();
+  }
+
+  private final class RecordLimit extends FilterReader {
+    RecordLimit(Reader text) {
+      super(text);
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      if (recordChars > MAX_RECORD_CHARS) {
+        throw new InvalidInputException(
+            "the row exceeds the limit of %d characters; check for an unclosed quote"
+                .formatted(MAX_RECORD_CHARS));
+      }
+      int readCount = super.read(buffer, offset, length);
+      recordChars += readCount;
+      return readCount;
+    }
+  }
+}

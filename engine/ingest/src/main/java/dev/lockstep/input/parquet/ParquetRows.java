@@ -1,0 +1,127 @@
+package dev.lockstep.input.parquet;
+
+import com.google.common.hash.Hasher;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.ConvertingReader;
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.ParquetColumn;
+import dev.lockstep.parquet.ParquetDecoder;
+import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.staging.ColumnMatcher;
+import dev.lockstep.staging.LocalParquet;
+import dev.lockstep.staging.RowReader;
+import dev.lockstep.staging.RowSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A Parquet file. */
+public record ParquetRows(InputFile file, InputOptions options) implements RowSource {
+  /** For smaller files, setting up threads or a SQL statement costs more than it gains. */
+  private static final long MIN_BULK_ROW_COUNT = 20_000;
+
+  @Override
+  public RowReader openReader(TableSchema schema) {
+    return new FileReader(schema);
+  }
+
+  @Override
+  public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
+    if (file.isCompressed()) {
+      return Optional.empty();
+    }
+    ParquetFooter footer;
+    try (FileChannel channel = FileChannel.open(file.path())) {
+      footer = ParquetFooter.read(channel);
+    }
+    return footer.getRowCount() < MIN_BULK_ROW_COUNT
+        ? Optional.empty()
+        : Optional.of(new ParquetColumnReader(file.path(), footer, schema, options));
+  }
+
+  @Override
+  public void updateFingerprint(Hasher hasher) {
+    file.updateFingerprint(hasher, options);
+  }
+
+  @Override
+  public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
+    try (FileChannel channel = FileChannel.open(file.path())) {
+      ParquetFooter footer = ParquetFooter.read(channel);
+      if (footer.getRowCount() < MIN_BULK_ROW_COUNT) {
+        return Optional.empty();
+      }
+      int[] indexes = new ColumnMatcher(schema).matchColumns(footer.getColumnNames());
+      Map<Integer, String> names = new LinkedHashMap<>();
+      for (int i = 0; i < indexes.length; i++) {
+        Column column = schema.columns().get(indexes[i]);
+        ParquetColumn fileColumn = footer.getColumns().get(i);
+        // DuckDB rounds nanoseconds instead of dropping them, and reserves one column name.
+        if (!fileColumn.canCastTo(column.type())
+            || fileColumn.hasNanosecondUnit()
+            || fileColumn.getName().equalsIgnoreCase("file_row_number")) {
+          return Optional.empty();
+        }
+        names.put(column.id(), fileColumn.getName());
+      }
+      return Optional.of(new LocalParquet(file.path(), footer.getRowCount(), names));
+    } catch (IOException | InvalidInputException _) {
+      return Optional.empty(); // The row reader reports the problem, with its position.
+    }
+  }
+
+  private final class FileReader extends ConvertingReader {
+    private @Nullable ParquetDecoder decoder;
+    private int[] columnIndexes = new int[0];
+    private long rowNumber;
+
+    FileReader(TableSchema schema) {
+      super(schema, options);
+    }
+
+    @Override
+    protected @Nullable Object @Nullable [] readNextRow() throws IOException {
+      if (decoder == null) {
+        FileChannel channel =
+            file.isCompressed() ? decompressFile() : register(FileChannel.open(file.path()));
+        ParquetFooter footer = ParquetFooter.read(channel);
+        columnIndexes = getMatcher().matchColumns(footer.getColumnNames());
+        decoder = new ParquetDecoder(channel, footer, footer.getColumns());
+      }
+      rowNumber++;
+      @Nullable Object[] values = decoder.readRow();
+      return values == null ? null : convertRow(columnIndexes, values);
+    }
+
+    /** Parquet is read from its end, which needs random access. */
+    private FileChannel decompressFile() throws IOException {
+      FileChannel channel =
+          register(
+              FileChannel.open(
+                  Files.createTempFile("lockstep-input-", ".parquet"),
+                  StandardOpenOption.READ,
+                  StandardOpenOption.WRITE,
+                  StandardOpenOption.DELETE_ON_CLOSE));
+      try (InputStream input = file.openStream()) {
+        input.transferTo(Channels.newOutputStream(channel));
+      }
+      return channel;
+    }
+
+    @Override
+    public String describePosition() {
+      return rowNumber == 0 ? file.displayName() : file.displayName() + ", row " + rowNumber;
+    }
+  }
+}

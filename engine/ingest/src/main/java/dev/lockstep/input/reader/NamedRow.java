@@ -1,0 +1,16 @@
+package dev.lockstep.input.reader;
+
+import dev.lockstep.parquet.InvalidInputException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One untyped row with its own column names. Consecutive rows share equal name lists. */
+@SuppressWarnings("ArrayRecordComponent") // Internal, and never compared or modified.
+public record NamedRow(List<String> names, @Nullable Object[] values) {
+  public NamedRow {
+    if (values.length != names.size()) {
+      throw new InvalidInputException(
+          "the row has %d values for the columns %s".formatted(values.length, names));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.lockstep.input.value;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.lockstep.parquet.InvalidInputException;
+import java.io.IOException;
+import java.io.StringWriter;
+
+/**
+ * A JSON number that is not a long, an array or an object, kept as text so that no digit is lost.
+ */
+public record JsonText(String text) {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  boolean isNumber() {
+    return text.charAt(0) != '{' && text.charAt(0) != '[';
+  }
+
+  /** Reads the array or object at the current token of {@code parser}. */
+  public static JsonText readStructure(JsonParser parser) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator generator = FACTORY.createGenerator(text)) {
+      int depth = 0;
+      do {
+        JsonToken token = parser.currentToken();
+        if (token.isNumeric()) {
+          generator.writeNumber(parser.getText());
+        } else {
+          generator.copyCurrentEvent(parser);
+        }
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      } while (depth > 0 && parser.nextToken() != null);
+    }
+    return new JsonText(text.toString());
+  }
+
+  /** Throws unless {@code text} is exactly one JSON value. */
+  static void checkSyntax(String text) {
+    try (JsonParser parser = FACTORY.createParser(text)) {
+      boolean hasValue = parser.nextToken() != null;
+      if (!hasValue || parser.skipChildren().nextToken() != null) {
+        throw new InvalidInputException("it is not exactly one JSON value");
+      }
+    } catch (IOException e) {
+      throw InputFailures.describeFailure(e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return text;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.lockstep.input.value;
+
+import com.fasterxml.jackson.core.io.NumberInput;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.parquet.InvalidInputException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/** Exact conversions between numeric types. */
+final class Numbers {
+  private static final int MAX_LONG_DIGITS = 19;
+
+  private Numbers() {}
+
+  static Object toInteger(long value, TypeKind kind) {
+    if (kind == TypeKind.BIGINT) {
+      return value;
+    }
+    if (kind == TypeKind.INTEGER && value == (int) value) {
+      return (int) value;
+    }
+    if (kind == TypeKind.SMALLINT && value == (short) value) {
+      return (short) value;
+    }
+    throw createRangeError();
+  }
+
+  static Object toInteger(BigDecimal value, TypeKind kind) {
+    BigInteger integer = rescale(value, MAX_LONG_DIGITS, 0).unscaledValue();
+    if (integer.bitLength() >= Long.SIZE) {
+      throw createRangeError();
+    }
+    return toInteger(integer.longValue(), kind);
+  }
+
+  static BigDecimal toDecimal(BigDecimal value, ColumnType type) {
+    return rescale(value, type.precision() - type.scale(), type.scale());
+  }
+
+  /** Checks digits before rescaling, which for an exponent such as 1e999999999 would not end. */
+  private static BigDecimal rescale(BigDecimal value, int maxIntegerDigits, int scale) {
+    if (value.signum() == 0) {
+      return BigDecimal.valueOf(0, scale);
+    }
+    if ((long) value.precision() - value.scale() > maxIntegerDigits) {
+      throw createRangeError();
+    }
+    if (value.scale() > scale && value.stripTrailingZeros().scale() > scale) {
+      throw new InvalidInputException(
+          scale == 0
+              ? "it has a fractional part"
+              : "it has more than %d decimal places; round it first".formatted(scale));
+    }
+    return value.setScale(scale);
+  }
+
+  static BigDecimal parseBigDecimal(String text) {
+    try {
+      return new BigDecimal(text);
+    } catch (NumberFormatException e) {
+      throw new InvalidInputException("it is not a finite number", e);
+    }
+  }
+
+  /** Returns the value nearest to {@code text}, a finite number in JSON or Java syntax. */
+  static Number parseFloatingPoint(String text, TypeKind kind) {
+    if (kind == TypeKind.FLOAT) {
+      return checkFinite(NumberInput.parseFloat(text, true));
+    }
+    return checkFinite(NumberInput.parseDouble(text, true));
+  }
+
+  static Number toFloatingPoint(Number value, TypeKind kind) {
+    if (kind == TypeKind.FLOAT) {
+      return value.floatValue();
+    }
+    return value.doubleValue();
+  }
+
+  static Number checkFinite(Number value) {
+    if (Double.isInfinite(value.doubleValue())) {
+      throw createRangeError();
+    }
+    return value;
+  }
+
+  private static InvalidInputException createRangeError() {
+    return new InvalidInputException("it is out of range");
+  }
+}

@@ -1,0 +1,200 @@
+package dev.lockstep.input.value;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.math.IntMath;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.input.InputOptions.DateOrder;
+import dev.lockstep.parquet.InvalidInputException;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.Month;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses dates and timestamps, and refuses those that can be read in two ways. */
+final class TemporalParser {
+  private static final int MAX_LENGTH = 80;
+  private static final int ISO_DATE_LENGTH = "2027-01-07".length();
+  private static final int ISO_SECONDS_LENGTH = "2027-01-07T12:30:00".length();
+  private static final int NANO_DIGITS = 9;
+  private static final int MONTH_COUNT = 12;
+  private static final int HALF_DAY_HOURS = 12;
+
+  private static final Pattern DATE_AND_TIME =
+      Pattern.compile(
+          "(?<date>.+?)(?:(?:T|,? +)(?<hour>\\d\\d?):(?<minute>\\d\\d)"
+              + "(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)? ?(?<half>[AP]M)?"
+              + " ?(?:Z|UTC|GMT)?(?<offset>[+-]\\d\\d(?::?\\d\\d){0,2})?)?",
+          Pattern.CASE_INSENSITIVE);
+  private static final List<Pattern> UNAMBIGUOUS_DATES =
+      Stream.of(
+              "(?<year>\\d{4}|[+-]\\d{4,6}|[1-9]\\d{4,5})[-/.](?<month>\\d\\d?)[-/.](?<day>\\d\\d?)",
+              "(?<year>(?:19|2[01])\\d\\d)(?<month>\\d\\d)(?<day>\\d\\d)",
+              "(?<day>\\d\\d?)(?:st|nd|rd|th|\\.)?[ -](?<month>[a-z]{3,9})[.,]?[ -](?<year>\\d{4})",
+              "(?<month>[a-z]{3,9})\\.? (?<day>\\d\\d?)(?:st|nd|rd|th)?,? (?<year>\\d{4})")
+          .map(regex -> Pattern.compile(regex, Pattern.CASE_INSENSITIVE))
+          .toList();
+  private static final Pattern YEAR_LAST = Pattern.compile("(\\d\\d?)[-/.](\\d\\d?)[-/.](\\d{4})");
+
+  private final @Nullable DateOrder dateOrder;
+
+  TemporalParser(@Nullable DateOrder dateOrder) {
+    this.dateOrder = dateOrder;
+  }
+
+  Object parseTemporal(String text, TypeKind kind) {
+    try {
+      LocalDateTime timestamp = tryParseUtcIso(text);
+      return timestamp != null
+          ? Temporals.convertDateTime(timestamp, ZoneOffset.UTC, kind)
+          : parseAnyForm(text, kind);
+    } catch (DateTimeException e) {
+      throw new InvalidInputException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  /** Parses the forms that programs write, several times faster than a regular expression. */
+  private static @Nullable LocalDateTime tryParseUtcIso(String text) {
+    int end =
+        text.length() > ISO_SECONDS_LENGTH && text.endsWith("Z")
+            ? text.length() - 1
+            : text.length();
+    if ((end != ISO_DATE_LENGTH && end < ISO_SECONDS_LENGTH)
+        || text.charAt(4) != '-'
+        || text.charAt(7) != '-') {
+      return null;
+    }
+    int year = parseDigits(text, 0, 4);
+    int month = parseDigits(text, 5, 7);
+    int day = parseDigits(text, 8, 10);
+    if ((year | month | day) < 0) {
+      return null;
+    }
+    if (end == ISO_DATE_LENGTH) {
+      return LocalDateTime.of(year, month, day, 0, 0);
+    }
+    int hour = parseDigits(text, 11, 13);
+    int minute = parseDigits(text, 14, 16);
+    int second = parseDigits(text, 17, 19);
+    int nano = 0;
+    if (end > ISO_SECONDS_LENGTH) {
+      nano =
+          text.charAt(ISO_SECONDS_LENGTH) == '.'
+              ? parseNanos(text, ISO_SECONDS_LENGTH + 1, end)
+              : -1;
+    }
+    boolean hasSeparators =
+        (text.charAt(10) == 'T' || text.charAt(10) == ' ')
+            && text.charAt(13) == ':'
+            && text.charAt(16) == ':';
+    return hasSeparators && (hour | minute | second | nano) >= 0
+        ? LocalDateTime.of(year, month, day, hour, minute, second, nano)
+        : null;
+  }
+
+  /** Returns the value of one to nine ASCII digits, or -1 for anything else. */
+  private static int parseDigits(String text, int start, int end) {
+    if (end <= start || end - start > NANO_DIGITS) {
+      return -1;
+    }
+    int value = 0;
+    for (int i = start; i < end; i++) {
+      int digit = text.charAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        return -1;
+      }
+      value = 10 * value + digit;
+    }
+    return value;
+  }
+
+  private static int parseNanos(String text, int start, int end) {
+    int fraction = parseDigits(text, start, end);
+    return fraction < 0 ? -1 : fraction * IntMath.pow(10, NANO_DIGITS - (end - start));
+  }
+
+  private Object parseAnyForm(String text, TypeKind kind) {
+    Matcher matcher = DATE_AND_TIME.matcher(text);
+    if (text.length() > MAX_LENGTH || !matcher.matches()) {
+      throw createFormatError();
+    }
+    LocalDate date = parseDate(requireNonNull(matcher.group("date")));
+    String offset = matcher.group("offset");
+    return Temporals.convertDateTime(
+        date.atTime(matcher.group("hour") == null ? LocalTime.MIDNIGHT : parseTime(matcher)),
+        offset == null ? ZoneOffset.UTC : ZoneOffset.of(offset),
+        kind);
+  }
+
+  private static LocalTime parseTime(Matcher matcher) {
+    int hour = parseGroup(matcher, "hour");
+    String half = matcher.group("half");
+    if (half != null) {
+      if (hour < 1 || hour > HALF_DAY_HOURS) {
+        throw new InvalidInputException("with AM or PM, the hour must be from 1 to 12");
+      }
+      hour = hour % HALF_DAY_HOURS + (half.equalsIgnoreCase("PM") ? HALF_DAY_HOURS : 0);
+    }
+    String fraction = Objects.requireNonNullElse(matcher.group("fraction"), "0");
+    return LocalTime.of(
+        hour,
+        parseGroup(matcher, "minute"),
+        parseGroup(matcher, "second"),
+        parseNanos(fraction, 0, Math.min(fraction.length(), NANO_DIGITS)));
+  }
+
+  private LocalDate parseDate(String text) {
+    for (Pattern pattern : UNAMBIGUOUS_DATES) {
+      Matcher matcher = pattern.matcher(text);
+      if (matcher.matches()) {
+        return LocalDate.of(
+            parseGroup(matcher, "year"),
+            parseMonth(requireNonNull(matcher.group("month"))),
+            parseGroup(matcher, "day"));
+      }
+    }
+    Matcher matcher = YEAR_LAST.matcher(text);
+    if (!matcher.matches()) {
+      throw createFormatError();
+    }
+    int first = Integer.parseInt(requireNonNull(matcher.group(1)));
+    int second = Integer.parseInt(requireNonNull(matcher.group(2)));
+    int year = Integer.parseInt(requireNonNull(matcher.group(3)));
+    if (dateOrder == null && first != second && Math.max(first, second) <= MONTH_COUNT) {
+      throw new InvalidInputException(
+          "either number may be the day; set the option date_order to DMY or MDY");
+    }
+    boolean isDayFirst = dateOrder == null ? first > MONTH_COUNT : dateOrder == DateOrder.DMY;
+    return isDayFirst ? LocalDate.of(year, second, first) : LocalDate.of(year, first, second);
+  }
+
+  private static int parseMonth(String text) {
+    if (Character.isDigit(text.charAt(0))) {
+      return Integer.parseInt(text);
+    }
+    return Arrays.stream(Month.values())
+        .filter(month -> month.name().startsWith(Ascii.toUpperCase(text)))
+        .findFirst()
+        .orElseThrow(TemporalParser::createFormatError)
+        .getValue();
+  }
+
+  private static int parseGroup(Matcher matcher, String name) {
+    return Integer.parseInt(Objects.requireNonNullElse(matcher.group(name), "0"));
+  }
+
+  private static InvalidInputException createFormatError() {
+    return new InvalidInputException(
+        "expected a form with a four-digit year, such as 2027-01-07 or 2027-01-07T12:30:00+01:00");
+  }
+}

@@ -1,0 +1,135 @@
+package dev.lockstep.input.value;
+
+import com.google.common.base.Ascii;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.Utf8;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Converts values of any input format to column types, and refuses to lose information. */
+public final class ValueConverter {
+  private static final int MAX_QUOTED_LENGTH = 100;
+
+  /** Above this, a double may be a rounded version of the integer that the writer had. */
+  private static final double MAX_EXACT_DOUBLE = 0x1p53;
+
+  private static final float MAX_EXACT_FLOAT = 0x1p24f;
+
+  private final TextValues textValues;
+
+  public ValueConverter(InputOptions options) {
+    this.textValues = new TextValues(options);
+  }
+
+  public Object convertValue(Object value, Column column) {
+    try {
+      return value instanceof String text
+          ? textValues.parseText(text, column.type())
+          : convertTypedValue(value, column.type());
+    } catch (InvalidInputException e) {
+      throw describeFailure(value, column.type(), e)
+          .withPosition("column '%s'".formatted(column.name()));
+    }
+  }
+
+  static InvalidInputException describeFailure(
+      Object value, ColumnType type, InvalidInputException reason) {
+    String text = value instanceof byte[] bytes ? bytes.length + " bytes" : value.toString();
+    return reason.withPosition(
+        "'%s' is not a valid %s".formatted(Ascii.truncate(text, MAX_QUOTED_LENGTH, "..."), type));
+  }
+
+  private Object convertTypedValue(Object value, ColumnType type) {
+    TypeKind kind = type.kind();
+    Object converted =
+        switch (kind) {
+          case BOOLEAN -> toBoolean(value);
+          case SMALLINT, INTEGER, BIGINT -> toInteger(value, kind);
+          case FLOAT, DOUBLE -> toFloatingPoint(value, kind);
+          case DECIMAL -> {
+            BigDecimal number = toBigDecimal(value);
+            yield number == null ? null : Numbers.toDecimal(number, type);
+          }
+          case VARCHAR ->
+              value instanceof UUID
+                  ? value.toString()
+                  : value instanceof byte[] bytes ? Utf8.decode(bytes) : null;
+          case JSON ->
+              value instanceof JsonText || value instanceof Number || value instanceof Boolean
+                  ? textValues.parseText(value.toString(), type)
+                  : null;
+          case BLOB -> value instanceof byte[] ? value : null;
+          case UUID -> toUuid(value);
+          case DATE, TIMESTAMP, TIMESTAMPTZ -> Temporals.convertValue(value, kind);
+        };
+    if (converted == null) {
+      throw new InvalidInputException("it is " + describeKind(value));
+    }
+    return converted;
+  }
+
+  private static String describeKind(Object value) {
+    return switch (value) {
+      case JsonText json -> json.isNumber() ? "a number" : "an array or object";
+      case Number _ -> "a number";
+      case Boolean _ -> "a boolean";
+      default -> "of type " + value.getClass().getSimpleName();
+    };
+  }
+
+  private static @Nullable Boolean toBoolean(Object value) {
+    return switch (value) {
+      case Boolean flag -> flag;
+      case Number number when number.doubleValue() == 0 || number.doubleValue() == 1 ->
+          number.doubleValue() == 1;
+      default -> null;
+    };
+  }
+
+  private static @Nullable Object toInteger(Object value, TypeKind kind) {
+    if (value instanceof Long || value instanceof Integer) {
+      return Numbers.toInteger(((Number) value).longValue(), kind);
+    }
+    // pandas stores an integer column that has NULLs as doubles.
+    if ((value instanceof Double wide && Math.abs(wide) >= MAX_EXACT_DOUBLE)
+        || (value instanceof Float narrow && Math.abs(narrow) >= MAX_EXACT_FLOAT)) {
+      throw new InvalidInputException("a floating-point number this large may have lost digits");
+    }
+    BigDecimal number = toBigDecimal(value);
+    return number == null ? null : Numbers.toInteger(number, kind);
+  }
+
+  private static @Nullable Object toFloatingPoint(Object value, TypeKind kind) {
+    return switch (value) {
+      case JsonText json when json.isNumber() -> Numbers.parseFloatingPoint(json.text(), kind);
+      case Double number when kind == TypeKind.DOUBLE || !Double.isFinite(number) ->
+          Numbers.toFloatingPoint(number, kind);
+      case Float number -> Numbers.toFloatingPoint(number, kind);
+      case Number number -> Numbers.checkFinite(Numbers.toFloatingPoint(number, kind));
+      default -> null;
+    };
+  }
+
+  private static @Nullable BigDecimal toBigDecimal(Object value) {
+    return switch (value) {
+      case BigDecimal number -> number;
+      case JsonText json when json.isNumber() -> Numbers.parseBigDecimal(json.text());
+      case Number number -> Numbers.parseBigDecimal(number.toString());
+      default -> null;
+    };
+  }
+
+  private static @Nullable UUID toUuid(Object value) {
+    if (value instanceof byte[] bytes && bytes.length == 2 * Long.BYTES) {
+      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+      return new UUID(buffer.getLong(), buffer.getLong());
+    }
+    return value instanceof UUID uuid ? uuid : null;
+  }
+}

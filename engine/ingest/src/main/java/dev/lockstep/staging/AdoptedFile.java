@@ -1,0 +1,74 @@
+package dev.lockstep.staging;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.ParquetColumn;
+import dev.lockstep.parquet.ParquetDecoder;
+import dev.lockstep.parquet.ParquetFooter;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What a commit records about a Parquet file that another writer produced for a table. */
+record AdoptedFile(
+    long rowCount, List<Integer> columnIds, Bounds bounds, Optional<KeyHashes> keyHashes) {
+  static AdoptedFile inspect(TableSchema schema, Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ParquetFooter footer = ParquetFooter.read(channel);
+      Map<String, Column> columnsByName =
+          Maps.uniqueIndex(schema.columns(), Column::getPhysicalName);
+      Map<Column, ParquetColumn> columns = new LinkedHashMap<>();
+      for (ParquetColumn fileColumn : footer.getColumns()) {
+        Column column = columnsByName.get(fileColumn.getName());
+        if (column == null || !fileColumn.canCastTo(column.type())) {
+          throw new IllegalArgumentException(
+              "column %s of %s does not match schema %s".formatted(fileColumn, file, schema));
+        }
+        if (!column.nullable() && footer.computeBounds(fileColumn, column.type()).hasNulls()) {
+          throw InvalidInputException.forNullValue(column);
+        }
+        columns.put(column, fileColumn);
+      }
+      return new AdoptedFile(
+          footer.getRowCount(),
+          columns.keySet().stream().map(Column::id).toList(),
+          footer.computeBounds(columns),
+          hashKeys(schema.getKeyColumns(), columns, footer, channel));
+    }
+  }
+
+  private static Optional<KeyHashes> hashKeys(
+      List<Column> keyColumns,
+      Map<Column, ParquetColumn> columns,
+      ParquetFooter footer,
+      FileChannel channel)
+      throws IOException {
+    if (keyColumns.isEmpty()
+        || !columns.keySet().containsAll(keyColumns)
+        || footer.getRowCount() > KeyHashes.MAX_COUNT) {
+      return Optional.empty();
+    }
+    ParquetDecoder decoder =
+        new ParquetDecoder(
+            channel,
+            footer,
+            keyColumns.stream().map(column -> requireNonNull(columns.get(column))).toList());
+    List<@Nullable Object[]> keys = new ArrayList<>();
+    for (@Nullable Object[] key = decoder.readRow(); key != null; key = decoder.readRow()) {
+      keys.add(key);
+    }
+    return new PrimaryKey(keyColumns, keyColumns).hashKeys(keys);
+  }
+}

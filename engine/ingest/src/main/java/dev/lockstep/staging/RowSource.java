@@ -1,0 +1,31 @@
+package dev.lockstep.staging;
+
+import com.google.common.hash.Hasher;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.parquet.ColumnReader;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Rows that get their column order and types only once the schema of the target is known. */
+public interface RowSource {
+  /** Starts a pass over the rows. Every call yields the same rows. */
+  RowReader openReader(TableSchema schema);
+
+  /**
+   * Starts a pass over the same values column by column, if the input is columnar and large enough
+   * to gain from that.
+   */
+  default Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
+    return Optional.empty();
+  }
+
+  /** Adds the content of the rows, but not details of their transport, to {@code hasher}. */
+  void updateFingerprint(Hasher hasher);
+
+  /**
+   * Returns the local file behind this source, if a SQL engine can load it with the same result.
+   */
+  default Optional<LocalParquet> findLocalParquet(TableSchema schema) {
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,313 @@
+package dev.lockstep.staging;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import dev.lockstep.common.Futures;
+import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.data.LocalFile;
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ColumnPipeline;
+import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stages the files of one commit attempt. Thread-safe.
+ *
+ * <p>Small files are collected in memory and written by {@link #finish} with one PUT. Large files
+ * are uploaded as they are produced, so the existence of the data pack proves that all of the
+ * attempt's files exist.
+ */
+public final class Stager {
+  private static final Logger LOG = LoggerFactory.getLogger(Stager.class);
+
+  /** A large input continues in a new file once the current one has reached this size. */
+  private static final int TARGET_FILE_BYTES = 32 << 20;
+
+  /** Uploads overlap the encoding of later files, and each keeps its file on the scratch disk. */
+  private static final int MAX_CONCURRENT_UPLOADS = 4;
+
+  /** Bounds the memory of one attempt. Files that no longer fit are uploaded one by one. */
+  private static final int MAX_PACK_BYTES = 32 << 20;
+
+  private final ObjectStore store;
+  private final StagingPrefix prefix;
+  private final Path scratchDirectory;
+  private final RandomGenerator random;
+  private final DataPack pack;
+  private final Map<FileLocation, byte[]> packedFiles = new LinkedHashMap<>();
+  private boolean finished;
+
+  /** Creates the stager that writes the attempt's data pack. */
+  public Stager(
+      ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random) {
+    this(store, prefix, scratchDirectory, random, prefix.getDataPackKey());
+  }
+
+  private Stager(
+      ObjectStore store,
+      StagingPrefix prefix,
+      Path scratchDirectory,
+      RandomGenerator random,
+      String packKey) {
+    this.store = store;
+    this.prefix = prefix;
+    this.scratchDirectory = scratchDirectory;
+    this.random = random;
+    this.pack = new DataPack(packKey);
+  }
+
+  /**
+   * Creates one of any number of stagers whose packs do not complete the attempt. Finish it with an
+   * empty change set.
+   */
+  public static Stager createPartial(
+      ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random) {
+    return new Stager(store, prefix, scratchDirectory, random, prefix.generatePackKey(random));
+  }
+
+  /**
+   * Encodes all rows of {@code source}, in memory that does not depend on their number.
+   *
+   * @return no file for no rows. Primary keys are unique within each file, and a later file
+   *     replaces rows of an earlier one, so the files must be committed in this order.
+   */
+  public List<StagedFile> stageRows(TableSchema schema, RowSource source) {
+    // Only the row path deduplicates keys.
+    if (!schema.hasPrimaryKey()) {
+      try (ColumnReader reader = source.openColumnReader(schema).orElse(null)) {
+        if (reader != null) {
+          return stageColumns(schema, new ColumnPipeline(schema.columns(), reader));
+        }
+      } catch (IOException | InvalidInputException e) {
+        // The row path names the row of a bad value, and ignores unused dictionary entries.
+        // The message can quote a value, so it is not logged.
+        LOG.info("loading row by row after {}", e.getClass().getSimpleName());
+      }
+    }
+    return stageRowByRow(schema, source);
+  }
+
+  private List<StagedFile> stageColumns(TableSchema schema, ColumnPipeline rowGroups)
+      throws IOException {
+    List<Future<DataFile>> uploads = new ArrayList<>();
+    try (ExecutorService uploader = Executors.newVirtualThreadPerTaskExecutor()) {
+      while (rowGroups.hasRowGroup()) {
+        if (uploads.size() >= MAX_CONCURRENT_UPLOADS) {
+          Futures.await(uploads.get(uploads.size() - MAX_CONCURRENT_UPLOADS));
+        }
+        ParquetEncoder encoder = new ParquetEncoder(schema.columns());
+        LocalFile file = writeScratchFile(rowGroups, encoder);
+        uploads.add(uploader.submit(() -> describeFile(schema, encoder, moveFile(file))));
+      }
+    }
+    return uploads.stream()
+        .map(upload -> new StagedFile(Futures.await(upload), Optional.empty()))
+        .toList();
+  }
+
+  private LocalFile writeScratchFile(ColumnPipeline rowGroups, ParquetEncoder encoder)
+      throws IOException {
+    Path file = createScratchFile();
+    CRC32C checksum = new CRC32C();
+    try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(file), checksum)) {
+      do {
+        rowGroups.writeRowGroup(encoder);
+        encoder.drainTo(output);
+      } while (encoder.getSize() < TARGET_FILE_BYTES && rowGroups.hasRowGroup());
+      output.write(encoder.finish());
+      return new LocalFile(file, (int) checksum.getValue());
+    } catch (IOException | RuntimeException e) {
+      Files.delete(file);
+      throw e;
+    }
+  }
+
+  private Path createScratchFile() throws IOException {
+    return Files.createTempFile(scratchDirectory, "lockstep-staging-", ".parquet");
+  }
+
+  private FileLocation moveFile(LocalFile file) throws IOException {
+    try {
+      return packOrUploadFile(file);
+    } finally {
+      Files.delete(file.path());
+    }
+  }
+
+  private FileLocation packOrUploadFile(LocalFile file) throws IOException {
+    return Files.size(file.path()) <= ParquetTail.MAX_WHOLE_FILE_BYTES
+        ? addFile(file.readContent())
+        : uploadFile(file);
+  }
+
+  private List<StagedFile> stageRowByRow(TableSchema schema, RowSource source) {
+    List<StagedFile> files = new ArrayList<>();
+    try (RowReader reader = source.openReader(schema)) {
+      RowGroupReader rowGroups = new RowGroupReader(schema, reader);
+      List<@Nullable Object[]> rows = rowGroups.readRowGroup();
+      while (!rows.isEmpty()) {
+        Optional<KeyHashes> keyHashes = new PrimaryKey(schema).hashKeys(rows);
+        ParquetEncoder encoder = new ParquetEncoder(schema.columns());
+        // Keys are deduplicated per row group, so a file of a keyed table holds only one.
+        do {
+          encoder.writeRowGroup(rows);
+          rows = rowGroups.readRowGroup();
+        } while (!rows.isEmpty()
+            && !schema.hasPrimaryKey()
+            && encoder.getSize() < TARGET_FILE_BYTES);
+        files.add(new StagedFile(finishFile(schema, encoder), keyHashes));
+      }
+    }
+    return files;
+  }
+
+  /** Encodes valid {@code rows} with unique primary keys as one file; no file for no rows. */
+  public Optional<DataFile> packRows(TableSchema schema, List<@Nullable Object[]> rows) {
+    if (rows.isEmpty()) {
+      return Optional.empty();
+    }
+    ParquetEncoder encoder = new ParquetEncoder(schema.columns());
+    encoder.writeRowGroup(rows);
+    return Optional.of(finishFile(schema, encoder));
+  }
+
+  private DataFile finishFile(TableSchema schema, ParquetEncoder encoder) {
+    return describeFile(schema, encoder, addFile(encoder.finish()));
+  }
+
+  private static DataFile describeFile(
+      TableSchema schema, ParquetEncoder encoder, FileLocation location) {
+    return new DataFile(
+        location,
+        encoder.getRowCount(),
+        schema.id(),
+        schema.getColumnIds(),
+        List.of(),
+        encoder.getBounds());
+  }
+
+  /**
+   * Stages a local Parquet file that holds some or all columns of {@code schema}, under their
+   * physical names and with their types. Its primary keys must be unique. The file may be modified;
+   * the caller deletes it.
+   *
+   * @throws InvalidInputException if a NOT NULL column of the file holds a NULL
+   */
+  public StagedFile adoptFile(TableSchema schema, LocalFile file) {
+    return adoptFile(schema, file, true);
+  }
+
+  /**
+   * Like {@link #adoptFile}, but the file gets its own object, whose lifetime no other file
+   * extends.
+   */
+  public StagedFile adoptStandaloneFile(TableSchema schema, LocalFile file) {
+    return adoptFile(schema, file, false);
+  }
+
+  private StagedFile adoptFile(TableSchema schema, LocalFile file, boolean mayPack) {
+    try {
+      // Checked first for a clear error, and again on the bytes that are stored.
+      file.verifyContent();
+      AdoptedFile adopted = AdoptedFile.inspect(schema, file.path());
+      FileLocation location = mayPack ? packOrUploadFile(file) : uploadFile(file);
+      return new StagedFile(
+          new DataFile(
+              location,
+              adopted.rowCount(),
+              schema.id(),
+              adopted.columnIds(),
+              List.of(),
+              adopted.bounds()),
+          adopted.keyHashes());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot stage " + file.path(), e);
+    }
+  }
+
+  /**
+   * Returns the content of the files in the pack, which the store has only after {@link #finish}.
+   */
+  public synchronized Map<FileLocation, byte[]> getPackedFiles() {
+    return ImmutableMap.copyOf(packedFiles);
+  }
+
+  /**
+   * Durably writes the pack. Once a data pack exists, recovery may commit its {@code changeSet}.
+   */
+  public void finish(ByteString changeSet) {
+    byte[] content = sealPack(changeSet);
+    if (!changeSet.isEmpty() || !getPackedFiles().isEmpty()) {
+      store.putIfAbsent(pack.getObjectKey(), content);
+    }
+  }
+
+  /** Like {@link #finish}, but returns the content of the pack for the caller to store. */
+  public synchronized byte[] sealPack(ByteString changeSet) {
+    checkState(!finished, "pack %s is already finished", pack.getObjectKey());
+    finished = true;
+    return pack.finish(changeSet);
+  }
+
+  private FileLocation addFile(byte[] content) {
+    synchronized (this) {
+      checkState(!finished, "pack %s is already finished", pack.getObjectKey());
+      if (content.length <= ParquetTail.MAX_WHOLE_FILE_BYTES
+          && pack.getSize() + content.length <= MAX_PACK_BYTES) {
+        FileLocation location = pack.addFile(content);
+        packedFiles.put(location, content);
+        return location;
+      }
+    }
+    try {
+      Path file = createScratchFile();
+      try {
+        return uploadFile(LocalFile.write(file, content));
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write to scratchDirectory=" + scratchDirectory, e);
+    }
+  }
+
+  private FileLocation uploadFile(LocalFile file) throws IOException {
+    FileLocation location = ParquetTail.seal(file, generateFileKey());
+    store.putFileIfAbsent(location.objectKey(), file.path());
+    // The upload read the file once more.
+    new LocalFile(file.path(), location.checksum()).verifyContent();
+    return location;
+  }
+
+  private synchronized String generateFileKey() {
+    return prefix.generateFileKey(random);
+  }
+}

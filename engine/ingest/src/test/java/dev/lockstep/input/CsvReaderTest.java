@@ -1,0 +1,120 @@
+package dev.lockstep.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.parquet.InvalidInputException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CsvReaderTest {
+  @TempDir Path directory;
+
+  private List<List<Object>> readRows(
+      byte[] content, TableSchema schema, Map<String, String> options) throws IOException {
+    Path file = Files.write(directory.resolve("upload"), content);
+    return TestInput.readRows(
+        InputFiles.open(file, InputFormat.CSV, "a.csv", InputOptions.parse(options)), schema);
+  }
+
+  private List<List<Object>> readRows(String text) throws IOException {
+    return readRows(text.getBytes(UTF_8), TestInput.SCHEMA, Map.of());
+  }
+
+  static Stream<String> listSavedForms() {
+    String csv = TestInput.CSV;
+    return Stream.of(
+        "\uFEFF" + csv.replace("\n", "\r\n"),
+        csv.replace("\n", "\r"),
+        csv.strip(),
+        csv.replace("id,name", "ID,\"Name\""),
+        csv.replace("\n", ",,\n"),
+        csv.replace("\n", "\n\n,,,\n  \n"),
+        "Sales report,,,\n\nExported 2027-01-07\n" + csv,
+        "sep=;\n" + csv.replace(",", ";").replace("Zoë;", "Zoë,"),
+        csv.replace(",", "\t").replace("Zoë\t", "Zoë,"),
+        csv.replace(",", ", ").replace("Zoë, ", "Zoë,"),
+        csv.replace("1234.50", "\"1,234.50\"")
+            .replace("2027-01-13", "13/01/2027")
+            .replace(",,,", ",,\"\","),
+        "\"day\";\"price\";\"name\";\"id\"\n7 Jan 2027;1234.5;\"Zoë, \"\"Z\"\"\";1\n2027-01-13;;;2\n");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSavedForms")
+  void readsTheSameRowsFromEverySavedForm(String text) throws IOException {
+    assertThat(readRows(text)).isEqualTo(TestInput.ROWS);
+  }
+
+  static Stream<Arguments> listBadFiles() {
+    return Stream.of(
+        Arguments.of("", "line 1: the file is empty"),
+        Arguments.of("1,a\n2,b\n", "line 1: the table has no column '1'"),
+        Arguments.of("1,a\nid,name\n2,b\n", "line 1: the table has no column '1'"),
+        Arguments.of("\nid;nmae\n1;a\n", "line 2: the table has no column 'nmae'"),
+        Arguments.of("id,ID\n1,2\n", "line 1: column 'ID' occurs twice"),
+        Arguments.of(
+            "id,name\n1,\"a\nb\"\n\nx,c\n", "line 5: column 'id': 'x' is not a valid BIGINT"),
+        Arguments.of("id,name\n1,a,b\n", "line 2: field 3 has no column name"),
+        Arguments.of(",id,name\n0,1,a\n", "line 2: field 1 has no column name"),
+        Arguments.of("id,name\n1\n", "line 2: the row has 1 fields"),
+        Arguments.of("id,name\n1,a\nid,name\n", "line 3: the header occurs again"),
+        Arguments.of("id,name\n1,\"a\n2,b\n", "line 2: malformed CSV"),
+        Arguments.of(
+            "id;price\n1;1.250\n",
+            "line 2: column 'price': '1.250' is not a valid DECIMAL(20,2): the separator"),
+        Arguments.of("id,name\n1,\"" + "a".repeat(17 << 20), "line 2: the row exceeds the limit"));
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @MethodSource("listBadFiles")
+  void namesFileLineAndCause(String text, String expectedMessage) {
+    assertThatThrownBy(() -> readRows(text))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageStartingWith("a.csv, " + expectedMessage);
+  }
+
+  @Test
+  void tellsNullFromEmptyAndPaddedText() throws IOException {
+    assertThat(readRows("id,name\n1,\n2,\"\"\n3, a \n4,NULL\n"))
+        .map(row -> row.get(1))
+        .containsExactly(null, "", " a ", "NULL");
+    assertThat(readRows("name\na\n\nb\n\n")).map(row -> row.get(1)).containsExactly("a", null, "b");
+  }
+
+  @Test
+  void optionsResolveAmbiguity() throws IOException {
+    byte[] content =
+        "id;name;price;day\n1;\"Zoë, \"\"Z\"\"\";1.234,5;07.01.2027\n2;NA;NA;13.01.2027\n"
+            .getBytes(StandardCharsets.ISO_8859_1);
+
+    assertThatThrownBy(() -> readRows(content, TestInput.SCHEMA, Map.of()))
+        .hasMessageContaining("option encoding");
+    assertThat(
+            readRows(
+                content,
+                TestInput.SCHEMA,
+                Map.of(
+                    "encoding",
+                    "windows-1252",
+                    "decimal_separator",
+                    ",",
+                    "date_order",
+                    "DMY",
+                    "null_value",
+                    "NA")))
+        .isEqualTo(TestInput.ROWS);
+  }
+}

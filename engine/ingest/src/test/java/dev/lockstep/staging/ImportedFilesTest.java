@@ -1,0 +1,158 @@
+package dev.lockstep.staging;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.parquet.ParquetFooter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportedFilesTest extends StagingTestBase {
+  private static final String URI = "s3://archive/a.parquet";
+  private static final TableSchema SCHEMA =
+      TestRows.createSchema(
+          List.of(
+              BIGINT,
+              VARCHAR,
+              DOUBLE,
+              ColumnType.ofDecimal(10, 3),
+              ColumnType.of(TypeKind.TIMESTAMPTZ)));
+
+  private byte[] writeParquet(String query) throws Exception {
+    return Files.readAllBytes(duckDb.writeParquet(directory.resolve("foreign.parquet"), query, ""));
+  }
+
+  private DataFile describeFile(byte[] content) {
+    store.overwriteObject(URI, content);
+    return ImportedFiles.describeFile(store, URI, SCHEMA);
+  }
+
+  private static byte[] editColumns(byte[] content, Consumer<ColumnMetaData> edit)
+      throws IOException {
+    int bodyLength = content.length - ParquetFooter.getTailLength(content, content.length);
+    FileMetaData footer =
+        Util.readFileMetaData(new ByteArrayInputStream(content, bodyLength, content.length));
+    footer.unsetColumn_orders();
+    footer
+        .getRow_groups()
+        .getFirst()
+        .getColumns()
+        .forEach(chunk -> edit.accept(chunk.getMeta_data()));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(content, 0, bodyLength);
+    Util.writeFileMetaData(footer, output);
+    output.writeBytes(
+        ByteBuffer.allocate(8)
+            .putInt(Integer.reverseBytes(output.size() - bodyLength))
+            .put("PAR1".getBytes(UTF_8))
+            .array());
+    return output.toByteArray();
+  }
+
+  @Test
+  void matchesNamesAndConvertsBoundsToTheTableTypes() throws Exception {
+    byte[] content =
+        writeParquet(
+            "SELECT 1.5::DECIMAL(4,1) AS N4, 4000000000::UINTEGER AS n1, '1970-01-01 00:00:00.0000015'::TIMESTAMP_NS AS n5");
+
+    DataFile file = describeFile(content);
+
+    assertThat(file.columnIds()).containsExactly(4, 1, 5);
+    assertThat(file.importedNames()).containsExactly("N4", "n1", "n5");
+    assertThat(file.bounds().columns())
+        .containsEntry(4, ColumnBounds.of(Value.ofLong(1_500), Value.ofLong(1_500), false))
+        .containsEntry(
+            1, ColumnBounds.of(Value.ofLong(4_000_000_000L), Value.ofLong(4_000_000_000L), false))
+        .containsEntry(5, ColumnBounds.of(Value.ofLong(1), Value.ofLong(2), false));
+    byte[] tail =
+        Arrays.copyOfRange(
+            content, content.length - file.location().tail().length(), content.length);
+    assertThat(ParquetTail.parse(file.location(), tail).getBodyLength())
+        .isEqualTo(content.length - tail.length);
+  }
+
+  @Test
+  void claimsNothingWithoutStatistics() throws Exception {
+    DataFile file =
+        describeFile(
+            editColumns(
+                writeParquet("FROM (VALUES (1, 'a'), (NULL, NULL)) t(n1, n2)"),
+                ColumnMetaData::unsetStatistics));
+
+    assertThat(file.bounds().columns().values()).containsOnly(ColumnBounds.of(null, null, true));
+  }
+
+  @Test
+  void distrustsStringOrderAndFloatMaximumOfOldWriters() throws Exception {
+    byte[] content = writeParquet("SELECT 1 AS n1, 'a' AS n2, 2.0::DOUBLE AS n3");
+
+    DataFile file =
+        describeFile(editColumns(content, column -> column.getStatistics().unsetNan_count()));
+
+    assertThat(file.bounds().columns())
+        .containsEntry(1, ColumnBounds.of(Value.ofLong(1), Value.ofLong(1), false))
+        .containsEntry(2, ColumnBounds.of(null, null, false))
+        .containsEntry(3, ColumnBounds.of(Value.ofDouble(2), null, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT 1 AS typo | has no column 'typo'",
+        "SELECT 1.5::DOUBLE AS n1 | does not convert to BIGINT",
+        "SELECT 1::UBIGINT AS n1 | does not convert to BIGINT",
+        "SELECT 1::DECIMAL(10,4) AS n4 | does not convert to DECIMAL(10,3)",
+        "SELECT [1] AS n1 | is nested",
+        "SELECT TIME '01:00' AS n5 | unsupported Parquet type"
+      })
+  void refusesColumnsThatDoNotFit(String query, String expectedMessage) throws Exception {
+    byte[] content = writeParquet(query);
+
+    assertThatThrownBy(() -> describeFile(content))
+        .hasMessageStartingWith(URI)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesFilesThatCannotBeReferencedSafely() throws Exception {
+    store.overwriteObject(URI, writeParquet("SELECT NULL::BIGINT AS n1"));
+    TableSchema notNull =
+        TableSchema.create(List.of(new Column(1, "n1", BIGINT, false)), List.of(), List.of());
+
+    assertThatThrownBy(() -> ImportedFiles.describeFile(store, URI, notNull))
+        .hasMessageContaining("NOT NULL");
+    assertThatThrownBy(
+            () -> ImportedFiles.describeFile(store, URI, TestRows.createSchema(List.of(BIGINT), 1)))
+        .hasMessageContaining("upsert the file instead");
+    assertThatThrownBy(
+            () -> ImportedFiles.describeFile(store, store.getLocation() + "data/a.parquet", SCHEMA))
+        .hasMessageContaining("inside the warehouse");
+    assertThatThrownBy(() -> ImportedFiles.describeFile(store, URI + "2", SCHEMA))
+        .hasMessageContaining("does not exist");
+    assertThatThrownBy(() -> describeFile("n1\n1\n".getBytes(UTF_8)))
+        .hasMessageContaining("not a valid Parquet file");
+  }
+}

@@ -1,0 +1,357 @@
+package dev.lockstep.query.engine;
+
+import static dev.lockstep.query.engine.TestWarehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
+import dev.lockstep.format.Checksums;
+import dev.lockstep.format.data.LocalFile;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.query.duckdb.Jdbc;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.RequestType;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileCacheTest extends EngineTestBase {
+  private static final int ROW_COUNT = 200_000;
+  private static final int ROW_GROUP_COUNT = 10;
+
+  private DataFile insertLargeFile(String... primaryKey) {
+    warehouse.createTable("f.t", "id BIGINT, a BIGINT, b BIGINT, c BIGINT", primaryKey);
+    TableSchema schema = warehouse.getTable("f.t").getSchema();
+    Random random = new Random(1);
+    List<Object[]> rows =
+        LongStream.range(0, ROW_COUNT)
+            .mapToObj(id -> row(id, random.nextLong(), random.nextLong(), random.nextLong()))
+            .toList();
+    DataFile file =
+        warehouse.stageFile(schema, schema.columns(), rows, ROW_COUNT / ROW_GROUP_COUNT);
+    warehouse.write("f.t", new EntryContent.Rows(file));
+    return file;
+  }
+
+  private void insertSmallFile() {
+    warehouse.createTable("f.t", "v VARCHAR");
+    warehouse.insert("f.t", row("value"));
+  }
+
+  @Test
+  void fetchesTheFilesOfOnePackWithOneRequest() {
+    warehouse.createTable("f.a", "v INTEGER");
+    warehouse.createTable("f.b", "v INTEGER");
+    List<Object[]> rows = List.<Object[]>of(row(1));
+    warehouse.commit(
+        warehouse.createWrite("f.a", warehouse.stageRows("f.a", rows)),
+        warehouse.createWrite("f.b", warehouse.stageRows("f.b", rows)));
+
+    assertThat(getStats("FROM f.a, f.b").cacheMissCount()).isEqualTo(2);
+    assertThat(getStats("FROM f.a, f.b").cacheHitCount()).isEqualTo(2);
+    assertThat(warehouse.store.getRequestCount()).isOne();
+  }
+
+  @Test
+  void sharesOneRequestAmongConcurrentStatements() {
+    insertSmallFile();
+    assertThat(
+            Futures.mapConcurrently(
+                Collections.nCopies(20, "FROM f.t"), sql -> query(sql), Futures.VIRTUAL_THREADS))
+        .containsOnly("value");
+    assertThat(warehouse.store.getRequestCount()).isOne();
+  }
+
+  @Test
+  void usesOfferedFilesOnlyIfTheirChecksumMatches() {
+    warehouse.createTable("f.t", "v VARCHAR");
+    EntryContent rows = warehouse.stageRows("f.t", List.<Object[]>of(row("value")));
+    warehouse.getStagedFiles().forEach(engine::offerFile);
+    warehouse
+        .getStagedFiles()
+        .forEach((location, content) -> engine.offerFile(location, new byte[content.length]));
+    warehouse.write("f.t", rows);
+
+    assertThat(query("FROM f.t")).isEqualTo("value");
+    assertThat(warehouse.store.getRequestCount()).isZero();
+  }
+
+  @Test
+  void fetchesOnlyTheNeededColumnsAndRowGroups() {
+    DataFile file = insertLargeFile();
+
+    assertThat(query("SELECT count(a), min(id) FROM f.t WHERE id BETWEEN 40000 AND 40009"))
+        .isEqualTo("10,40000");
+    assertThat(warehouse.store.getRequestCount()).isEqualTo(2);
+    assertThat(warehouse.store.getByteCount(RequestType.GET))
+        .isLessThan(file.location().length() / 12);
+    // The cached copy of that row group lacks b, which must not read as NULL.
+    assertThat(query("SELECT count(b) FROM f.t WHERE id BETWEEN 40000 AND 40009")).isEqualTo("10");
+    assertThat(getStats("SELECT count(a), count(b) FROM f.t WHERE id = 40000").cacheMissCount())
+        .isZero();
+    assertThat(query("SELECT count(*), count(DISTINCT c) FROM f.t")).isEqualTo("200000,200000");
+  }
+
+  @Test
+  void preloadsTheScannedColumnsOfAQueriedTable() {
+    DataFile file = insertLargeFile();
+    TableName name = TableName.parse("f.t");
+    engine.preloadFiles(name, List.of(file));
+    assertThat(warehouse.store.getRequestCount()).isZero();
+    query("SELECT count(a) FROM f.t WHERE id = 0");
+
+    engine.preloadFiles(name, List.of(file));
+
+    assertThat(getStats("SELECT sum(a), sum(id) FROM f.t").cacheMissCount()).isZero();
+    assertThat(getStats("SELECT count(c) FROM f.t").cacheMissCount()).isPositive();
+  }
+
+  @Test
+  void scansATableLargerThanTheCache() throws IOException {
+    insertLargeFile("id");
+    warehouse.insert("f.t", row(5L, 1L, 2L, null));
+    delete("f.t", "id % 1000 = 1");
+    String sql = "SELECT count(*), sum(a), sum(b), count(c) FROM f.t";
+    String expected = query(sql);
+    engine =
+        openEngine(
+            config ->
+                config.withDecodedFileBytes(0).withDiskCacheBytes(1 << 20).withHotTableBytes(0));
+
+    assertThat(query(sql)).isEqualTo(expected).startsWith("199800,");
+    assertThat(query("SELECT count(*) FROM (FROM f.t LIMIT 3)")).isEqualTo("3");
+    assertThat(engine.getMetrics().diskCacheBytes()).isLessThanOrEqualTo(1 << 20);
+  }
+
+  @Test
+  void joinsALargeScanWithATableThatIsInMemory() throws InterruptedException {
+    engine = openEngine(config -> config.withDecodedFileBytes(0).withResultCacheBytes(0));
+    DataFile file = insertLargeFile();
+    warehouse.write(
+        "f.t", Collections.nCopies(10, new EntryContent.Rows(file)).toArray(EntryContent[]::new));
+    warehouse.createTable("f.small", "id BIGINT");
+    warehouse.insert("f.small", row(7L));
+    query("FROM f.small");
+    query("FROM f.small");
+    awaitBackgroundWork(engine);
+
+    assertThat(
+            query("SELECT count(*) FROM f.t JOIN f.small USING (id), information_schema.schemata"))
+        .isEqualTo("11");
+  }
+
+  @Test
+  void keepsEveryTypeInEveryReadPath() throws InterruptedException {
+    warehouse.createTable(
+        "f.t",
+        "a BOOLEAN, b SMALLINT, c INTEGER, d BIGINT, e FLOAT, f DOUBLE, g DECIMAL(38,10), h VARCHAR, i BLOB, j UUID, k JSON, l DATE, m TIMESTAMP, n TIMESTAMPTZ");
+    Object[] values =
+        row(
+            true,
+            (short) -3,
+            4,
+            Long.MIN_VALUE,
+            Float.NaN,
+            -0.0,
+            new BigDecimal("-1234567890123456789012345678.0123456789"),
+            "a\0\uD83D\uDE00",
+            new byte[] {0, '\\', -1},
+            new UUID(-1, 2),
+            "{\"a\": 1}",
+            LocalDate.of(1582, 10, 10),
+            LocalDateTime.of(1969, 12, 31, 23, 59, 59, 1_000),
+            NOW);
+    for (int i = 0; i < 20; i++) {
+      warehouse.insert("f.t", values, new Object[values.length]);
+    }
+    String expected =
+        format(List.of(Arrays.asList(values), Arrays.asList(new Object[values.length])));
+    String sql = "FROM f.t ORDER BY a LIMIT 2 OFFSET 19";
+
+    assertThat(query(sql)).isEqualTo(expected);
+    String withoutBlob = "SELECT a, b, c, d, e, f, g, h, j, k, l, m, n " + sql;
+    String expectedWithoutBlob = query(withoutBlob);
+    engine = openEngine(config -> config);
+    assertThat(query(withoutBlob)).isEqualTo(expectedWithoutBlob);
+    assertThat(engine.getMetrics().heapScanCount()).isOne();
+    assertThat(query(sql)).isEqualTo(expected);
+    engine =
+        openEngine(
+            config ->
+                config.withDecodedFileBytes(0).withDiskCacheBytes(16 << 10).withHotTableBytes(0));
+    assertThat(query(sql)).isEqualTo(expected);
+    engine = openEngine(config -> config.withDecodedFileBytes(0).withResultCacheBytes(0));
+    query(sql);
+    query(sql);
+    awaitBackgroundWork(engine);
+    assertThat(query(sql)).isEqualTo(expected);
+    assertThat(engine.getMetrics().hotTableScanCount()).isOne();
+  }
+
+  @Test
+  void readsImportedFilesByTheirOwnNamesAndTypes() throws Exception {
+    warehouse.createTable("f.t", "id BIGINT, label VARCHAR");
+    importFile(
+        "SELECT 'x' AS c1, 1::TINYINT AS file_index, 0 AS ignored", List.of("file_index", "c1"));
+    importFile(
+        "SELECT 1::BIGINT << 40 AS \"The Id\", 'y' AS name UNION ALL SELECT 3, 'z'",
+        List.of("The Id", "name"));
+    delete("f.t", "label = 'z'");
+
+    assertThat(query("FROM f.t ORDER BY id")).isEqualTo("1,x;1099511627776,y");
+  }
+
+  private void importFile(String sql, List<String> names) throws Exception {
+    Path file = directory.resolve(names.getFirst() + ".import");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
+      Jdbc.execute(connection, "COPY (" + sql + ") TO '" + file + "' (FORMAT parquet)");
+    }
+    byte[] content = Files.readAllBytes(file);
+    int tailLength = ParquetFooter.getTailLength(content, content.length);
+    FileLocation.Tail tail =
+        new FileLocation.Tail(
+            tailLength,
+            Checksums.compute(
+                Arrays.copyOfRange(content, content.length - tailLength, content.length)));
+    FileLocation location =
+        new FileLocation("s3://other/" + file.getFileName(), 0, content.length, 0, tail);
+    warehouse.objects.overwriteObject(location.objectKey(), content);
+    warehouse.write(
+        "f.t",
+        new EntryContent.Rows(new DataFile(location, 1, 1, List.of(1, 2), names, Bounds.UNKNOWN)));
+  }
+
+  @Test
+  void fetchesAgainAfterACacheFileIsDamaged() throws IOException {
+    insertSmallFile();
+    query("FROM f.t");
+
+    Files.write(listCacheFiles().getFirst(), new byte[10]);
+    assertThat(query("FROM f.t")).isEqualTo("value");
+    Files.delete(listCacheFiles().getFirst());
+    assertThat(query("FROM f.t")).isEqualTo("value");
+    overwriteSilently(listCacheFiles().getFirst(), "PAR1", "XXXX");
+    assertThat(query("FROM f.t")).isEqualTo("value");
+    overwriteSilently(listCacheFiles().getFirst(), "value", "wrong");
+    assertThat(query("FROM f.t")).isEqualTo("value");
+    assertThat(warehouse.store.getRequestCount()).isEqualTo(5);
+  }
+
+  @Test
+  void fetchesAgainAfterALargeCacheFileChangesSilently() throws IOException {
+    warehouse.createTable("f.t", "a BIGINT");
+    TableSchema schema = warehouse.getTable("f.t").getSchema();
+    List<Object[]> rows = new Random(1).longs(ROW_COUNT).mapToObj(value -> row(value)).toList();
+    warehouse.write(
+        "f.t",
+        new EntryContent.Rows(warehouse.stageFile(schema, schema.columns(), rows, ROW_COUNT)));
+    String sql = "SELECT bit_xor(a) FROM f.t";
+    String expected = query(sql);
+    Path file = listCacheFiles().getFirst();
+    assertThat(Files.size(file)).isGreaterThan(1 << 20);
+
+    // Random values are stored uncompressed, so DuckDB cannot notice this.
+    String original =
+        Files.readString(file, StandardCharsets.ISO_8859_1).substring(500_000, 500_008);
+    overwriteSilently(file, original, "12345678");
+
+    assertThat(query(sql)).isEqualTo(expected);
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void returnsTheChecksumOfParquetOutput() throws IOException {
+    warehouse.createTable("f.t", "a BIGINT");
+    try (InternalSession session = engine.openSession(createContext())) {
+      List<Column> columns = warehouse.getTable("f.t").getSchema().columns();
+      LocalFile file =
+          session
+              .copyToParquet("SELECT hash(range) // 2 AS c1 FROM range(100000)", columns, 10_000)
+              .file();
+
+      assertThat(Files.size(file.path())).isGreaterThan(700_000);
+      assertThat(Checksums.computeForFile(file.path())).isEqualTo(file.checksum());
+      assertFails(
+          ErrorCode.INVALID_SQL,
+          () -> session.copyToParquet("SELECT 'x' || range AS c1 FROM range(9)", columns, 10_000));
+    }
+  }
+
+  @Test
+  void failsAStatementWhoseFileIsDamagedAfterItWasPinned() throws IOException {
+    insertSmallFile();
+    try (InternalSession session = engine.openSession(createContext())) {
+      String sql = session.bindSelect("FROM f.t", List.of());
+      Path file = listCacheFiles().getFirst();
+      String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+      Files.writeString(file, content.replace("value", "wrong"), StandardCharsets.ISO_8859_1);
+
+      assertFails(ErrorCode.UNAVAILABLE, () -> session.query(sql));
+    }
+    assertThat(query("FROM f.t")).isEqualTo("value");
+  }
+
+  /** Changes content as a faulty disk would, leaving the size and modification time as they are. */
+  private static void overwriteSilently(Path file, String text, String replacement)
+      throws IOException {
+    FileTime modified = Files.getLastModifiedTime(file);
+    Files.writeString(
+        file,
+        Files.readString(file, StandardCharsets.ISO_8859_1).replace(text, replacement),
+        StandardCharsets.ISO_8859_1);
+    Files.setLastModifiedTime(file, modified);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cachesNothingFromACorruptResponse(boolean large) throws IOException {
+    if (large) {
+      insertLargeFile();
+    } else {
+      insertSmallFile();
+    }
+    AtomicBoolean corrupts = new AtomicBoolean(true);
+    ObjectStore faulty =
+        new ForwardingObjectStore(warehouse.store) {
+          @Override
+          public byte[] getRange(String key, long offset, int length) {
+            byte[] bytes = super.getRange(key, offset, length);
+            bytes[length / 2] ^= (byte) (corrupts.get() && offset == 0 ? 1 : 0);
+            return bytes;
+          }
+        };
+    engine = openEngine(config -> config.withDecodedFileBytes(0).withHotTableBytes(0), faulty);
+    String sql = large ? "SELECT count(a) FROM f.t WHERE id = 1" : "SELECT count(v) FROM f.t";
+
+    assertFails(ErrorCode.DATA_CORRUPTED, () -> query(sql));
+    assertThat(listCacheFiles()).isEmpty();
+    corrupts.set(false);
+    assertThat(query(sql)).isEqualTo("1");
+  }
+}

@@ -1,0 +1,146 @@
+package dev.lockstep.transaction;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.ImportedFiles;
+import dev.lockstep.staging.LocalParquet;
+import dev.lockstep.staging.RowSource;
+import dev.lockstep.staging.StagedFile;
+import dev.lockstep.transaction.workspace.BoundTable;
+import dev.lockstep.transaction.workspace.Workspace;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns the input of an operation into files that a commit may reference. */
+final class RowLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
+
+  private static final int MAX_IMPORT_COUNT = 10_000;
+  private static final int IMPORT_CONCURRENCY = 64;
+
+  private final Dependencies dependencies;
+  private final Workspace workspace;
+  private final @Nullable String clientAttemptId;
+
+  RowLoader(Dependencies dependencies, Workspace workspace, @Nullable String clientAttemptId) {
+    this.dependencies = dependencies;
+    this.workspace = workspace;
+    this.clientAttemptId = clientAttemptId;
+  }
+
+  List<StagedFile> loadRows(BoundTable table, RowInput rows) {
+    return switch (rows) {
+      case RowInput.Unstaged(RowSource source) -> stageRows(table, source);
+      case RowInput.Staged(long tableId, List<StagedFile> files) -> {
+        files.forEach(file -> checkStagedFile(table, tableId, file.file()));
+        yield files;
+      }
+    };
+  }
+
+  private List<StagedFile> stageRows(BoundTable table, RowSource source) {
+    // Without keys to deduplicate, the stager's columnar path is faster than DuckDB.
+    Optional<LocalParquet> parquet =
+        table.schema().hasPrimaryKey() ? source.findLocalParquet(table.schema()) : Optional.empty();
+    if (parquet.isPresent()) {
+      try {
+        return BulkParquetLoader.stageFile(workspace, table, parquet.get());
+      } catch (LockstepException e) {
+        // The row reader needs less memory, and for bad input it names the row and column.
+        if (e.getCode().isRetryable()) {
+          throw e;
+        }
+        // The message can quote a value, which must not reach the log.
+        LOG.info("loading table={} row by row after code={}", table.name(), e.getCode());
+      }
+    }
+    try {
+      return workspace.getStager().stageRows(table.schema(), source);
+    } catch (InvalidInputException e) {
+      throw e.withPosition("table " + table.name());
+    }
+  }
+
+  private void checkStagedFile(BoundTable table, long tableId, DataFile file) {
+    // Any other object may hold the rows of a dataset that the client cannot read.
+    if (!file.importedNames().isEmpty()
+        || StagingPrefix.findOwner(file.location().objectKey())
+            .filter(prefix -> prefix.attemptId().equals(clientAttemptId))
+            .isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "table %s: file %s is not under the staging prefix of attempt=%s"
+              .formatted(table.name(), file.location(), clientAttemptId));
+    }
+    TableSchema schema = table.schema();
+    boolean fitsSchema =
+        file.schemaId() <= schema.id()
+            && schema.getColumnIds().containsAll(file.columnIds())
+            && schema.columns().stream()
+                .allMatch(column -> column.nullable() || file.columnIds().contains(column.id()));
+    boolean isOutdated = tableId != table.id() || file.schemaId() < schema.minCompatibleId();
+    if (!fitsSchema && !isOutdated) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "table %s: file %s has schemaId=%d and columnIds=%s, which do not fit schemaId=%d"
+              .formatted(
+                  table.name(), file.location(), file.schemaId(), file.columnIds(), schema.id()));
+    }
+  }
+
+  List<StagedFile> describeImports(BoundTable table, List<String> uris) {
+    if (uris.size() > MAX_IMPORT_COUNT) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "an import of %d files exceeds the limit of %d".formatted(uris.size(), MAX_IMPORT_COUNT));
+    }
+    Set<String> seenUris = new HashSet<>();
+    for (String uri : uris) {
+      checkImportAllowed(uri);
+      if (!seenUris.add(uri)) {
+        throw new LockstepException(
+            ErrorCode.INVALID_REQUEST, "'%s' is listed twice".formatted(uri));
+      }
+    }
+    List<StagedFile> files = new ArrayList<>();
+    for (List<String> batch : Lists.partition(uris, IMPORT_CONCURRENCY)) {
+      files.addAll(
+          dependencies
+              .config()
+              .scheduler()
+              .mapConcurrently(
+                  batch,
+                  uri ->
+                      new StagedFile(
+                          ImportedFiles.describeFile(dependencies.store(), uri, table.schema()),
+                          Optional.empty())));
+    }
+    return files;
+  }
+
+  private void checkImportAllowed(String uri) {
+    // Some S3 gateways resolve dot segments, which would lead out of an allowed prefix.
+    boolean isAllowed =
+        Splitter.on('/').splitToStream(uri).noneMatch(Set.of(".", "..")::contains)
+            && dependencies.config().importPrefixes().stream()
+                .anyMatch(prefix -> uri.startsWith(prefix.endsWith("/") ? prefix : prefix + "/"));
+    if (!isAllowed) {
+      throw new LockstepException(
+          ErrorCode.PERMISSION_DENIED,
+          "cannot import '%s': it is not under an import prefix that the operator has allowed"
+              .formatted(uri));
+    }
+  }
+}

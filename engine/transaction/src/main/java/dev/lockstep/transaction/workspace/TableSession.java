@@ -1,0 +1,189 @@
+package dev.lockstep.transaction.workspace;
+
+import static dev.lockstep.transaction.sql.SqlText.joinColumns;
+import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
+
+import com.google.common.base.Joiner;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.query.QueryResult;
+import dev.lockstep.query.ResultColumn;
+import dev.lockstep.query.TableScan;
+import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.staging.StagedFile;
+import dev.lockstep.transaction.predicate.Predicates;
+import dev.lockstep.transaction.predicate.ValueFilters;
+import dev.lockstep.transaction.sql.SqlText;
+import dev.lockstep.transaction.sql.TrustedQueries;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The DuckDB session of one statement on one table. A <em>relation</em> is trusted SQL that can
+ * follow FROM: the name of a temporary table or a parenthesized subquery.
+ */
+public final class TableSession implements AutoCloseable {
+  public static final int ROW_GROUP_ROW_COUNT = 122_880;
+  public static final int MAX_FILE_ROW_COUNT = 16 * ROW_GROUP_ROW_COUNT;
+
+  private final Workspace workspace;
+  private final InternalSession session;
+  private final BoundTable table;
+  private final Table storedTable;
+  private int nameCount;
+
+  TableSession(Workspace workspace, InternalSession session, BoundTable table) {
+    this.workspace = workspace;
+    this.session = session;
+    this.table = table;
+    this.storedTable = workspace.getSnapshot().getTable(table.name());
+  }
+
+  public BoundTable getTable() {
+    return table;
+  }
+
+  /** Validates user SQL and returns it as a relation. */
+  public String bindSelect(String sql) {
+    return session.bindSelect(sql, List.of());
+  }
+
+  /** Returns the scans of all user SQL so far. */
+  public List<TableScan> getScans() {
+    return session.getScans();
+  }
+
+  /** Returns the live rows of the table that equal a row of {@code relation} on {@code columns}. */
+  public String bindEqualRows(String relation, List<Column> columns) {
+    Filter filter = computeValueFilter(relation, columns);
+    return SqlText.renderSemiJoin(session.bindTable(storedTable, filter), relation, columns);
+  }
+
+  public String bindMatchingRows(RowPredicate predicate) {
+    return "(FROM %s WHERE %s)"
+        .formatted(
+            session.bindTable(storedTable, predicate.filter()),
+            session.renderPredicate(predicate, table.schema()));
+  }
+
+  public Filter computeValueFilter(String relation, List<Column> columns) {
+    return ValueFilters.computeFilter(session, relation, columns);
+  }
+
+  /** Returns a name under which user SQL can read {@code relation}. */
+  public String exposeRelation(String relation) {
+    String name = "lockstep_relation_" + nameCount++;
+    session.execute("CREATE TEMP VIEW %s AS SELECT * FROM %s".formatted(name, relation));
+    session.exposeRelation(name);
+    return name;
+  }
+
+  /**
+   * Returns a name under which user SQL can read the table, and records the read. The result of
+   * that SQL must not depend on rows that fail {@code filter}.
+   */
+  public String exposeTable(Filter filter) {
+    workspace.getRights().checkReadable(table.name().dataset());
+    workspace.getReads().recordRead(table, Predicates.convertFilter(filter, table.schema()));
+    return exposeRelation(
+        "(SELECT %s FROM %s)"
+            .formatted(
+                joinColumns(
+                    table.schema().columns(),
+                    column -> column.getPhysicalName() + " AS " + Identifiers.quote(column.name())),
+                session.bindTable(storedTable, filter)));
+  }
+
+  /**
+   * Copies {@code relation}, by position, into a temporary table with exactly {@code columnTypes}.
+   * That drops any collation, under which distinct keys would compare equal.
+   */
+  public void createTypedTable(String name, Map<String, ColumnType> columnTypes, String relation) {
+    if (describe(relation).size() != columnTypes.size()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "table %s: a value expands to several columns, as COLUMNS(*) does"
+              .formatted(table.name()));
+    }
+    String columns = Joiner.on(", ").withKeyValueSeparator(' ').join(columnTypes);
+    session.execute("CREATE TEMP TABLE %s (%s)".formatted(name, columns));
+    session.execute("INSERT INTO %s SELECT * FROM %s".formatted(name, relation));
+  }
+
+  /** Returns false only if no column of the temporary table {@code name} has a collation. */
+  public boolean mayHaveCollation(String name) {
+    return countRows(
+            "(FROM duckdb_tables() WHERE temporary AND table_name = %s AND sql ILIKE '%%COLLATE%%')"
+                .formatted(SqlLiterals.quote(name)))
+        > 0;
+  }
+
+  public void createTemporaryTable(String name, String relation) {
+    session.execute("CREATE TEMP TABLE %s AS SELECT * FROM %s".formatted(name, relation));
+  }
+
+  public List<ResultColumn> describe(String relation) {
+    try (QueryResult result = session.query("SELECT * FROM %s LIMIT 0".formatted(relation))) {
+      return result.getColumns();
+    }
+  }
+
+  public long countRows(String relation) {
+    return TrustedQueries.countRows(session, relation);
+  }
+
+  /** Returns {@code columns} of any one row, for an error message. */
+  public Optional<String> describeFirstRow(String relation, List<Column> columns) {
+    return TrustedQueries.findFirstRow(
+            session, "SELECT %s FROM %s".formatted(SqlText.renderDescription(columns), relation))
+        .map(row -> String.valueOf(row.getFirst()));
+  }
+
+  /** Stages {@code columns} of {@code relation}, which is deterministic and has unique keys. */
+  public List<StagedFile> stageRelation(String relation, List<Column> columns) {
+    String select = "SELECT %s FROM ".formatted(listPhysicalNames(columns));
+    long rowCount = countRows(relation);
+    if (rowCount <= MAX_FILE_ROW_COUNT) {
+      return rowCount == 0 ? List.of() : List.of(stageFile(select + relation, columns));
+    }
+    String name = "lockstep_rows_" + nameCount++;
+    createTemporaryTable(name, relation);
+    List<StagedFile> files = new ArrayList<>();
+    for (long start = 0; start < rowCount; start += MAX_FILE_ROW_COUNT) {
+      String range =
+          " WHERE rowid >= %d AND rowid < %d".formatted(start, start + MAX_FILE_ROW_COUNT);
+      files.add(stageFile(select + name + range, columns));
+    }
+    long stagedCount = files.stream().mapToLong(file -> file.file().rowCount()).sum();
+    if (stagedCount != rowCount) {
+      throw new IllegalStateException("staged %d of %d rows".formatted(stagedCount, rowCount));
+    }
+    return files;
+  }
+
+  private StagedFile stageFile(String sql, List<Column> columns) {
+    try {
+      return workspace
+          .getStager()
+          .adoptFile(
+              table.schema(), session.copyToParquet(sql, columns, ROW_GROUP_ROW_COUNT).file());
+    } catch (InvalidInputException e) {
+      throw e.withPosition("table " + table.name());
+    }
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}

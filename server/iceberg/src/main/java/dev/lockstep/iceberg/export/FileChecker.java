@@ -1,0 +1,124 @@
+package dev.lockstep.iceberg.export;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import dev.lockstep.common.Futures;
+import dev.lockstep.format.Checksums;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ParquetColumn;
+import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.storage.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Finds the standalone files that Iceberg readers would misread. Blocking and thread-safe. */
+final class FileChecker {
+  private static final int MAX_CONCURRENT_READS = 32;
+  private static final int MAX_CACHED_FILE_COUNT = 100_000;
+
+  /** Iceberg readers escape any other column name before they compare it. */
+  private static final Pattern PLAIN_NAME = Pattern.compile("[A-Za-z_]\\w*");
+
+  private record Check(FileLocation location, List<Column> columns) {}
+
+  private final ObjectStore store;
+
+  /** Files are immutable, so later exports of a table read only the footers of its new files. */
+  private final Cache<Check, Boolean> results =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_FILE_COUNT).build();
+
+  FileChecker(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Returns the ids of the {@code entries} that must be rewritten because of their content. */
+  Set<Long> findMisreadEntries(TableSchema schema, List<FileEntry> entries) {
+    List<FileEntry> candidates =
+        entries.stream()
+            .filter(
+                entry ->
+                    entry.content() instanceof EntryContent.Rows(DataFile file)
+                        && needsCheck(schema, file))
+            .toList();
+    Set<Long> entryIds = new HashSet<>();
+    for (List<FileEntry> batch : Lists.partition(candidates, MAX_CONCURRENT_READS)) {
+      Futures.mapConcurrently(
+              batch,
+              entry ->
+                  Optional.of(entry)
+                      .filter(_ -> isMisread(schema, entry.content().findFile().orElseThrow())),
+              Futures.VIRTUAL_THREADS)
+          .forEach(misread -> misread.map(FileEntry::id).ifPresent(entryIds::add));
+    }
+    return entryIds;
+  }
+
+  private static boolean needsCheck(TableSchema schema, DataFile file) {
+    return file.location().isImported()
+        || (!file.location().isPacked()
+            && schema.columns().stream()
+                .anyMatch(column -> NegativeZeros.mayHoldZero(column, file.bounds())));
+  }
+
+  private boolean isMisread(TableSchema schema, DataFile file) {
+    // An imported object can be imported again with other column ids, so it is not cached.
+    if (file.location().isImported()) {
+      ParquetFooter footer = readFooter(file.location());
+      return !footer.getColumns().stream().allMatch(column -> isMappable(schema, file, column))
+          || hidesNegativeZero(schema, file, footer);
+    }
+    Check check = new Check(file.location(), schema.columns());
+    Boolean isMisread = results.getIfPresent(check);
+    if (isMisread == null) {
+      isMisread = hidesNegativeZero(schema, file, readFooter(file.location()));
+      results.put(check, isMisread);
+    }
+    return isMisread;
+  }
+
+  private boolean hidesNegativeZero(TableSchema schema, DataFile file, ParquetFooter footer) {
+    return NegativeZeros.mayBeSkipped(
+        schema,
+        file,
+        footer,
+        (offset, length) -> store.getRange(file.location().objectKey(), offset, length));
+  }
+
+  /**
+   * Returns whether a mapping of the current column names suits an imported file. Lockstep matches
+   * names in any letter case, ignores field ids and casts types; Iceberg does none of these.
+   */
+  private static boolean isMappable(TableSchema schema, DataFile file, ParquetColumn fileColumn) {
+    String name = fileColumn.getName();
+    return !fileColumn.getElement().isSetField_id()
+        && PLAIN_NAME.matcher(name).matches()
+        && schema
+            .findColumn(name)
+            .filter(column -> column.name().equals(name) && fileColumn.hasTypeOf(column))
+            // After a rename or a drop, the name may belong to another column than at the import.
+            .flatMap(column -> file.findColumnName(column.id()))
+            .filter(name::equals)
+            .isPresent();
+  }
+
+  private ParquetFooter readFooter(FileLocation location) {
+    FileLocation.Tail tail = location.tail();
+    int length = tail == null ? Math.toIntExact(location.length()) : tail.length();
+    byte[] bytes = store.getRange(location.objectKey(), location.length() - length, length);
+    Checksums.verify(
+        ByteBuffer.wrap(bytes), tail == null ? location.checksum() : tail.checksum(), location);
+    int footerOffset = length - ParquetFooter.getTailLength(bytes, location.length());
+    return ParquetFooter.parse(Arrays.copyOfRange(bytes, footerOffset, length), location.length());
+  }
+}

@@ -1,5 +1,0 @@
-/** Writes and reads flat Parquet files, on top of the format structures of parquet-java. */
-@NullMarked
-package dev.lockstep.staging.parquet;
-
-import org.jspecify.annotations.NullMarked;
