@@ -5,15 +5,16 @@ import dev.lockstep.common.LockstepException;
 
 /** The version of the storage format, carried by every pack and by the root pointer. */
 public final class FormatVersion {
-  public static final int CURRENT = 1;
+  /** The version that this release writes. It also reads every earlier one. */
+  public static final int CURRENT = 2;
 
   private FormatVersion() {}
 
   public static void checkSupported(int formatVersion) {
-    if (formatVersion != CURRENT) {
+    if (formatVersion < 1 || formatVersion > CURRENT) {
       throw new LockstepException(
           ErrorCode.DATA_CORRUPTED,
-          "formatVersion=%d is not supported by this release, which reads version %d; upgrade Lockstep"
+          "formatVersion=%d is not supported by this release, which reads versions 1 to %d; upgrade Lockstep"
               .formatted(formatVersion, CURRENT));
     }
   }

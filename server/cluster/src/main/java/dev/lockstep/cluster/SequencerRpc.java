@@ -6,12 +6,18 @@ import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.request.SequencerService;
 import dev.lockstep.commit.request.SequencerTransport;
+import dev.lockstep.format.FormatVersion;
 import java.time.Duration;
 
 /** Carries the commit protocol's opaque messages between nodes. */
 public final class SequencerRpc {
+  /**
+   * Named by the format version: a sequencer of another version would store a change set without
+   * the fields that it does not know.
+   */
   private static final RpcMethod<byte[], byte[]> METHOD =
-      new RpcMethod<>("Sequencer", Codec.BYTES, Codec.BYTES);
+      new RpcMethod<>("SequencerOfFormat" + FormatVersion.CURRENT, Codec.BYTES, Codec.BYTES);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   /** Below the time that a standby waits, so that callers are free when it takes over. */
