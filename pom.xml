@@ -21,6 +21,7 @@
     <module>core/catalog</module>
     <module>core/commit</module>
     <module>engine/ingest</module>
+    <module>engine/sql</module>
     <module>engine/query</module>
     <module>engine/transaction</module>
     <module>engine/maintenance</module>

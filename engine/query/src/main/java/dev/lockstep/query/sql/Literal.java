@@ -1,8 +1,8 @@
 package dev.lockstep.query.sql;
 
 import com.google.common.base.CharMatcher;
-import dev.lockstep.query.lexer.Lexer;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

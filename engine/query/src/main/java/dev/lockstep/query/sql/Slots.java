@@ -1,8 +1,8 @@
 package dev.lockstep.query.sql;
 
 import dev.lockstep.query.duckdb.ErrorTranslator;
-import dev.lockstep.query.lexer.Lexer;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

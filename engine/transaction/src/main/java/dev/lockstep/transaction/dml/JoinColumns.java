@@ -6,7 +6,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.ResultColumn;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.DmlStatement.Merge;
 import dev.lockstep.transaction.sql.SqlFragment;
 import java.util.LinkedHashMap;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.TokenCursor;
 import dev.lockstep.transaction.sql.TypeParser;
 import java.math.BigDecimal;

@@ -2,8 +2,8 @@ package dev.lockstep.transaction.sql;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Ints;
-import dev.lockstep.query.lexer.Lexer;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -6,7 +6,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Token;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.lockstep.postgres.catalog;
 
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.lexer.Token;
-import dev.lockstep.query.lexer.Token.Kind;
+import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.sql.lexer.Token.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
-import dev.lockstep.query.lexer.Lexer;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.SqlStatements;
 import java.io.IOException;
 import java.io.UncheckedIOException;

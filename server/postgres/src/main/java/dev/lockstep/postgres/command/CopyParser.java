@@ -7,7 +7,7 @@ import dev.lockstep.postgres.copy.BackslashEscapes;
 import dev.lockstep.postgres.copy.CopyOptions;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.TokenCursor;
 import java.util.HashMap;
 import java.util.List;

@@ -4,8 +4,8 @@ import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.ScalarType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.query.duckdb.SqlLiterals;
-import dev.lockstep.query.lexer.Lexer;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.util.List;
 import java.util.regex.Pattern;
 

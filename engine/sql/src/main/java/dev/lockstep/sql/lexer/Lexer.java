@@ -1,9 +1,9 @@
-package dev.lockstep.query.lexer;
+package dev.lockstep.sql.lexer;
 
 import com.google.common.base.CharMatcher;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.query.lexer.Token.Kind;
+import dev.lockstep.sql.lexer.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package dev.lockstep.query.lexer;
+package dev.lockstep.sql.lexer;
 
 import com.google.common.base.Ascii;
 

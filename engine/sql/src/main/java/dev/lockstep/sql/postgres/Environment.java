@@ -1,0 +1,18 @@
+package dev.lockstep.sql.postgres;
+
+import java.time.ZoneId;
+import java.util.List;
+
+/** What a translation needs from the session and the engine. */
+public interface Environment {
+  ZoneId getTimeZone();
+
+  /** Returns the columns of the table or view with the qualified {@code name}, or throws. */
+  List<Column> describeRelation(List<String> name);
+
+  /** Binds a query in DuckDB's dialect and returns its columns, or throws. */
+  List<Column> describeQuery(String sql);
+
+  /** Reads {@code text} as PostgreSQL's input for {@code type}, and returns a DuckDB constant. */
+  String renderLiteral(String text, SqlType type);
+}

@@ -1,0 +1,147 @@
+package dev.lockstep.sql.postgres;
+
+import com.google.common.base.Ascii;
+
+/**
+ * The type of an expression in both dialects.
+ *
+ * @param kind the type in PostgreSQL
+ * @param engineName the DuckDB type that holds the values
+ */
+public record SqlType(Kind kind, String engineName) {
+  public static final int MAX_PRECISION = 38;
+
+  /** The type of a string literal, a NULL or a parameter, until its context gives it one. */
+  public static final SqlType UNKNOWN = new SqlType(Kind.UNKNOWN, "VARCHAR");
+
+  public static final SqlType BOOLEAN = new SqlType(Kind.BOOLEAN, "BOOLEAN");
+  public static final SqlType SMALLINT = new SqlType(Kind.SMALLINT, "SMALLINT");
+  public static final SqlType INTEGER = new SqlType(Kind.INTEGER, "INTEGER");
+  public static final SqlType BIGINT = new SqlType(Kind.BIGINT, "BIGINT");
+  public static final SqlType HUGEINT = new SqlType(Kind.NUMERIC, "HUGEINT");
+
+  /** A numeric without a static scale, such as a quotient. It has double precision. */
+  public static final SqlType INEXACT_NUMERIC = new SqlType(Kind.NUMERIC, "DOUBLE");
+
+  public static final SqlType REAL = new SqlType(Kind.REAL, "FLOAT");
+  public static final SqlType DOUBLE = new SqlType(Kind.DOUBLE, "DOUBLE");
+  public static final SqlType TEXT = new SqlType(Kind.TEXT, "VARCHAR");
+  public static final SqlType BYTEA = new SqlType(Kind.BYTEA, "BLOB");
+  public static final SqlType UUID = new SqlType(Kind.UUID, "UUID");
+  public static final SqlType JSON = new SqlType(Kind.JSON, "JSON");
+  public static final SqlType JSONB = new SqlType(Kind.JSONB, "JSON");
+  public static final SqlType DATE = new SqlType(Kind.DATE, "DATE");
+  public static final SqlType TIME = new SqlType(Kind.TIME, "TIME");
+  public static final SqlType TIMESTAMP = new SqlType(Kind.TIMESTAMP, "TIMESTAMP");
+  public static final SqlType TIMESTAMPTZ = new SqlType(Kind.TIMESTAMPTZ, "TIMESTAMPTZ");
+  public static final SqlType INTERVAL = new SqlType(Kind.INTERVAL, "INTERVAL");
+
+  /** PostgreSQL's types. Numbers, and dates and timestamps, are in the order of implicit casts. */
+  public enum Kind {
+    UNKNOWN,
+    BOOLEAN,
+    SMALLINT,
+    INTEGER,
+    BIGINT,
+    NUMERIC,
+    REAL,
+    DOUBLE,
+    TEXT,
+    BYTEA,
+    UUID,
+    JSON,
+    JSONB,
+    DATE,
+    TIMESTAMP,
+    TIMESTAMPTZ,
+    TIME,
+    INTERVAL,
+    ARRAY,
+    /** A type that only DuckDB has, such as a struct. */
+    OTHER
+  }
+
+  /** Returns the type that DuckDB spells {@code name}. */
+  public static SqlType fromEngineName(String name) {
+    if (name.endsWith("]")) {
+      return fromEngineName(name.substring(0, name.lastIndexOf('['))).toArrayType();
+    }
+    return switch (name) {
+      case "BOOLEAN" -> BOOLEAN;
+      case "TINYINT", "UTINYINT", "SMALLINT" -> new SqlType(Kind.SMALLINT, name);
+      case "USMALLINT", "INTEGER" -> new SqlType(Kind.INTEGER, name);
+      case "UINTEGER", "BIGINT" -> new SqlType(Kind.BIGINT, name);
+      case "UBIGINT", "UHUGEINT", "HUGEINT" -> new SqlType(Kind.NUMERIC, name);
+      case "FLOAT" -> REAL;
+      case "DOUBLE" -> DOUBLE;
+      case "VARCHAR" -> TEXT;
+      case "BLOB" -> BYTEA;
+      case "UUID" -> UUID;
+      case "JSON" -> JSON;
+      case "DATE" -> DATE;
+      case "TIME" -> TIME;
+      case "TIMESTAMP" -> TIMESTAMP;
+      case "TIMESTAMPTZ", "TIMESTAMP WITH TIME ZONE" -> TIMESTAMPTZ;
+      case "INTERVAL" -> INTERVAL;
+      default -> new SqlType(name.startsWith("DECIMAL(") ? Kind.NUMERIC : Kind.OTHER, name);
+    };
+  }
+
+  public static SqlType ofDecimal(int precision, int scale) {
+    return new SqlType(Kind.NUMERIC, "DECIMAL(" + precision + "," + scale + ")");
+  }
+
+  public SqlType toArrayType() {
+    return new SqlType(Kind.ARRAY, engineName + "[]");
+  }
+
+  /** Returns the type of the elements of this array type. */
+  public SqlType getElementType() {
+    return fromEngineName(engineName.substring(0, engineName.lastIndexOf('[')));
+  }
+
+  public boolean isInteger() {
+    return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+  }
+
+  public boolean isFloat() {
+    return kind == Kind.REAL || kind == Kind.DOUBLE;
+  }
+
+  public boolean isNumber() {
+    return isInteger() || isFloat() || kind == Kind.NUMERIC;
+  }
+
+  public boolean isDecimal() {
+    return kind == Kind.NUMERIC && engineName.startsWith("DECIMAL(");
+  }
+
+  public boolean isJson() {
+    return kind == Kind.JSON || kind == Kind.JSONB;
+  }
+
+  public boolean isDateOrTimestamp() {
+    return kind == Kind.DATE || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+  }
+
+  /** Returns the scale of a DECIMAL, and 0 for any other type. */
+  public int getScale() {
+    return isDecimal()
+        ? Integer.parseInt(
+            engineName.substring(engineName.indexOf(',') + 1, engineName.length() - 1).strip())
+        : 0;
+  }
+
+  /** Returns the name that PostgreSQL uses in error messages. */
+  public String getDisplayName() {
+    return switch (kind) {
+      case DOUBLE -> "double precision";
+      case TIME -> "time without time zone";
+      case TIMESTAMP -> "timestamp without time zone";
+      case TIMESTAMPTZ -> "timestamp with time zone";
+      case ARRAY -> getElementType().getDisplayName() + "[]";
+      case OTHER -> engineName;
+      default -> Ascii.toLowerCase(kind.name());
+    };
+  }
+}
