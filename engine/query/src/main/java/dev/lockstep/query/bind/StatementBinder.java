@@ -13,7 +13,9 @@ import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.sql.Arguments;
 import dev.lockstep.query.sql.FilterBinder;
+import dev.lockstep.query.sql.Fragment;
 import dev.lockstep.query.sql.Scan;
+import dev.lockstep.query.sql.SessionKeywords;
 import dev.lockstep.query.sql.StatementParser;
 import dev.lockstep.query.sql.Template;
 import java.time.Instant;
@@ -84,6 +86,10 @@ public final class StatementBinder {
       FilterBinder.Restriction inherited,
       Findings findings) {
     Template template = parsed.template();
+    Set<String> shadowed = findShadowedKeywords(template, defaultDataset, findings);
+    if (!shadowed.isEmpty()) {
+      template = parse(SessionKeywords.quoteAll(parsed.sql(), shadowed)).template();
+    }
     Arguments arguments = new Arguments(parsed.literals(), parameters, now, defaultDataset);
     arguments.checkParameterCount(template.parameterCount());
     findings.deterministic &= template.deterministic();
@@ -102,12 +108,35 @@ public final class StatementBinder {
               filters.bind(scan.condition(), arguments, inherited),
               findings));
     }
-    return subqueries ->
-        template.body().render(arguments, index -> relations.get(index).render(subqueries));
+    Fragment body = template.body();
+    return subqueries -> body.render(arguments, index -> relations.get(index).render(subqueries));
   }
 
-  /** On a cold node, fetches the metadata of all tables together instead of one after another. */
-  private void prefetchTables(Template template, @Nullable String defaultDataset) {
+  /** Returns the session keywords of {@code template} that are also the name of a column. */
+  private Set<String> findShadowedKeywords(
+      Template template, @Nullable String defaultDataset, Findings findings) {
+    SessionKeywords keywords = template.keywords();
+    if (keywords.names().isEmpty()) {
+      return Set.of();
+    }
+    Set<String> columnNames = new HashSet<>(keywords.aliased());
+    for (TableName name : listReadableNames(template, defaultDataset)) {
+      Table table = context.snapshot().findTable(name).orElse(null);
+      if (table != null) {
+        table
+            .getSchema()
+            .columns()
+            .forEach(column -> columnNames.add(Identifiers.normalize(column.name())));
+      } else if (context.snapshot().findRelation(name).isPresent()) {
+        describeView(name, findings)
+            .forEach(column -> columnNames.add(Identifiers.normalize(column.name())));
+      }
+    }
+    columnNames.retainAll(keywords.names());
+    return columnNames;
+  }
+
+  private List<TableName> listReadableNames(Template template, @Nullable String defaultDataset) {
     List<TableName> names = new ArrayList<>();
     for (Scan scan : template.scans()) {
       String dataset = scan.dataset() == null ? defaultDataset : scan.dataset();
@@ -115,6 +144,12 @@ public final class StatementBinder {
         names.add(new TableName(dataset, scan.name()));
       }
     }
+    return names;
+  }
+
+  /** On a cold node, fetches the metadata of all tables together instead of one after another. */
+  private void prefetchTables(Template template, @Nullable String defaultDataset) {
+    List<TableName> names = listReadableNames(template, defaultDataset);
     if (names.size() > 1) {
       context.snapshot().prefetchTables(names);
     }

@@ -7,7 +7,6 @@ import dev.lockstep.query.Cancellation;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
@@ -130,12 +129,7 @@ public final class Execution implements AutoCloseable {
   /** Runs a query whose result is small, and returns all of it. */
   public RowBatch queryAll(String sql) {
     return run(
-        Lane.INTERACTIVE,
-        connection -> {
-          try (ResultSet resultSet = Jdbc.query(connection, sql)) {
-            return new RowReader(resultSet).readBatch(Long.MAX_VALUE);
-          }
-        });
+        Lane.INTERACTIVE, connection -> new RowReader(connection, sql).readBatch(Long.MAX_VALUE));
   }
 
   /** Waits for {@code future}, which keeps running if this execution is aborted. */

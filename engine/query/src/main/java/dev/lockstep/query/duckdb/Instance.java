@@ -64,14 +64,14 @@ final class Instance implements AutoCloseable {
       root = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
       rowSources.register(root);
       // I/O threads and compressed operators cost a short statement more than they gain; see
-      // journal/query-binding.md.
+      // journal/query-binding.md. Statistics propagation loses the NULL of a CASE without ELSE.
       Jdbc.execute(
           root,
           """
           SET GLOBAL TimeZone = 'UTC';
           SET GLOBAL Calendar = 'gregorian';
           SET async_threads = 0;
-          SET disabled_optimizers = '%s';
+          SET disabled_optimizers = 'statistics_propagation,%s';
           SET allowed_directories = [%s];
           SET enable_external_access = false;
           SET allowed_configs = ['max_execution_time', 'streaming_buffer_size'];

@@ -2,12 +2,14 @@ package dev.lockstep.query.duckdb;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import dev.lockstep.query.ResultColumn;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,6 +22,8 @@ public final class Jdbc {
    * batch.
    */
   private static final String HIDDEN_CAUSE_MESSAGE = "Invalid Input Error: Invalid result set";
+
+  private static final CharMatcher FOUR_BYTE_LEAD = CharMatcher.inRange((char) 0xF0, (char) 0xF4);
 
   private Jdbc() {}
 
@@ -34,9 +38,28 @@ public final class Jdbc {
   /** Binds a query without running it. */
   public static List<ResultColumn> describeColumns(Connection connection, String sql)
       throws SQLException {
+    List<ResultColumn> columns;
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      return RowReader.readColumns(requireNonNull(statement.getMetaData()));
+      columns = RowReader.readColumns(requireNonNull(statement.getMetaData()));
     }
+    if (!hasGarbledType(columns)) {
+      return columns;
+    }
+    List<ResultColumn> described = new ArrayList<>();
+    try (ResultSet types = query(connection, "DESCRIBE " + sql)) {
+      while (types.next()) {
+        described.add(
+            new ResultColumn(
+                columns.get(described.size()).name(),
+                RowReader.normalizeType(requireNonNull(types.getString("column_type")))));
+      }
+    }
+    return described;
+  }
+
+  /** In a type name, the driver decodes the UTF-8 of a supplementary character as Latin-1. */
+  static boolean hasGarbledType(List<ResultColumn> columns) {
+    return columns.stream().anyMatch(column -> FOUR_BYTE_LEAD.matchesAnyOf(column.type()));
   }
 
   /** Returns a streamed result, which closes its statement. */

@@ -1,8 +1,11 @@
 package dev.lockstep.query.duckdb;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.query.ResultColumn;
 import java.sql.Blob;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -12,6 +15,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -30,9 +34,20 @@ public final class RowReader {
   private final ResultSet resultSet;
   private final List<ResultColumn> columns;
 
-  public RowReader(ResultSet resultSet) throws SQLException {
-    this.resultSet = resultSet;
-    this.columns = readColumns(resultSet.getMetaData());
+  private final List<TypeTree> types;
+
+  /** Starts the query {@code sql}. */
+  public RowReader(Connection connection, String sql) throws SQLException {
+    ResultSet started = Jdbc.query(connection, sql);
+    List<ResultColumn> reported = readColumns(started.getMetaData());
+    if (Jdbc.hasGarbledType(reported)) {
+      started.close();
+      reported = Jdbc.describeColumns(connection, sql);
+      started = Jdbc.query(connection, sql);
+    }
+    this.resultSet = started;
+    this.columns = reported;
+    this.types = columns.stream().map(column -> TypeTree.parse(column.type())).toList();
   }
 
   static List<ResultColumn> readColumns(ResultSetMetaData metadata) throws SQLException {
@@ -61,7 +76,7 @@ public final class RowReader {
       }
       @Nullable Object[] row = new Object[columns.size()];
       for (int i = 0; i < row.length; i++) {
-        row[i] = readValue(i + 1, columns.get(i).type());
+        row[i] = readValue(DriverValue.ofCurrentRow(resultSet, i), types.get(i));
       }
       rows.add(Arrays.asList(row));
       byteCount += estimateBytes(rows.getLast());
@@ -69,24 +84,67 @@ public final class RowReader {
     return new RowBatch(columns, rows, byteCount, false);
   }
 
-  private @Nullable Object readValue(int position, String type) throws SQLException {
-    boolean zoned = type.equals("TIMESTAMPTZ");
-    if (!zoned && !type.equals("TIMESTAMP")) {
-      return convert(resultSet.getObject(position));
-    }
-    long micros = resultSet.getLong(position);
-    if (resultSet.wasNull()) {
+  private static @Nullable Object readValue(DriverValue value, TypeTree type) throws SQLException {
+    if (value.isNull()) {
       return null;
     }
-    if (micros == Long.MAX_VALUE) {
-      return zoned ? Instant.MAX : LocalDateTime.MAX;
-    }
-    if (micros == -Long.MAX_VALUE) {
-      return zoned ? Instant.MIN : LocalDateTime.MIN;
-    }
-    return zoned ? Timestamps.toInstant(micros) : Timestamps.toLocalDateTime(micros);
+    return switch (value.getType()) {
+      case TIMESTAMP -> toTimestamp(value.getLong(), ChronoUnit.MICROS);
+      case TIMESTAMP_S -> toTimestamp(value.getLong(), ChronoUnit.SECONDS);
+      case TIMESTAMP_MS -> toTimestamp(value.getLong(), ChronoUnit.MILLIS);
+      case TIMESTAMP_NS -> toTimestamp(value.getLong(), ChronoUnit.NANOS);
+      case TIMESTAMP_WITH_TIME_ZONE -> toInstant(value.getLong());
+      case LIST, ARRAY -> {
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (DriverValue element : value.listChildren()) {
+          elements.add(readValue(element, type.children().getFirst()));
+        }
+        yield elements;
+      }
+      case MAP -> {
+        Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+        for (DriverValue entry : value.listChildren()) {
+          List<DriverValue> pair = entry.listChildren();
+          entries.put(
+              readValue(pair.get(0), type.children().get(0)),
+              readValue(pair.get(1), type.children().get(1)));
+        }
+        yield entries;
+      }
+      case STRUCT -> {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        List<DriverValue> children = value.listChildren();
+        for (int i = 0; i < children.size(); i++) {
+          fields.put(
+              type.fieldNames().isEmpty() ? "element" + (i + 1) : type.fieldNames().get(i),
+              readValue(children.get(i), type.children().get(i)));
+        }
+        yield fields;
+      }
+      case UNION -> {
+        List<DriverValue> members = value.listChildren();
+        int tag = ((Number) requireNonNull(members.getFirst().getObject())).intValue();
+        yield readValue(members.get(tag + 1), type.children().get(tag));
+      }
+      default -> convert(value.getObject());
+    };
   }
 
+  private static LocalDateTime toTimestamp(long count, ChronoUnit unit) {
+    if (Math.abs(count) == Long.MAX_VALUE) {
+      return count > 0 ? LocalDateTime.MAX : LocalDateTime.MIN;
+    }
+    return LocalDate.EPOCH.atStartOfDay().plus(count, unit);
+  }
+
+  private static Instant toInstant(long micros) {
+    if (Math.abs(micros) == Long.MAX_VALUE) {
+      return micros > 0 ? Instant.MAX : Instant.MIN;
+    }
+    return Timestamps.toInstant(micros);
+  }
+
+  /** Converts a scalar, or the content of a VARIANT, whose type is not known in advance. */
   private static @Nullable Object convert(@Nullable Object value) throws SQLException {
     return switch (value) {
       case null -> null;

@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.query.duckdb.RowBatch;
 import dev.lockstep.query.duckdb.RowReader;
 import java.sql.Connection;
@@ -19,7 +18,7 @@ final class RowCursor {
   }
 
   static RowCursor open(Connection connection, String sql) throws SQLException {
-    return new RowCursor(new RowReader(Jdbc.query(connection, sql)));
+    return new RowCursor(new RowReader(connection, sql));
   }
 
   RowBatch getFirstBatch() {

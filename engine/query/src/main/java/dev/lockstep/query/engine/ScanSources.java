@@ -288,4 +288,11 @@ final class ScanSources {
   boolean isHot(BoundScan scan) {
     return hotScans.contains(scan);
   }
+
+  /**
+   * DuckDB moves no expression past an OFFSET, so none of a user's is evaluated on a deleted row.
+   */
+  String getBarrier(BoundScan scan, ScanPlan plan) {
+    return isHot(scan) || !plan.hasDeletes() ? "" : " OFFSET 0";
+  }
 }

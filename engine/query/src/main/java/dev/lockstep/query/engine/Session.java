@@ -120,8 +120,7 @@ final class Session implements InternalSession {
     scans.addAll(statement.listTableScans());
     Map<BoundScan, ScanPlan> plans = ScanSources.planScans(statement.scans());
     Function<BoundScan, String> fromClauses = sources.open(plans, /* mayRunInParallel= */ false);
-    // The caller's statement cannot be retried, so an OFFSET keeps deleted rows away from the
-    // user's expressions wherever a join removes them.
+
     return "("
         + statement
             .renderer()
@@ -129,9 +128,7 @@ final class Session implements InternalSession {
                 scan ->
                     scan.render(
                         fromClauses.apply(scan)
-                            + (sources.isHot(scan) || !requireNonNull(plans.get(scan)).hasDeletes()
-                                ? ""
-                                : " OFFSET 0")))
+                            + sources.getBarrier(scan, requireNonNull(plans.get(scan)))))
         + ")";
   }
 

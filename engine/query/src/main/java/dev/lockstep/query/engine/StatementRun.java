@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Takes one user statement through its stages, and records what each costs. */
@@ -137,10 +138,16 @@ final class StatementRun {
     long startNanos = components.clock().getNanos();
     Function<BoundScan, String> fromClauses = sources.open(plans, /* mayRunInParallel= */ true);
     fetchTime = components.clock().getElapsedSince(startNanos);
-    Function<String, T> attempt =
-        suffix -> {
+    Supplier<T> attempt =
+        () -> {
           String sql =
-              statement.renderer().render(scan -> scan.render(fromClauses.apply(scan) + suffix));
+              statement
+                  .renderer()
+                  .render(
+                      scan ->
+                          scan.render(
+                              fromClauses.apply(scan)
+                                  + sources.getBarrier(scan, requireNonNull(plans.get(scan)))));
           return runTask(connection -> opener.open(connection, sql));
         };
     T started = startWithRetry(attempt);
@@ -148,20 +155,18 @@ final class StatementRun {
     return started;
   }
 
-  private <T> T startWithRetry(Function<String, T> attempt) {
+  private <T> T startWithRetry(Supplier<T> attempt) {
     try {
-      return attempt.apply("");
+      return attempt.get();
     } catch (LockstepException e) {
       execution.checkActive();
       boolean dataError = DATA_ERROR.matcher(e.getMessage()).lookingAt();
       boolean engineError =
           e.getCode() == ErrorCode.INTERNAL || e.getCode() == ErrorCode.UNAVAILABLE;
-      if (plans.isEmpty() || !(dataError || engineError) || !(sources.repairFiles() || dataError)) {
+      if (plans.isEmpty() || !(dataError || engineError) || !sources.repairFiles()) {
         throw e;
       }
-      // DuckDB may evaluate the statement's expressions before it has dropped the deleted rows, and
-      // fail on one of those. It moves nothing past an OFFSET.
-      return attempt.apply(" OFFSET 0");
+      return attempt.get();
     }
   }
 

@@ -11,7 +11,6 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.cache.FileLoader;
 import dev.lockstep.query.cache.Split;
 import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.query.duckdb.RowBatch;
 import dev.lockstep.query.duckdb.RowReader;
 import dev.lockstep.query.duckdb.RowSource;
@@ -134,7 +133,7 @@ public final class StreamingReader implements FileScan.Reader {
       FileLoader childLoader = loader.withExecution(child);
       childLoader.load(files.listSplits());
       String sql = "SELECT " + selectList + " FROM " + files.render(childLoader, true);
-      RowReader reader = child.runHere(connection -> new RowReader(Jdbc.query(connection, sql)));
+      RowReader reader = child.runHere(connection -> new RowReader(connection, sql));
       return () -> {
         RowBatch batch = child.runHere(_ -> reader.readBatch(ROW_BUFFER_BYTES));
         if (batch.last()) {

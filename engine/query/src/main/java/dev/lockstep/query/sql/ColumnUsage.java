@@ -41,7 +41,7 @@ final class ColumnUsage {
   }
 
   /** Returns the nodes of one SELECT without those of its subqueries. */
-  private static List<ObjectNode> listOwnNodes(JsonNode select) {
+  static List<ObjectNode> listOwnNodes(JsonNode select) {
     return select
         .valueStream()
         .flatMap(child -> Ast.listNodes(child, node -> !Ast.hasType(node, "SELECT_NODE")).stream())
@@ -49,19 +49,19 @@ final class ColumnUsage {
   }
 
   private static boolean hasOwnStar(JsonNode select) {
-    // ORDER BY ALL parses as a star, but refers to the select list.
-    Set<JsonNode> orderByAll = Sets.newIdentityHashSet();
-    select
-        .path("modifiers")
-        .forEach(
-            modifier ->
-                modifier.path("orders").forEach(order -> orderByAll.add(order.path("expression"))));
     return listOwnNodes(select).stream()
         .anyMatch(
             node ->
                 Ast.hasClass(node, "STAR")
                     && Ast.getText(node, "relation_name").isEmpty()
-                    && !(orderByAll.contains(node) && ConditionPushdown.isPlainStar(node)));
+                    && !isOrderByAll(node));
+  }
+
+  /** ORDER BY ALL parses as a star without source text, but refers to the select list. */
+  static boolean isOrderByAll(JsonNode star) {
+    return star.path("columns").asBoolean()
+        && ConditionPushdown.isPlainStar(star)
+        && star.path("query_location_length").asInt() == 0;
   }
 
   /** Returns normalized names, or null if the statement may read any column of {@code table}. */

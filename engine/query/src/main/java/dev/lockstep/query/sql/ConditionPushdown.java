@@ -62,10 +62,10 @@ final class ConditionPushdown {
     Condition condition = parser.parse(join.path("condition"));
     String joinType = Ast.getText(join, "join_type");
     if (Set.of("INNER", "RIGHT", "SEMI").contains(joinType)) {
-      pushIntoRelation(join.path("left"), condition);
+      pushIntoSide(join, "left", condition);
     }
     if (Set.of("INNER", "LEFT", "SEMI", "ANTI").contains(joinType)) {
-      pushIntoRelation(join.path("right"), condition);
+      pushIntoSide(join, "right", condition);
     }
   }
 
@@ -102,23 +102,39 @@ final class ConditionPushdown {
       return;
     }
     if (Set.of("INNER", "LEFT", "SEMI", "ANTI").contains(joinType)) {
-      pushIntoRelation(join.path("left"), condition);
+      pushIntoSide(join, "left", condition);
     }
     if (Set.of("INNER", "RIGHT").contains(joinType) && !refType.equals("ASOF")) {
-      // An unqualified USING column may be the left side's, which can have another type.
-      List<String> shared =
-          Lists.transform(Ast.getTexts(join.path("using_columns")), Identifiers::normalize);
-      pushIntoRelation(
-          join.path("right"),
-          condition.mapColumns(
-              column ->
-                  Optional.of(column)
-                      .filter(
-                          _ ->
-                              !column.qualifier().isEmpty()
-                                  || !(refType.equals("NATURAL")
-                                      || shared.contains(column.name())))));
+      pushIntoSide(join, "right", condition);
     }
+  }
+
+  /** An unqualified name that a USING or NATURAL join shares hides other columns of that name. */
+  private void pushIntoSide(JsonNode join, String side, Condition condition) {
+    List<JsonNode> others =
+        new ArrayList<>(
+            Ast.listNodes(
+                join.path(side.equals("left") ? "right" : "left"),
+                node -> Ast.hasType(node, "JOIN")));
+    if (side.equals("right")) {
+      others.add(join); // The shared column may be the left side's, which can have another type.
+    }
+    pushIntoRelation(
+        join.path(side),
+        condition.mapColumns(
+            column ->
+                Optional.of(column)
+                    .filter(
+                        _ ->
+                            !column.qualifier().isEmpty()
+                                || others.stream()
+                                    .noneMatch(other -> mayShare(other, column.name())))));
+  }
+
+  private static boolean mayShare(JsonNode join, String name) {
+    return Ast.getText(join, "ref_type").equals("NATURAL")
+        || Lists.transform(Ast.getTexts(join.path("using_columns")), Identifiers::normalize)
+            .contains(name);
   }
 
   /** Pushes a condition on the output of a query through its select list. */
@@ -170,7 +186,10 @@ final class ConditionPushdown {
                   Ast.hasClass(node, "STAR")
                       || Ast.hasClass(node, "POSITIONAL_REFERENCE")
                       || Set.of("unnest", "unlist").contains(Ast.getFunctionName(node)));
-      if (expands || (!name.isEmpty() && sources.put(name, source) != null)) {
+      // The name of an unaliased constant, such as NULL, can equal an alias.
+      if (expands
+          || (name.isEmpty() && Ast.hasClass(item, "CONSTANT"))
+          || (!name.isEmpty() && sources.put(name, source) != null)) {
         return _ -> Optional.empty();
       }
     }

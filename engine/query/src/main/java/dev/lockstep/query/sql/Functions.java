@@ -24,6 +24,8 @@ final class Functions {
           "getvariable",
           "in_search_path",
           "index_key",
+          "json_copy_strftime_if_date",
+          "json_copy_strftime_if_timestamp",
           "json_deserialize_sql",
           "json_serialize_plan",
           "json_serialize_sql",

@@ -25,7 +25,7 @@ public final class StatementParser {
   private static final int MIN_TEMPLATE_WEIGHT = 1 << 10;
 
   /** A template, and the literals of one statement that fits it. */
-  public record Parsed(Template template, List<String> literals) {}
+  public record Parsed(String sql, Template template, List<String> literals) {}
 
   /** Keyed by the text without its literals, or by the whole text if they cannot be separated. */
   private final Cache<String, Template> templates =
@@ -55,7 +55,8 @@ public final class StatementParser {
               .compile(generalized.orElse(query));
       templates.put(generalized.isPresent() ? key : sql, template);
     }
-    return new Parsed(template, literals.stream().map(literal -> literal.token().text()).toList());
+    return new Parsed(
+        sql, template, literals.stream().map(literal -> literal.token().text()).toList());
   }
 
   static void checkText(String sql) {

@@ -36,12 +36,16 @@ final class TableReferences {
   private final IdentityHashMap<JsonNode, Cte> ctesByUse = new IdentityHashMap<>();
   private final List<ObjectNode> relations = new ArrayList<>();
   private final IdentityHashMap<JsonNode, TableName> qualifiedNames = new IdentityHashMap<>();
+  private final RowCounts rowCounts = new RowCounts();
   private int cteCount;
 
   TableReferences(ObjectNode query, Slots slots) {
     this.slots = slots;
     rewrite(query, Map.of());
     rewriteQualifiedColumns(query);
+    IdentityHashMap<JsonNode, Integer> scanIndexes = new IdentityHashMap<>();
+    references.forEach(reference -> scanIndexes.put(reference.node(), scanIndexes.size()));
+    rowCounts.rewriteQuery(query, scanIndexes);
   }
 
   List<Reference> getReferences() {
@@ -123,8 +127,12 @@ final class TableReferences {
     }
     int scanIndex = references.size();
     references.add(new Reference(node, dataset, name, describe));
+    RowCounts counts = rowCounts; // The cached template must not retain the syntax tree.
     Ast.replaceWithTable(
-        node, List.of(slots.addIdentifier((_, subqueries) -> subqueries.apply(scanIndex))));
+        node,
+        List.of(
+            slots.addIdentifier(
+                (_, subqueries) -> counts.addMarker(scanIndex, subqueries.apply(scanIndex)))));
   }
 
   /** Rewrites {@code dataset.table.column}, since the table now has only an alias. */

@@ -9,4 +9,8 @@ import java.util.List;
  * @param deterministic whether equal arguments and table contents give an equal result
  */
 public record Template(
-    Fragment body, List<Scan> scans, int parameterCount, boolean deterministic) {}
+    Fragment body,
+    List<Scan> scans,
+    int parameterCount,
+    boolean deterministic,
+    SessionKeywords keywords) {}

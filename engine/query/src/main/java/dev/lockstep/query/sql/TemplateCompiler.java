@@ -29,8 +29,12 @@ final class TemplateCompiler {
     int parameterCount = addParameterSlots(query);
     ShowStatements.rewrite(execution, query);
     boolean deterministic = !Ast.containsNode(query, Functions::isVolatile);
+    SessionKeywords keywords = SessionKeywords.find(query);
     preserveColumnNames(query);
     for (ObjectNode node : Ast.listNodes(query)) {
+      if (StrftimeGuard.appliesTo(node)) {
+        StrftimeGuard.rewriteCall(node);
+      }
       SessionValue.find(node)
           .ifPresent(
               value ->
@@ -52,7 +56,8 @@ final class TemplateCompiler {
                         usage.findColumnNames(table.node()),
                         pushdown.getCondition(table.node())))
             .toList();
-    return new Template(slots.split(formatChecked(query)), scans, parameterCount, deterministic);
+    return new Template(
+        slots.split(formatChecked(query)), scans, parameterCount, deterministic, keywords);
   }
 
   /** Returns the highest parameter number. */
@@ -81,7 +86,8 @@ final class TemplateCompiler {
     for (JsonNode select : Ast.listNodes(query)) {
       for (JsonNode item : select.path("select_list")) {
         boolean expands =
-            Ast.listNodes(item, node -> !node.has("cte_map")).stream()
+            Ast.listNodes(item, node -> !node.has("cte_map") && !RowCounts.isRowCount(node))
+                .stream()
                 .anyMatch(node -> Ast.hasClass(node, "STAR"));
         if (Ast.getText(item, "alias").isEmpty()
             && !expands
@@ -101,6 +107,8 @@ final class TemplateCompiler {
   private static boolean isSubstituted(JsonNode node) {
     return Ast.hasType(node, "BASE_TABLE")
         || Ast.hasClass(node, "PARAMETER")
+        || StrftimeGuard.appliesTo(node)
+        || RowCounts.isRowCount(node)
         || SessionValue.find(node).isPresent();
   }
 

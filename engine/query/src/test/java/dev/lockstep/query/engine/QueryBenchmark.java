@@ -119,7 +119,7 @@ class QueryBenchmark extends EngineTestBase {
           List<List<Object>> expected =
               measure(
                   "0 local tables",
-                  () -> new RowReader(Jdbc.query(local, sql)).readBatch(Long.MAX_VALUE).rows());
+                  () -> new RowReader(local, sql).readBatch(Long.MAX_VALUE).rows());
           for (Map.Entry<String, DuckDbQueryEngine> variant : variants.entrySet()) {
             String text =
                 variant.getKey().contains("no template") ? sql + " -- " + random.nextLong() : sql;

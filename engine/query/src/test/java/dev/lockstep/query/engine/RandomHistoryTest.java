@@ -85,8 +85,7 @@ class RandomHistoryTest extends EngineTestBase {
       throws SQLException {
     String sql = "SELECT k, n::BIGINT, d + 0, s FROM %s WHERE " + predicate + " ORDER BY ALL";
     RowBatch expected =
-        new RowReader(Jdbc.query(model, sql.replace("%s", version.expectedTable())))
-            .readBatch(Long.MAX_VALUE);
+        new RowReader(model, sql.replace("%s", version.expectedTable())).readBatch(Long.MAX_VALUE);
     for (DuckDbQueryEngine reader : readers) {
       QueryResult result =
           reader.execute(
@@ -165,8 +164,7 @@ class RandomHistoryTest extends EngineTestBase {
         "SELECT k, n::%s, d, s FROM t WHERE k %% 5 = %d"
             .formatted(widened ? "BIGINT" : "INTEGER", random.nextInt(5));
     return Stream.concat(
-            new RowReader(Jdbc.query(model, sql))
-                .readBatch(Long.MAX_VALUE).rows().stream().map(List::toArray),
+            new RowReader(model, sql).readBatch(Long.MAX_VALUE).rows().stream().map(List::toArray),
             others.stream())
         .toList();
   }

@@ -163,7 +163,7 @@ class SqlCompatibilityTest extends EngineTestBase {
   }
 
   private void compare(Connection plain, String sql) throws SQLException {
-    RowBatch expected = new RowReader(Jdbc.query(plain, sql)).readBatch(Long.MAX_VALUE);
+    RowBatch expected = new RowReader(plain, sql).readBatch(Long.MAX_VALUE);
     QueryResult result = assertDoesNotThrow(() -> execute(sql), sql);
     assertThat(result.getColumns()).as(sql).isEqualTo(expected.columns());
     assertThat(result.readAllRows()).as(sql).isEqualTo(expected.rows());

@@ -53,7 +53,7 @@ class TpchTest extends EngineTestBase {
   private void compareQueries(Connection plain) throws Exception {
     for (int number = 1; number <= 22; number++) {
       String sql = readQuery(number);
-      RowBatch expected = new RowReader(Jdbc.query(plain, sql)).readBatch(Long.MAX_VALUE);
+      RowBatch expected = new RowReader(plain, sql).readBatch(Long.MAX_VALUE);
       QueryResult result =
           engine.execute(createContext().withDefaultDataset("tpch"), sql, List.of());
       assertThat(result.getColumns()).as(sql).isEqualTo(expected.columns());

@@ -2,7 +2,6 @@ package dev.lockstep.query.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.query.duckdb.RowReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -23,7 +22,7 @@ class FunctionsTest {
         """;
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
       List<List<Object>> functions =
-          new RowReader(Jdbc.query(connection, sql)).readBatch(Long.MAX_VALUE).rows();
+          new RowReader(connection, sql).readBatch(Long.MAX_VALUE).rows();
 
       assertThat(functions).hasSizeGreaterThan(20);
       for (List<Object> function : functions) {
