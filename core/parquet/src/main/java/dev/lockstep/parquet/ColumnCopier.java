@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -59,12 +60,12 @@ public final class ColumnCopier {
   /** {@code converter} maps a value of the closest column type to the type of {@code column}. */
   public ColumnCopier(
       FileChannel file,
-      ParquetFooter footer,
+      List<RowGroup> rowGroups,
       ParquetColumn fileColumn,
       Column column,
       UnaryOperator<Object> converter) {
     this.source = ByteSource.ofFile(file);
-    this.rowGroups = footer.getRowGroups().iterator();
+    this.rowGroups = rowGroups.iterator();
     this.fileColumn = fileColumn;
     this.column = column;
     this.converter = converter;
@@ -154,7 +155,7 @@ public final class ColumnCopier {
 
   private boolean needsNoConversion() {
     TypeKind kind = column.type().kind();
-    return fileColumn.canCastTo(column.type())
+    return fileColumn.canCastTo(column.type()) && !fileColumn.hasLegacyCalendar()
         && switch (fileColumn.getAnnotation()) {
           // Nothing keeps a stored INT32 within the range that a narrower annotation declares.
           case Int(_, boolean signed) -> signed && kind != TypeKind.SMALLINT;

@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import org.brotli.dec.BrotliInputStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.github.luben.zstd.Zstd;
@@ -149,18 +150,37 @@ final class PageReader {
               new SnappyDecompressor().decompress(input, inputOffset, length, output, 0, size);
           case LZ4_RAW ->
               new Lz4Decompressor().decompress(input, inputOffset, length, output, 0, size);
-          case GZIP -> {
-            try (InputStream gzip =
-                new GZIPInputStream(new ByteArrayInputStream(input, inputOffset, length))) {
-              yield gzip.readNBytes(output, 0, size);
-            }
-          }
+case LZ4 -> decompressHadoopLz4(ByteBuffer.wrap(input, inputOffset, length), output);
+case GZIP -> readAndClose(new GZIPInputStream(new ByteArrayInputStream(input, inputOffset, length)), output);
+case BROTLI -> readAndClose(new BrotliInputStream(new ByteArrayInputStream(input, inputOffset, length)), output);
           default ->
               throw new InvalidInputException(
-                  "compression %s is not supported; use ZSTD, SNAPPY, GZIP or LZ4_RAW"
+                  "compression %s is not supported; use ZSTD or SNAPPY"
                       .formatted(chunk.getCodec()));
         };
     checkState(actualSize == size, "a page has %s bytes instead of %s", actualSize, size);
     return ByteBuffer.wrap(output).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+private static int readAndClose(InputStream input, byte[] output) throws IOException {
+    try (input) {
+      int size = input.readNBytes(output, 0, output.length);
+      // Gzip verifies its checksum only at the end of the stream.
+      checkState(input.read() < 0, "a page has more than %s bytes", size);
+      return size;
+    }
+  }
+
+  /** Each frame is its decompressed size, then LZ4 blocks that each follow their compressed size. */
+  private static int decompressHadoopLz4(ByteBuffer input, byte[] output) {
+    int size = 0;
+    while (input.hasRemaining()) {
+      int frameEnd = size + input.getInt();
+      while (size < frameEnd) {
+        ByteBuffer block = PageBytes.readSlice(input, input.getInt());
+        size += new Lz4Decompressor().decompress(block.array(), block.arrayOffset(), block.remaining(), output, size, output.length - size);
+      }
+    }
+    return size;
   }
 }

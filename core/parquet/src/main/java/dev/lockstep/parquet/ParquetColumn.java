@@ -1,5 +1,10 @@
 package dev.lockstep.parquet;
 
+import dev.lockstep.parquet.Annotation.Time;
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.util.Map;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
@@ -30,8 +35,9 @@ public final class ParquetColumn {
   private final int index;
   private final SchemaElement element;
   private final Annotation annotation;
+private final @Nullable LegacyCalendar legacyCalendar;
 
-  ParquetColumn(int index, SchemaElement element) {
+  ParquetColumn(int index, SchemaElement element, Map<String, String> fileProperties) {
     if (!element.isSetType()
         || element.getNum_children() > 0
         || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
@@ -42,16 +48,17 @@ public final class ParquetColumn {
     Annotation found = Annotation.find(element);
     if (found == null) {
       throw new InvalidInputException(
-          "column '%s' has the unsupported Parquet type %s"
+          "column '%s' has the unsupported Parquet type %s; convert it to text"
               .formatted(
                   element.getName(),
                   element.isSetLogicalType()
-                      ? element.getLogicalType()
+                      ? element.getLogicalType().getSetField()
                       : element.getConverted_type()));
     }
     this.index = index;
     this.element = element;
     this.annotation = found;
+this.legacyCalendar = LegacyCalendar.find(fileProperties, found);
   }
 
   public String getName() {
@@ -82,16 +89,24 @@ public final class ParquetColumn {
       case Simple.UUID -> kind == TypeKind.UUID;
       case Simple.DATE -> kind == TypeKind.DATE;
       case Simple.NULL -> true;
+case Simple.FLOAT16 -> false;
+case Time _ -> false;
     };
   }
 
-  /** Returns whether this column has the logical type that Lockstep writes for {@code column}. */
+/** Returns whether this column has the type that Lockstep writes for {@code column}. */
   public boolean hasTypeOf(Column column) {
-    return annotation.equals(Annotation.find(ParquetTypes.createSchemaElement(column)));
+    SchemaElement expected = ParquetTypes.createSchemaElement(column);
+    return annotation.equals(Annotation.find(expected))
+        && (annotation instanceof Decimal || element.getType() == expected.getType());
   }
 
   public boolean hasNanosecondUnit() {
     return annotation instanceof Timestamp timestamp && timestamp.unit() == ChronoUnit.NANOS;
+  }
+
+  boolean hasLegacyCalendar() {
+    return legacyCalendar != null;
   }
 
   private static boolean isTimestamp(TypeKind kind) {
@@ -132,6 +147,12 @@ public final class ParquetColumn {
    * class of the closest column type.
    */
   Object decodeValue(Object stored) {
+    Object value = decodeProleptic(stored);
+    return legacyCalendar == null ? value : legacyCalendar.rebaseValue(value);
+  }
+
+  /** Like {@link #decodeValue}, but assumes the proleptic Gregorian calendar. */
+  Object decodeProleptic(Object stored) {
     return switch (annotation) {
       case Int(_, boolean signed) -> signed ? stored : decodeUnsigned(stored);
       case Decimal(_, int scale) ->
@@ -142,14 +163,16 @@ public final class ParquetColumn {
         Instant instant = Instant.EPOCH.plus((Long) stored, unit);
         yield utc ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
       }
-      case Simple simple -> decodeSimple(simple, stored);
+      case Time(ChronoUnit unit) -> LocalTime.ofNanoOfDay(Duration.of(((Number) stored).longValue(), unit).toNanos());
+case Simple simple -> decodeSimple(simple, stored);
     };
   }
 
   private static Object decodeSimple(Simple annotation, Object stored) {
     return switch (annotation) {
       case BOOLEAN, FLOAT, DOUBLE, BINARY, NULL -> stored;
-      case STRING, JSON -> Utf8.decode((byte[]) stored);
+      case FLOAT16 -> Float.float16ToFloat(ByteBuffer.wrap((byte[]) stored).order(ByteOrder.LITTLE_ENDIAN).getShort());
+case STRING, JSON -> Utf8.decode((byte[]) stored);
       case DATE -> LocalDate.ofEpochDay((Integer) stored);
       case UUID -> {
         ByteBuffer bytes = ByteBuffer.wrap((byte[]) stored);

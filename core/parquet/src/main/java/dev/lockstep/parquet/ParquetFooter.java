@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import java.util.Optional;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.data.ParquetTail;
@@ -33,11 +34,15 @@ public final class ParquetFooter {
 
   private final FileMetaData metadata;
   private final List<ParquetColumn> columns = new ArrayList<>();
+private final Map<String, String> properties = new HashMap<>();
 
   private ParquetFooter(FileMetaData metadata, long bodyLength) {
     this.metadata = metadata;
+if (metadata.isSetKey_value_metadata()) {
+ metadata.getKey_value_metadata().forEach(entry -> properties.put(entry.getKey(), Strings.nullToEmpty(entry.getValue())));
+}
     for (SchemaElement element : Iterables.skip(metadata.getSchema(), 1)) {
-      columns.add(new ParquetColumn(columns.size(), element));
+      columns.add(new ParquetColumn(columns.size(), element, properties));
     }
     checkFooter(!columns.isEmpty(), "it has no columns");
     long rowCount = 0;
@@ -128,7 +133,10 @@ public final class ParquetFooter {
     }
   }
 
-  public long getRowCount() {
+  /** Returns a value of the file's key-value metadata. */
+public Optional<String> findProperty(String key) { return Optional.ofNullable(properties.get(key)); }
+
+public long getRowCount() {
     return metadata.getNum_rows();
   }
 

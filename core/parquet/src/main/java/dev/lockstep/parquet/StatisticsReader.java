@@ -86,7 +86,7 @@ final class StatisticsReader {
       // A truncated string may not be valid UTF-8, but the format requires it to remain a bound.
       return Value.ofBytes(bytes);
     }
-    return switch (column.decodeValue(stored)) {
+    return switch (column.decodeProleptic(stored)) {
       case Instant instant -> toBound(instant, direction);
       case LocalDateTime timestamp -> toBound(timestamp.toInstant(ZoneOffset.UTC), direction);
       case Object value -> Value.of(type, value);

@@ -1,5 +1,8 @@
 package dev.lockstep.staging;
 
+import java.util.stream.IntStream;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Ints;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.schema.Column;
@@ -15,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the column names of one input, in any letter case, against a schema. */
 public final class ColumnMatcher {
+  /** The index of an input column that is not loaded. */
+  public static final int IGNORED = -1;
+
+  /** The name under which pandas stores an index that has none. */
+  public static final String UNNAMED_INDEX = "__index_level_0__";
+
   private static final int MAX_QUOTED_LENGTH = 100;
 
   private final TableSchema schema;
@@ -32,7 +41,7 @@ public final class ColumnMatcher {
   }
 
   /**
-   * Returns the index in the schema of each of {@code names}.
+   * Returns the index in the schema of each of {@code names}, or {@link #IGNORED} for the unnamed index of a pandas DataFrame.
    *
    * @throws InvalidInputException if a name is unknown or repeated
    */
@@ -42,8 +51,8 @@ public final class ColumnMatcher {
     for (int i = 0; i < indexes.length; i++) {
       String name = names.get(i);
       Integer index = findIndex(name);
-      if (index == null) {
-        throw new InvalidInputException(
+      if (index == null && name.equals(UNNAMED_INDEX)) { indexes[i] = IGNORED; continue; }
+if (index == null) { throw new InvalidInputException(
             "the table has no column '%s'; its columns are %s"
                 .formatted(
                     Ascii.truncate(name, MAX_QUOTED_LENGTH, "..."),
@@ -55,15 +64,21 @@ public final class ColumnMatcher {
       matched.set(index);
       indexes[i] = index;
     }
-    return indexes;
+    int omittedIndex = matched.nextClearBit(0);
+    if (omittedIndex < schema.columns().size() && Ints.contains(indexes, IGNORED)) {
+      throw new InvalidInputException("the file has an unnamed column, such as a pandas index, which may hold the values of the omitted column '%s'; name it, or write the file with index=False".formatted(schema.columns().get(omittedIndex).name()));
+    }
+    return indexes; }
+
+/** Like {@link #matchColumns}, but returns the columns, each under the index of its name in {@code names}. */
+  public ImmutableMap<Integer, Column> getColumns(List<String> names) {
+    int[] indexes = matchColumns(names);
+    return IntStream.range(0, indexes.length).filter(i -> indexes[i] != IGNORED).boxed()
+        .collect(ImmutableMap.toImmutableMap(i -> i, i -> schema.columns().get(indexes[i])));
   }
 
-  /** Like {@link #matchColumns}, but returns the columns instead of their indexes. */
-  public List<Column> getColumns(List<String> names) {
-    return Arrays.stream(matchColumns(names)).mapToObj(schema.columns()::get).toList();
-  }
-
-  private @Nullable Integer findIndex(String name) {
+  /** Returns the index in the schema of the column that {@code name} matches. */
+  public @Nullable Integer findIndex(String name) {
     Integer index = indexesByName.get(Identifiers.normalize(name));
     if (index != null) {
       return index;

@@ -62,13 +62,14 @@ public final class Stager {
   private final Path scratchDirectory;
   private final RandomGenerator random;
   private final DataPack pack;
+private final int maxPackBytes;
   private final Map<FileLocation, byte[]> packedFiles = new LinkedHashMap<>();
   private boolean finished;
 
   /** Creates the stager that writes the attempt's data pack. */
   public Stager(
       ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random) {
-    this(store, prefix, scratchDirectory, random, prefix.getDataPackKey());
+    this(store, prefix, scratchDirectory, random, prefix.getDataPackKey(), MAX_PACK_BYTES);
   }
 
   private Stager(
@@ -76,12 +77,13 @@ public final class Stager {
       StagingPrefix prefix,
       Path scratchDirectory,
       RandomGenerator random,
-      String packKey) {
+      String packKey, int maxPackBytes) {
     this.store = store;
     this.prefix = prefix;
     this.scratchDirectory = scratchDirectory;
     this.random = random;
     this.pack = new DataPack(packKey);
+this.maxPackBytes = maxPackBytes;
   }
 
   /**
@@ -90,8 +92,10 @@ public final class Stager {
    */
   public static Stager createPartial(
       ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random) {
-    return new Stager(store, prefix, scratchDirectory, random, prefix.generatePackKey(random));
-  }
+    return new Stager(store, prefix, scratchDirectory, random, prefix.generatePackKey(random), MAX_PACK_BYTES); }
+
+/** Returns a stager for the same attempt that gives each file its own object, and needs no {@link #finish}. */
+public Stager withoutPacking() { return new Stager(store, prefix, scratchDirectory, random, pack.getObjectKey(), /* maxPackBytes= */ 0); }
 
   /**
    * Encodes all rows of {@code source}, in memory that does not depend on their number.
@@ -150,7 +154,8 @@ public final class Stager {
     }
   }
 
-  private Path createScratchFile() throws IOException {
+  /** Creates an empty file, which the caller deletes. */
+public Path createScratchFile() throws IOException {
     return Files.createTempFile(scratchDirectory, "lockstep-staging-", ".parquet");
   }
 
@@ -281,7 +286,7 @@ public final class Stager {
     synchronized (this) {
       checkState(!finished, "pack %s is already finished", pack.getObjectKey());
       if (content.length <= ParquetTail.MAX_WHOLE_FILE_BYTES
-          && pack.getSize() + content.length <= MAX_PACK_BYTES) {
+          && pack.getSize() + content.length <= maxPackBytes) {
         FileLocation location = pack.addFile(content);
         packedFiles.put(location, content);
         return location;

@@ -68,7 +68,7 @@ class CsvReaderTest {
         Arguments.of(
             "id,name\n1,\"a\nb\"\n\nx,c\n", "line 5: column 'id': 'x' is not a valid BIGINT"),
         Arguments.of("id,name\n1,a,b\n", "line 2: field 3 has no column name"),
-        Arguments.of(",id,name\n0,1,a\n", "line 2: field 1 has no column name"),
+        Arguments.of(",id,name\n0,1,a\n", "line 2: the file has an unnamed column"),
         Arguments.of("id,name\n1\n", "line 2: the row has 1 fields"),
         Arguments.of("id,name\n1,a\nid,name\n", "line 3: the header occurs again"),
         Arguments.of("id,name\n1,\"a\n2,b\n", "line 2: malformed CSV"),

@@ -30,7 +30,10 @@ final class BulkParquetLoader {
 
   private BulkParquetLoader() {}
 
-  /** Has the result of {@link Stager#stageRows}: later files replace rows of earlier ones. */
+  /** DuckDB reserves one column name. */
+static boolean canLoad(LocalParquet input) { return input.columnNames().values().stream().noneMatch("file_row_number"::equalsIgnoreCase); }
+
+/** Has the result of {@link Stager#stageRows}: later files replace rows of earlier ones. */
   static List<StagedFile> stageFile(Workspace workspace, BoundTable table, LocalParquet input) {
     TableSchema schema = table.schema();
     try (InternalSession session = workspace.openFileSession(TIMEOUT);

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class OperationExecutor {
   private final Workspace workspace;
   private final RowLoader rowLoader;
+private final ImportLoader importLoader;
   private final DmlExecutor dmlExecutor;
   private final DdlExecutor ddlExecutor;
   private final TableRestorer restorer;
@@ -37,7 +38,8 @@ final class OperationExecutor {
     RandomGenerator random = dependencies.config().scheduler().getRandom();
     this.workspace = workspace;
     this.rowLoader = new RowLoader(dependencies, workspace, clientAttemptId);
-    this.dmlExecutor = new DmlExecutor(workspace);
+    this.importLoader = new ImportLoader(dependencies, workspace);
+this.dmlExecutor = new DmlExecutor(workspace);
     this.ddlExecutor = new DdlExecutor(workspace, random);
     this.restorer = new TableRestorer(workspace, ddlExecutor, dependencies.resolver());
   }
@@ -56,7 +58,7 @@ final class OperationExecutor {
           dmlExecutor.deleteWhere(name, SqlFragment.parse(where));
       case Operation.Import(var name, var uris) -> {
         BoundTable table = workspace.resolveWritableTable(name);
-        yield addFiles(table.toTarget(), rowLoader.describeImports(table, uris));
+        yield addFiles(table.toTarget(), importLoader.loadFiles(table, uris));
       }
       case Operation.Restore(var names, long version) -> {
         restorer.restoreTables(names, version);

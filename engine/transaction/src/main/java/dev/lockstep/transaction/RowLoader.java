@@ -8,7 +8,7 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.staging.ImportedFiles;
+
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
@@ -27,8 +27,7 @@ import org.slf4j.LoggerFactory;
 final class RowLoader {
   private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
 
-  private static final int MAX_IMPORT_COUNT = 10_000;
-  private static final int IMPORT_CONCURRENCY = 64;
+  
 
   private final Dependencies dependencies;
   private final Workspace workspace;
@@ -54,7 +53,7 @@ final class RowLoader {
     // Without keys to deduplicate, the stager's columnar path is faster than DuckDB.
     Optional<LocalParquet> parquet =
         table.schema().hasPrimaryKey() ? source.findLocalParquet(table.schema()) : Optional.empty();
-    if (parquet.isPresent()) {
+    if (parquet.isPresent() && BulkParquetLoader.canLoad(parquet.get())) {
       try {
         return BulkParquetLoader.stageFile(workspace, table, parquet.get());
       } catch (LockstepException e) {
@@ -100,47 +99,4 @@ final class RowLoader {
     }
   }
 
-  List<StagedFile> describeImports(BoundTable table, List<String> uris) {
-    if (uris.size() > MAX_IMPORT_COUNT) {
-      throw new LockstepException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "an import of %d files exceeds the limit of %d".formatted(uris.size(), MAX_IMPORT_COUNT));
-    }
-    Set<String> seenUris = new HashSet<>();
-    for (String uri : uris) {
-      checkImportAllowed(uri);
-      if (!seenUris.add(uri)) {
-        throw new LockstepException(
-            ErrorCode.INVALID_REQUEST, "'%s' is listed twice".formatted(uri));
-      }
-    }
-    List<StagedFile> files = new ArrayList<>();
-    for (List<String> batch : Lists.partition(uris, IMPORT_CONCURRENCY)) {
-      files.addAll(
-          dependencies
-              .config()
-              .scheduler()
-              .mapConcurrently(
-                  batch,
-                  uri ->
-                      new StagedFile(
-                          ImportedFiles.describeFile(dependencies.store(), uri, table.schema()),
-                          Optional.empty())));
-    }
-    return files;
-  }
-
-  private void checkImportAllowed(String uri) {
-    // Some S3 gateways resolve dot segments, which would lead out of an allowed prefix.
-    boolean isAllowed =
-        Splitter.on('/').splitToStream(uri).noneMatch(Set.of(".", "..")::contains)
-            && dependencies.config().importPrefixes().stream()
-                .anyMatch(prefix -> uri.startsWith(prefix.endsWith("/") ? prefix : prefix + "/"));
-    if (!isAllowed) {
-      throw new LockstepException(
-          ErrorCode.PERMISSION_DENIED,
-          "cannot import '%s': it is not under an import prefix that the operator has allowed"
-              .formatted(uri));
-    }
-  }
 }

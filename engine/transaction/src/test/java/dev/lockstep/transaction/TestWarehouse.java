@@ -99,8 +99,7 @@ public final class TestWarehouse implements AutoCloseable {
     objects.overwriteObject(uri, content);
   }
 
-  public DatasetCompactor createCompactor() {
-    MaintenanceContext context =
+  public MaintenanceContext createMaintenanceContext() { return 
         new MaintenanceContext(
             catalog,
             store,
@@ -110,8 +109,9 @@ public final class TestWarehouse implements AutoCloseable {
             retention,
             resolver,
             SystemScheduler.INSTANCE);
-    return new DatasetCompactor(
-        context, engine, directory, MaintenanceDuties.ALL, new MaintenanceMetrics());
+    }
+
+public DatasetCompactor createCompactor() { return new DatasetCompactor(createMaintenanceContext(), engine, directory, MaintenanceDuties.ALL, new MaintenanceMetrics());
   }
 
   public CountingObjectStore getStore() {

@@ -1,5 +1,8 @@
 package dev.lockstep.format.data;
 
+import java.nio.file.Path;
+import com.google.common.math.IntMath;
+import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -16,7 +19,7 @@ import java.util.zip.CRC32C;
  *
  * <p>The checksums sit between the last column chunk and the footer. Parquet readers follow
  * absolute offsets and never see them, so the file stays valid Parquet, and one GET returns all
- * that a verified ranged read needs. Imported files have a footer only.
+ * that a verified ranged read needs. The tail of an imported file is only its footer, and its block checksums are in its {@link FileLocation}.
  */
 public final class ParquetTail {
   /** Files up to this size are read whole and have no tail. */
@@ -27,7 +30,14 @@ public final class ParquetTail {
   /** The footer length and the magic number that end every Parquet file. */
   public static final int FOOTER_SUFFIX_BYTES = 8;
 
+  /** The blocks of an imported file grow with its size, so that its manifest entry stays small. */
+  private static final int TARGET_IMPORTED_BLOCK_COUNT = 128;
+
+  /** Every block size divides this. */
+  public static final int MAX_BLOCK_BYTES = 4 << 20;
+
   private final FileLocation location;
+  private final int blockBytes;
   private final ByteBuffer blockChecksums;
   private final ByteBuffer footer;
 
@@ -35,6 +45,35 @@ public final class ParquetTail {
     this.location = location;
     this.blockChecksums = blockChecksums;
     this.footer = footer;
+    this.blockBytes = requireNonNull(location.tail()).blockChecksums().isEmpty() ? BLOCK_BYTES : getImportedBlockBytes(getBodyLength());
+  }
+
+  private static int getImportedBlockBytes(long bodyLength) {
+    return IntMath.ceilingPowerOfTwo(Math.clamp(Math.ceilDiv(bodyLength, TARGET_IMPORTED_BLOCK_COUNT), BLOCK_BYTES, MAX_BLOCK_BYTES));
+  }
+
+  /** Returns the location of the foreign object at {@code uri}, given a local {@code copy} of it. */
+  public static FileLocation describeImport(Path copy, String uri) throws IOException {
+    try (RandomAccessFile input = new RandomAccessFile(copy.toFile(), "r")) {
+      byte[] tail = new byte[readFooterLength(input)];
+      long bodyLength = input.length() - tail.length;
+      byte[] block = new byte[getImportedBlockBytes(bodyLength)];
+      ByteBuffer checksums = ByteBuffer.allocate(Math.toIntExact(Math.ceilDiv(bodyLength, block.length) * Integer.BYTES));
+      input.seek(0);
+      for (long offset = 0; offset < bodyLength; offset += block.length) {
+        int length = (int) Math.min(block.length, bodyLength - offset);
+        input.readFully(block, 0, length);
+        checksums.putInt(Checksums.compute(ByteBuffer.wrap(block, 0, length)));
+      }
+      input.readFully(tail);
+      return new FileLocation(uri, 0, input.length(), 0,
+          new FileLocation.Tail(tail.length, Checksums.compute(tail), ByteString.copyFrom(checksums.flip())));
+    }
+  }
+
+  private static int readFooterLength(RandomAccessFile file) throws IOException {
+    file.seek(file.length() - FOOTER_SUFFIX_BYTES);
+    return Integer.reverseBytes(file.readInt()) + FOOTER_SUFFIX_BYTES;
   }
 
   /**
@@ -47,8 +86,7 @@ public final class ParquetTail {
       return new FileLocation(objectKey, 0, content.length, file.checksum(), null);
     }
     try (RandomAccessFile output = new RandomAccessFile(file.path().toFile(), "rw")) {
-      output.seek(output.length() - FOOTER_SUFFIX_BYTES);
-      int footerLength = Integer.reverseBytes(output.readInt()) + FOOTER_SUFFIX_BYTES;
+      int footerLength = readFooterLength(output);
       long bodyLength = output.length() - footerLength;
       int blockCount = Math.toIntExact(Math.ceilDiv(bodyLength, BLOCK_BYTES));
       ByteBuffer tail = ByteBuffer.allocate(blockCount * Integer.BYTES + footerLength);
@@ -87,8 +125,8 @@ public final class ParquetTail {
     Checksums.verify(tail, requireNonNull(location.tail()).checksum(), "the tail of " + location);
     int footerLength = Integer.reverseBytes(tail.getInt(bytes.length - FOOTER_SUFFIX_BYTES));
     int footerOffset = bytes.length - FOOTER_SUFFIX_BYTES - footerLength;
-    return new ParquetTail(
-        location, tail.slice(0, footerOffset), tail.slice(footerOffset, footerLength));
+    ByteBuffer blockChecksums = location.isImported() ? location.tail().blockChecksums().asReadOnlyByteBuffer().slice() : tail.slice(0, footerOffset);
+    return new ParquetTail(location, blockChecksums, tail.slice(footerOffset, footerLength));
   }
 
   /** Returns the Thrift-encoded {@code FileMetaData}. */
@@ -103,27 +141,25 @@ public final class ParquetTail {
 
   /** Rounds the start of a read down to a block boundary. */
   public long alignStart(long offset) {
-    return offset - offset % BLOCK_BYTES;
+    return offset - offset % blockBytes;
   }
 
   /** Rounds the end of a read up to a block boundary or the end of the body. */
   public long alignEnd(long endOffset) {
-    return Math.min(getBodyLength(), Math.ceilDiv(endOffset, BLOCK_BYTES) * BLOCK_BYTES);
+    return Math.min(getBodyLength(), Math.ceilDiv(endOffset, blockBytes) * blockBytes);
   }
 
   /**
-   * Verifies an aligned range of the body that starts at {@code offset}. Imported files have
-   * nothing to verify.
+   * Verifies an aligned range of the body that starts at {@code offset}. Files that were imported in format version 1 have no block checksums.
    */
   public void verifyBlocks(long offset, ByteBuffer bytes) {
-    if (location.isImported()) {
-      return;
+    if (location.isImported() && !blockChecksums.hasRemaining()) { return;
     }
     checkArgument(offset == alignStart(offset), "offset=%s is not at a block boundary", offset);
-    for (int start = 0; start < bytes.remaining(); start += BLOCK_BYTES) {
-      int blockIndex = Math.toIntExact((offset + start) / BLOCK_BYTES);
+    for (int start = 0; start < bytes.remaining(); start += blockBytes) {
+      int blockIndex = Math.toIntExact((offset + start) / blockBytes);
       Checksums.verify(
-          bytes.slice(bytes.position() + start, Math.min(BLOCK_BYTES, bytes.remaining() - start)),
+          bytes.slice(bytes.position() + start, Math.min(blockBytes, bytes.remaining() - start)),
           blockChecksums.getInt(blockIndex * Integer.BYTES),
           location);
     }

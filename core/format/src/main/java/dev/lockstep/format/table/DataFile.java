@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param schemaId the schema under which the file was written, which fixes its column types
  * @param columnIds the columns that the file holds; every other column reads as NULL
  * @param importedNames for an imported file, its own name for each of {@code columnIds}; else empty
+ * @param sourceUri for a file that an import converted, the URI of the original; else empty
  */
 public record DataFile(
     FileLocation location,
@@ -22,7 +23,7 @@ public record DataFile(
     int schemaId,
     List<Integer> columnIds,
     List<String> importedNames,
-    Bounds bounds) {
+    Bounds bounds, String sourceUri) {
   public DataFile {
     columnIds = List.copyOf(columnIds);
     importedNames = List.copyOf(importedNames);
@@ -32,6 +33,19 @@ public record DataFile(
         "importedNames=%s does not match columnIds=%s",
         importedNames,
         columnIds);
+  }
+
+  public DataFile(FileLocation location, long rowCount, int schemaId, List<Integer> columnIds, List<String> importedNames, Bounds bounds) {
+    this(location, rowCount, schemaId, columnIds, importedNames, bounds, "");
+  }
+
+  public DataFile withSourceUri(String uri) {
+    return new DataFile(location, rowCount, schemaId, columnIds, importedNames, bounds, uri);
+  }
+
+  /** Returns the URI from which the rows were imported, whether in place or by conversion. */
+  public Optional<String> findImportUri() {
+    return location.isImported() ? Optional.of(location.objectKey()) : Optional.of(sourceUri).filter(uri -> !uri.isEmpty());
   }
 
   /** Returns the name of a column inside the file, or empty if the file lacks the column. */
@@ -65,11 +79,11 @@ public record DataFile(
             .setRowCount(rowCount)
             .setSchemaId(schemaId)
             .addAllColumnIds(columnIds)
-            .addAllImportedNames(importedNames)
+            .addAllImportedNames(importedNames).setSourceUri(sourceUri)
             .addAllBounds(bounds.toProto());
     FileLocation.Tail tail = location.tail();
     if (tail != null) {
-      proto.setTailLength(tail.length()).setTailChecksum(tail.checksum());
+      proto.setTailLength(tail.length()).setTailChecksum(tail.checksum()).setBlockChecksums(tail.blockChecksums());
     }
     return proto.build();
   }
@@ -78,7 +92,7 @@ public record DataFile(
     FileLocation.Tail tail =
         proto.getTailLength() == 0
             ? null
-            : new FileLocation.Tail(proto.getTailLength(), proto.getTailChecksum());
+            : new FileLocation.Tail(proto.getTailLength(), proto.getTailChecksum(), proto.getBlockChecksums());
     return new DataFile(
         new FileLocation(
             proto.getObjectKey(), proto.getOffset(), proto.getLength(), proto.getChecksum(), tail),
@@ -86,6 +100,6 @@ public record DataFile(
         proto.getSchemaId(),
         proto.getColumnIdsList(),
         proto.getImportedNamesList(),
-        Bounds.fromProto(proto.getBoundsList()));
+        Bounds.fromProto(proto.getBoundsList()), proto.getSourceUri());
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
  * Totals and extremes of a set of entries. A minimum over no entry is {@link Long#MAX_VALUE}.
  *
  * @param rowCount rows in data files, before deletes and deduplication
- * @param minFileBytes the size of the smallest data file that Lockstep owns
+ * @param minFileBytes the size of the smallest data file that no import added
  * @param minRowSequence the lowest sequence of a data file
  * @param oldestPackedVersion the lowest {@code objectVersion} of a file inside a data pack
  */
@@ -41,7 +41,7 @@ public record EntrySummary(
     if (entry.isDelete()) {
       return new EntrySummary(1, 1, 0, location.length(), NONE, NONE, packedVersion, bounds);
     }
-    long ownedBytes = location.isImported() ? NONE : location.length();
+    long ownedBytes = file.findImportUri().isPresent() ? NONE : location.length();
     return new EntrySummary(
         1,
         0,

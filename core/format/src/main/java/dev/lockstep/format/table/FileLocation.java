@@ -1,5 +1,6 @@
 package dev.lockstep.format.table;
 
+import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.format.data.StagingPrefix;
@@ -16,8 +17,15 @@ public record FileLocation(
     String objectKey, long offset, long length, int checksum, @Nullable Tail tail) {
   /**
    * The last {@code length} bytes of a file: its block checksums, if any, and its Parquet footer.
+   *
+   * @param blockChecksums those of an imported file, which cannot hold them itself; empty for any other
+   *     file, and for a file that was imported in format version 1
    */
-  public record Tail(int length, int checksum) {}
+  public record Tail(int length, int checksum, ByteString blockChecksums) {
+    public Tail(int length, int checksum) {
+      this(length, checksum, ByteString.EMPTY);
+    }
+  }
 
   public FileLocation {
     checkArgument(offset >= 0 && length > 0, "invalid range: offset=%s, length=%s", offset, length);

@@ -42,6 +42,7 @@ public final class ArrowColumnReader implements ColumnReader {
   }
 
   private final List<Column> columns;
+private final List<Integer> vectorIndexes;
   private final ValueConverter converter;
   private final Batches laterBatches;
   private @Nullable ArrowCursor batch;
@@ -51,7 +52,9 @@ public final class ArrowColumnReader implements ColumnReader {
 
   public ArrowColumnReader(
       ArrowCursor firstBatch, Batches laterBatches, TableSchema schema, InputOptions options) {
-    this.columns = new ColumnMatcher(schema).getColumns(firstBatch.getNames());
+    var columnsByIndex = new ColumnMatcher(schema).getColumns(firstBatch.getNames());
+this.columns = columnsByIndex.values().asList();
+this.vectorIndexes = columnsByIndex.keySet().asList();
     this.converter = new ValueConverter(options);
     this.laterBatches = laterBatches;
     this.batch = firstBatch;
@@ -81,13 +84,14 @@ public final class ArrowColumnReader implements ColumnReader {
   }
 
   private void copyVector(ArrowCursor source, int columnIndex, ColumnBuffer target) {
-    FieldVector vector = source.getVector(columnIndex);
+    int vectorIndex = vectorIndexes.get(columnIndex);
+FieldVector vector = source.getVector(vectorIndex);
     IntConsumer directCopier = findDirectCopier(vector, target);
     boolean hasNulls = vector.getNullCount() > 0;
     int row = copiedCounts[columnIndex];
     for (; row < source.getRowCount() && target.getWritableRowCount() > 0; row++) {
       if (directCopier == null) {
-        Object value = source.decodeValue(columnIndex, row);
+        Object value = source.decodeValue(vectorIndex, row);
         target.addObject(value == null ? null : converter.convertValue(value, target.getColumn()));
       } else if (hasNulls && vector.isNull(row)) {
         target.addNulls(1);

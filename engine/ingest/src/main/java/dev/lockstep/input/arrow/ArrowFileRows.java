@@ -1,5 +1,11 @@
 package dev.lockstep.input.arrow;
 
+import dev.lockstep.input.reader.PandasIndex;
+import dev.lockstep.staging.ColumnMatcher;
+import dev.lockstep.input.reader.ImpliedColumn;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.List;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
@@ -24,19 +30,44 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
 
   @Override
   public RowReader openReader(TableSchema schema) {
-    return new NamedRowReader(schema, options) {
-      private final ArrowStream stream = register(new ArrowStream(file));
+return new FileReader(schema);
+  }
 
-      @Override
-      protected @Nullable NamedRow readNamedRow() throws IOException {
-        return stream.readRow();
-      }
+  private final class FileReader extends NamedRowReader {
+    private final ArrowStream stream = register(new ArrowStream(file));
+    private boolean isStarted;
 
-      @Override
-      public String describePosition() {
-        return stream.describePosition();
+    FileReader(TableSchema schema) { super(schema, options); }
+
+    @Override
+    protected @Nullable NamedRow readNamedRow() throws IOException {
+      NamedRow row = stream.readRow();
+      if (!isStarted) {
+        isStarted = true;
+        addImpliedColumns(listImpliedColumns(stream));
       }
-    };
+      return row;
+    }
+
+    @Override
+    public String describePosition() { return stream.describePosition(); }
+  }
+
+  private List<ImpliedColumn> listImpliedColumns(ArrowStream stream) throws IOException {
+    Supplier<Long> rowCount = Suppliers.memoize(this::countRows);
+    return file.listImpliedColumns(stream.findPandasIndex().map(index -> index.toColumn(rowCount::get)));
+  }
+
+  private long countRows() {
+    try (ArrowStream stream = new ArrowStream(file)) {
+      long rowCount = 0;
+      for (ArrowCursor batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
+        rowCount += batch.getRowCount();
+      }
+      return rowCount;
+    } catch (IOException e) {
+      throw InputFailures.describeFailure(e);
+    }
   }
 
   @Override
@@ -48,7 +79,7 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
     ColumnReader reader = null;
     try {
       ArrowCursor firstBatch = stream.readBatch();
-      if (firstBatch != null && !firstBatch.getNames().isEmpty()) {
+      if (firstBatch != null && !firstBatch.getNames().isEmpty() && ImpliedColumn.selectOmitted(listImpliedColumns(stream), firstBatch.getNames(), new ColumnMatcher(schema)).isEmpty()) {
         reader = new ArrowColumnReader(firstBatch, stream, schema, options);
       }
       return Optional.ofNullable(reader);
@@ -64,13 +95,15 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
   public void updateFingerprint(Hasher hasher) {
     RowFingerprint fingerprint = new RowFingerprint(hasher);
     ArrowStream stream = new ArrowStream(file);
-    try (stream) {
-      stream.addBatches(fingerprint);
+    Optional<PandasIndex> index;
+try (stream) { stream.addBatches(fingerprint); index = stream.findPandasIndex();
     } catch (InvalidInputException e) {
       throw e.withPosition(stream.describePosition());
     } catch (IOException e) {
       throw InputFailures.describeFailure(e).withPosition(stream.describePosition());
     }
     fingerprint.finish();
+index.ifPresent(range -> hasher.putUnencodedChars(range.name()).putLong(range.start()).putLong(range.step()));
+file.hashPartitionValues(hasher);
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.input.arrow;
 
+import dev.lockstep.input.reader.PandasIndex;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.LockstepException;
@@ -67,7 +69,12 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
         });
   }
 
-  /** Adds all remaining batches to {@code fingerprint}. */
+  /** Valid after the first read. */
+Optional<PandasIndex> findPandasIndex() throws IOException {
+  return Optional.ofNullable(requireNonNull(reader).getVectorSchemaRoot().getSchema().getCustomMetadata().get(PandasIndex.METADATA_KEY)).flatMap(PandasIndex::parse);
+}
+
+/** Adds all remaining batches to {@code fingerprint}. */
   void addBatches(RowFingerprint fingerprint) throws IOException {
     translateErrors(
         () -> {

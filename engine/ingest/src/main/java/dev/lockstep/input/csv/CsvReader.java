@@ -1,5 +1,7 @@
 package dev.lockstep.input.csv;
 
+import dev.lockstep.staging.ColumnMatcher;
+import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
@@ -18,7 +20,7 @@ final class CsvReader extends ConvertingReader {
   private final InputOptions options;
   private @Nullable CsvRecords records;
   private List<String> names = List.of();
-  private int[] columnIndexes = new int[0];
+  private int columnCount;
   private long lineNumber = 1;
 
   /** In a file of one column: the NULLs, and the record after them, that are not yet returned. */
@@ -30,6 +32,7 @@ final class CsvReader extends ConvertingReader {
     super(schema, options);
     this.file = file;
     this.options = options;
+addImpliedColumns(file.getPartitionColumns());
   }
 
   @Override
@@ -46,18 +49,18 @@ final class CsvReader extends ConvertingReader {
     lineNumber = records.getLineNumber() - pendingNullCount;
     if (pendingNullCount > 0) {
       pendingNullCount--;
-      return convertRow(columnIndexes, new Object[1]);
+      return convertRow( new Object[1]);
     }
     @Nullable String[] fields = pendingFields;
     pendingFields = null;
-    return convertRow(columnIndexes, selectValues(fields));
+    return convertRow( selectValues(fields));
   }
 
   private CsvRecords openRecords() throws IOException {
     CsvHeader header = CsvHeader.find(file, options, getMatcher());
     lineNumber = header.lineNumber();
     names = header.names();
-    columnIndexes = getMatcher().matchColumns(header.getColumnNames());
+    matchHeader();
     setOptions(options.withDelimiter(header.delimiter()));
     CsvRecords opened =
         register(new CsvRecords(file, options.encoding(), header.delimiter(), header.isPadded()));
@@ -65,6 +68,12 @@ final class CsvReader extends ConvertingReader {
       opened.readRecord();
     }
     return opened;
+  }
+
+  private void matchHeader() {
+    List<String> columnNames = names.stream().filter(name -> !name.isEmpty()).toList();
+    columnCount = columnNames.size();
+    setColumnNames(columnNames);
   }
 
   /** Skips blank rows. With a single column, those that precede another row stand for NULL. */
@@ -94,14 +103,21 @@ final class CsvReader extends ConvertingReader {
   }
 
   private @Nullable Object[] selectValues(@Nullable String[] fields) {
-    @Nullable Object[] values = new Object[columnIndexes.length];
+    // pandas writes its index as a first column without a name.
+    if (names.getFirst().isEmpty() && !CsvRecords.isBlank(fields[0])) {
+      names = new ArrayList<>(names);
+      names.set(0, ColumnMatcher.UNNAMED_INDEX);
+      matchHeader();
+    }
+    @Nullable Object[] values = new Object[columnCount];
     int valueCount = 0;
-    boolean repeatsHeader = columnIndexes.length > 1;
+    boolean repeatsHeader = columnCount > 1;
     for (int i = 0; i < fields.length; i++) {
       String field = fields[i];
       if (i < names.size() && !names.get(i).isEmpty()) {
-        repeatsHeader = repeatsHeader && field != null && isSameName(field, names.get(i));
-        values[valueCount] = isNull(field, getColumn(columnIndexes[valueCount])) ? null : field;
+        Column column = findColumn(valueCount);
+if (column != null) {
+repeatsHeader = repeatsHeader && field != null && isSameName(field, names.get(i)); values[valueCount] = isNull(field, column) ? null : field; }
         valueCount++;
       } else if (!CsvRecords.isBlank(field)) {
         throw new InvalidInputException(

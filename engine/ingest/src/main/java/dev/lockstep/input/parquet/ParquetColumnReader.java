@@ -1,5 +1,11 @@
 package dev.lockstep.input.parquet;
 
+import dev.lockstep.parquet.ParquetColumn;
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.input.reader.ImpliedColumn;
+import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
+import java.util.Objects;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
@@ -21,21 +27,47 @@ import java.util.stream.IntStream;
 final class ParquetColumnReader implements ColumnReader {
   private final List<Column> columns;
   private final FileChannel channel;
-  private final List<ColumnCopier> copiers = new ArrayList<>();
+private final List<Consumer<ColumnBuffer>> copiers = new ArrayList<>();
 
-  ParquetColumnReader(Path file, ParquetFooter footer, TableSchema schema, InputOptions options)
-      throws IOException {
-    this.columns = new ColumnMatcher(schema).getColumns(footer.getColumnNames());
-    this.channel = FileChannel.open(file);
-    ValueConverter converter = new ValueConverter(options);
-    for (Column column : columns) {
-      copiers.add(
-          new ColumnCopier(
-              channel,
-              footer,
-              footer.getColumns().get(copiers.size()),
-              column,
-              value -> converter.convertValue(value, column)));
+  ParquetColumnReader(InputFile file, ParquetFooter footer, TableSchema schema, InputOptions options) throws IOException {
+    ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
+    this.columns = mapping.columns().values().asList();
+    this.channel = FileChannel.open(file.path());
+    ValueConverter valueConverter = new ValueConverter(options);
+    List<ParquetColumn> stored = footer.getColumns();
+    for (int index : mapping.columns().keySet()) {
+      Column column = columns.get(copiers.size());
+      UnaryOperator<Object> converter = value -> valueConverter.convertValue(value, column);
+      copiers.add(index < stored.size()
+          ? new ColumnCopier(channel, footer.getRowGroups(), stored.get(index), column, converter)::fillBuffer
+          : new ImpliedCopier(mapping.impliedColumns().get(index - stored.size()), footer.getRowCount(), converter)::fillBuffer);
+    }
+  }
+
+  /** Converts a value only if it differs from that of the previous row. */
+  private static final class ImpliedCopier {
+    private final ImpliedColumn column;
+    private final long rowCount;
+    private final UnaryOperator<Object> converter;
+    private long rowIndex;
+
+    ImpliedCopier(ImpliedColumn column, long rowCount, UnaryOperator<Object> converter) {
+      this.column = column;
+      this.rowCount = rowCount;
+      this.converter = converter;
+    }
+
+    void fillBuffer(ColumnBuffer target) {
+      Object previous = null;
+      Object converted = null;
+      while (rowIndex < rowCount && target.getWritableRowCount() > 0) {
+        Object value = column.values().apply(rowIndex++);
+        if (!Objects.equals(value, previous)) {
+          converted = value == null ? null : converter.apply(value);
+          previous = value;
+        }
+        target.addObject(converted);
+      }
     }
   }
 
@@ -48,7 +80,7 @@ final class ParquetColumnReader implements ColumnReader {
   public void fillBuffers(List<ColumnBuffer> buffers) {
     ColumnTasks.runAll(
         IntStream.range(0, copiers.size()).parallel(),
-        index -> copiers.get(index).fillBuffer(buffers.get(index)));
+        index -> copiers.get(index).accept(buffers.get(index)));
   }
 
   @Override

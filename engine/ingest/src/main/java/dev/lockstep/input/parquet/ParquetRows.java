@@ -1,5 +1,12 @@
 package dev.lockstep.input.parquet;
 
+import dev.lockstep.parquet.ColumnInspector;
+import dev.lockstep.input.reader.ColumnTasks;
+import dev.lockstep.input.value.ValueConverter;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Bounds;
+import java.util.concurrent.ConcurrentHashMap;
+import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
@@ -47,7 +54,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
     }
     return footer.getRowCount() < MIN_BULK_ROW_COUNT
         ? Optional.empty()
-        : Optional.of(new ParquetColumnReader(file.path(), footer, schema, options));
+        : Optional.of(new ParquetColumnReader(file, footer, schema, options));
   }
 
   @Override
@@ -56,26 +63,31 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
   }
 
   @Override
-  public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
+public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
+    return inspectFile(schema, MIN_BULK_ROW_COUNT);
+  }
+
+  /** Decodes all values. Returns empty if the file needs a conversion, is invalid or has fewer than {@code minRowCount} rows. */
+  Optional<LocalParquet> inspectFile(TableSchema schema, long minRowCount) {
     try (FileChannel channel = FileChannel.open(file.path())) {
       ParquetFooter footer = ParquetFooter.read(channel);
-      if (footer.getRowCount() < MIN_BULK_ROW_COUNT) {
+      ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
+      boolean omitsRequiredColumn = schema.columns().stream().anyMatch(column -> !column.nullable() && !mapping.columns().containsValue(column));
+      if (footer.getRowCount() < minRowCount || !mapping.impliedColumns().isEmpty() || omitsRequiredColumn) {
         return Optional.empty();
       }
-      int[] indexes = new ColumnMatcher(schema).matchColumns(footer.getColumnNames());
+      ValueConverter converter = new ValueConverter(options);
+      Map<Integer, ColumnBounds> bounds = new ConcurrentHashMap<>();
+      ColumnTasks.runAll(
+          mapping.columns().keySet().parallelStream().mapToInt(Integer::intValue),
+          index -> {
+            Column column = requireNonNull(mapping.columns().get(index));
+            new ColumnInspector(channel, footer, footer.getColumns().get(index), column, value -> converter.convertValue(value, column))
+                .inspectValues().ifPresent(found -> bounds.put(column.id(), found));
+          });
       Map<Integer, String> names = new LinkedHashMap<>();
-      for (int i = 0; i < indexes.length; i++) {
-        Column column = schema.columns().get(indexes[i]);
-        ParquetColumn fileColumn = footer.getColumns().get(i);
-        // DuckDB rounds nanoseconds instead of dropping them, and reserves one column name.
-        if (!fileColumn.canCastTo(column.type())
-            || fileColumn.hasNanosecondUnit()
-            || fileColumn.getName().equalsIgnoreCase("file_row_number")) {
-          return Optional.empty();
-        }
-        names.put(column.id(), fileColumn.getName());
-      }
-      return Optional.of(new LocalParquet(file.path(), footer.getRowCount(), names));
+      mapping.columns().forEach((index, column) -> names.put(column.id(), footer.getColumns().get(index).getName()));
+      return bounds.size() < names.size() ? Optional.empty() : Optional.of(new LocalParquet(file.path(), footer.getRowCount(), names, new Bounds(bounds)));
     } catch (IOException | InvalidInputException _) {
       return Optional.empty(); // The row reader reports the problem, with its position.
     }
@@ -83,7 +95,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
 
   private final class FileReader extends ConvertingReader {
     private @Nullable ParquetDecoder decoder;
-    private int[] columnIndexes = new int[0];
+    
     private long rowNumber;
 
     FileReader(TableSchema schema) {
@@ -96,12 +108,13 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
         FileChannel channel =
             file.isCompressed() ? decompressFile() : register(FileChannel.open(file.path()));
         ParquetFooter footer = ParquetFooter.read(channel);
-        columnIndexes = getMatcher().matchColumns(footer.getColumnNames());
+        addImpliedColumns(ParquetMapping.listImpliedColumns(file, footer));
+setColumnNames(footer.getColumnNames());
         decoder = new ParquetDecoder(channel, footer, footer.getColumns());
       }
       rowNumber++;
       @Nullable Object[] values = decoder.readRow();
-      return values == null ? null : convertRow(columnIndexes, values);
+      return values == null ? null : convertRow( values);
     }
 
     /** Parquet is read from its end, which needs random access. */

@@ -21,7 +21,14 @@ public abstract class ConvertingReader implements RowReader {
   private final List<Column> columns;
   private final ColumnMatcher matcher;
   private final List<Closeable> resources = new ArrayList<>();
-  private ValueConverter converter;
+  private final List<ImpliedColumn> candidates = new ArrayList<>();
+private List<ImpliedColumn> impliedColumns = List.of();
+
+/** The index in the schema of each stored column, and then of each implied column. */
+private int[] columnIndexes = new int[0];
+
+private long rowIndex;
+private ValueConverter converter;
 
   protected ConvertingReader(TableSchema schema, InputOptions options) {
     this.columns = schema.columns();
@@ -47,23 +54,37 @@ public abstract class ConvertingReader implements RowReader {
     return matcher;
   }
 
-  protected final Column getColumn(int index) {
-    return columns.get(index);
+  /** Adds columns for {@link #setColumnNames} to use where the input omits them. */
+  protected final void addImpliedColumns(List<ImpliedColumn> added) { candidates.addAll(added); }
+
+  /** Sets the names of the values that {@link #convertRow} gets from now on. */
+  protected final void setColumnNames(List<String> names) {
+    impliedColumns = ImpliedColumn.selectOmitted(candidates, names, matcher);
+    columnIndexes = matcher.matchColumns(ImpliedColumn.appendNames(names, impliedColumns));
+  }
+
+  /** Returns the column of the value at {@code valueIndex}, or null if that value is ignored. */
+  protected final @Nullable Column findColumn(int valueIndex) {
+    int index = columnIndexes[valueIndex];
+    return index == ColumnMatcher.IGNORED ? null : columns.get(index);
   }
 
   protected final void setOptions(InputOptions options) {
     converter = new ValueConverter(options);
   }
 
-  /** Returns a row that holds each of {@code values} at its element of {@code columnIndexes}. */
-  protected final @Nullable Object[] convertRow(int[] columnIndexes, @Nullable Object[] values) {
+/** Returns a row of the table, given {@code values} in the order of {@link #setColumnNames}. */
+  protected final @Nullable Object[] convertRow(@Nullable Object[] values) {
     @Nullable Object[] row = new Object[columns.size()];
+    int storedCount = columnIndexes.length - impliedColumns.size();
     for (int i = 0; i < columnIndexes.length; i++) {
-      Object value = values[i];
-      if (value != null) {
-        row[columnIndexes[i]] = converter.convertValue(value, columns.get(columnIndexes[i]));
+      Object value = i < storedCount ? values[i] : impliedColumns.get(i - storedCount).values().apply(rowIndex);
+      Column column = findColumn(i);
+      if (value != null && column != null) {
+        row[columnIndexes[i]] = converter.convertValue(value, column);
       }
     }
+    rowIndex++;
     return row;
   }
 

@@ -1,5 +1,8 @@
 package dev.lockstep.input.reader;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -16,7 +19,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 
-/** A local file that may be compressed with gzip. */
+/**
+ * A local file that may be compressed with gzip.
+ *
+ * @param displayName its original path, for error messages and partition values
+ */
 public record InputFile(Path path, String displayName) {
   /** Bounds the work that a small compressed upload can cause. */
   private static final long MAX_DECOMPRESSED_BYTES = 64L << 30;
@@ -24,7 +31,22 @@ public record InputFile(Path path, String displayName) {
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
   private static final int BUFFER_BYTES = 64 << 10;
 
-  public boolean isCompressed() throws IOException {
+  public List<ImpliedColumn> getPartitionColumns() { return PartitionPaths.parseColumns(displayName); }
+
+/** Returns {@code pandasIndex}, followed by the partition columns. */
+public List<ImpliedColumn> listImpliedColumns(Optional<ImpliedColumn> pandasIndex) {
+ return Stream.concat(pandasIndex.stream(), getPartitionColumns().stream()).toList(); }
+
+/** Files with equal bytes hold different rows if they are in different partitions. */
+public void hashPartitionValues(Hasher hasher) {
+  for (ImpliedColumn column : getPartitionColumns()) {
+    Object value = column.values().apply(0);
+    String text = value == null ? column.name() : column.name() + "=" + value;
+    hasher.putInt(text.length()).putUnencodedChars(text);
+  }
+}
+
+public boolean isCompressed() throws IOException {
     try (InputStream input = Files.newInputStream(path)) {
       return Arrays.equals(input.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
     }
@@ -79,6 +101,7 @@ public record InputFile(Path path, String displayName) {
       hasher
           .putLong(byteCount)
           .putString(options.equals(InputOptions.DEFAULT) ? "" : options.toString(), UTF_8);
+hashPartitionValues(hasher);
     } catch (IOException e) {
       throw InputFailures.describeFailure(e).withPosition(displayName);
     }

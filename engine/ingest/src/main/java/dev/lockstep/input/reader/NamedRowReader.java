@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads rows that each name their columns. */
 public abstract class NamedRowReader extends ConvertingReader {
-  private List<String> names = List.of();
-  private int[] columnIndexes = new int[0];
+  private @Nullable List<String> names;
 
   protected NamedRowReader(TableSchema schema, InputOptions options) {
     super(schema, options);
@@ -24,9 +23,9 @@ public abstract class NamedRowReader extends ConvertingReader {
       return null;
     }
     if (!row.names().equals(names)) {
-      columnIndexes = getMatcher().matchColumns(row.names());
+      setColumnNames(row.names());
       names = row.names();
     }
-    return convertRow(columnIndexes, row.values());
+    return convertRow( row.values());
   }
 }

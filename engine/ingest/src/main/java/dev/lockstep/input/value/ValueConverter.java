@@ -1,5 +1,7 @@
 package dev.lockstep.input.value;
 
+import java.time.format.DateTimeFormatter;
+import java.time.LocalTime;
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -56,10 +58,7 @@ public final class ValueConverter {
             BigDecimal number = toBigDecimal(value);
             yield number == null ? null : Numbers.toDecimal(number, type);
           }
-          case VARCHAR ->
-              value instanceof UUID
-                  ? value.toString()
-                  : value instanceof byte[] bytes ? Utf8.decode(bytes) : null;
+          case VARCHAR -> toText(value);
           case JSON ->
               value instanceof JsonText || value instanceof Number || value instanceof Boolean
                   ? textValues.parseText(value.toString(), type)
@@ -80,6 +79,15 @@ public final class ValueConverter {
       case Number _ -> "a number";
       case Boolean _ -> "a boolean";
       default -> "of type " + value.getClass().getSimpleName();
+    };
+  }
+
+  private static @Nullable String toText(Object value) {
+    return switch (value) {
+      case UUID uuid -> uuid.toString();
+      case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+      case byte[] bytes -> Utf8.decode(bytes);
+      default -> null;
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.verification;
 
+import dev.lockstep.storage.ObjectSuffix;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.ErrorCode;
@@ -15,7 +16,7 @@ import java.util.zip.CRC32C;
 
 /** Checks data files against their checksums. */
 final class FileVerifier {
-  private static final int READ_BYTES = 8 << 20;
+  private static final int READ_BYTES = 2 * ParquetTail.MAX_BLOCK_BYTES;
 
   private FileVerifier() {}
 
@@ -32,9 +33,8 @@ final class FileVerifier {
             file);
       }
     } else if (first.isImported()) {
-      int tailLength = requireNonNull(first.tail()).length();
-      ParquetTail.parse(
-          first, store.getRange(first.objectKey(), first.length() - tailLength, tailLength));
+// One URI can have been imported with different contents.
+files.forEach(file -> verifyImported(store, file));
     } else {
       verifyStandalone(store, first);
     }
@@ -49,6 +49,19 @@ final class FileVerifier {
     }
     if ((int) checksum.getValue() != file.checksum()) {
       throw new LockstepException(ErrorCode.DATA_CORRUPTED, "checksum mismatch in " + file);
+    }
+  }
+
+private static void verifyImported(ObjectStore store, FileLocation file) {
+    ObjectSuffix suffix = store.getSuffix(file.objectKey(), requireNonNull(file.tail()).length());
+    if (suffix.objectSize() != file.length()) {
+      throw new LockstepException(ErrorCode.DATA_CORRUPTED,
+          "%s has %d bytes, but had %d when it was imported".formatted(file, suffix.objectSize(), file.length()));
+    }
+    ParquetTail tail = ParquetTail.parse(file, suffix.bytes());
+    for (long offset = 0; offset < tail.getBodyLength(); offset += READ_BYTES) {
+      int length = (int) Math.min(READ_BYTES, tail.getBodyLength() - offset);
+      tail.verifyBlocks(offset, ByteBuffer.wrap(store.getRange(file.objectKey(), offset, length)));
     }
   }
 }

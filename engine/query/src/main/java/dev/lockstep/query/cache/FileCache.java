@@ -1,5 +1,6 @@
 package dev.lockstep.query.cache;
 
+import dev.lockstep.format.data.ParquetTail;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -19,7 +20,9 @@ import java.util.function.Function;
 
 /** The node's cache of data files, shared by all statements. Thread-safe. */
 public final class FileCache {
-  static final int MAX_REQUEST_BYTES = 4 << 20;
+  /** A request must end at a block boundary. */
+ static final int MAX_REQUEST_BYTES = ParquetTail.MAX_BLOCK_BYTES;
+
   private static final int MAX_CONCURRENT_REQUESTS = 64;
   private static final long MAX_OFFERED_BYTES =
       Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 12);

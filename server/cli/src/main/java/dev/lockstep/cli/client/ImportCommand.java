@@ -9,12 +9,12 @@ import picocli.CommandLine.Parameters;
 /** Imports Parquet files by reference. */
 @Command(
     name = "import",
-    description = "Add Parquet files in the object store to a table, without copying them.")
+    description = "Add Parquet files in the object store to a table, in place where possible.")
 public final class ImportCommand extends ClientCommand {
   @Parameters(index = "0", paramLabel = "TABLE", description = "The table, as dataset.table.")
   private String table = "";
 
-  @Parameters(index = "1..*", arity = "1..*", paramLabel = "URI", description = "s3://bucket/key")
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "URI", description = "s3://bucket/key, or s3://bucket/directory/")
   private List<String> uris = List.of();
 
   @Mixin private final CommitOptions commit = new CommitOptions();

@@ -1,5 +1,9 @@
 package dev.lockstep.cli.client;
 
+import java.util.regex.Pattern;
+import java.nio.charset.StandardCharsets;
+import java.net.URLEncoder;
+import dev.lockstep.input.reader.PartitionPaths;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -15,6 +19,8 @@ import java.util.UUID;
 
 /** A {@code multipart/form-data} body that streams its files from disk on each attempt. */
 final class MultipartBody {
+private static final Pattern UNSAFE_CHARACTER = Pattern.compile("[\"\\\\\\p{Cntrl}]");
+
   private final String boundary = UUID.randomUUID().toString();
   private final List<BodyPublisher> segments = new ArrayList<>();
   private int fileCount;
@@ -31,7 +37,7 @@ final class MultipartBody {
     long offset = totalFileBytes;
     long size = Files.size(file);
     totalFileBytes += size;
-    String fileName = String.valueOf(file.getFileName()).replaceAll("[\"\\\\\\p{Cntrl}]", "_");
+    String fileName = UNSAFE_CHARACTER.matcher(PartitionPaths.getPartitionedName(file)).replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.UTF_8));
     segments.add(
         formatHeaders("name=\"%s\"; filename=\"%s\"".formatted(partName, fileName), contentType));
     if (size > 0) {

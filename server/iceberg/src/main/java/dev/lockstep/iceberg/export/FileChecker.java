@@ -1,5 +1,6 @@
 package dev.lockstep.iceberg.export;
 
+import dev.lockstep.format.schema.TypeKind;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -106,6 +107,8 @@ final class FileChecker {
         && schema
             .findColumn(name)
             .filter(column -> column.name().equals(name) && fileColumn.hasTypeOf(column))
+// PyIceberg fails on the Arrow extension type that pyarrow records for JSON.
+.filter(column -> column.type().kind() != TypeKind.JSON)
             // After a rename or a drop, the name may belong to another column than at the import.
             .flatMap(column -> file.findColumnName(column.id()))
             .filter(name::equals)

@@ -1,5 +1,7 @@
 package dev.lockstep.staging;
 
+import dev.lockstep.input.parquet.ParquetImporter;
+import com.google.common.collect.Iterables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ImportedFilesTest extends StagingTestBase {
+class ParquetImporterTest extends StagingTestBase {
   private static final String URI = "s3://archive/a.parquet";
   private static final TableSchema SCHEMA =
       TestRows.createSchema(
@@ -46,8 +48,9 @@ class ImportedFilesTest extends StagingTestBase {
 
   private DataFile describeFile(byte[] content) {
     store.overwriteObject(URI, content);
-    return ImportedFiles.describeFile(store, URI, SCHEMA);
-  }
+    return importFile(URI, SCHEMA); }
+
+private DataFile importFile(String uri, TableSchema schema) { return Iterables.getOnlyElement(new ParquetImporter(store, stager).importFile(uri, schema)); }
 
   private static byte[] editColumns(byte[] content, Consumer<ColumnMetaData> edit)
       throws IOException {
@@ -75,7 +78,7 @@ class ImportedFilesTest extends StagingTestBase {
   void matchesNamesAndConvertsBoundsToTheTableTypes() throws Exception {
     byte[] content =
         writeParquet(
-            "SELECT 1.5::DECIMAL(4,1) AS N4, 4000000000::UINTEGER AS n1, '1970-01-01 00:00:00.0000015'::TIMESTAMP_NS AS n5");
+            "SELECT 1.5::DECIMAL(4,1) AS N4, 4000000000::UINTEGER AS n1, '1970-01-01 00:00:00.001'::TIMESTAMP_MS AS n5");
 
     DataFile file = describeFile(content);
 
@@ -85,7 +88,7 @@ class ImportedFilesTest extends StagingTestBase {
         .containsEntry(4, ColumnBounds.of(Value.ofLong(1_500), Value.ofLong(1_500), false))
         .containsEntry(
             1, ColumnBounds.of(Value.ofLong(4_000_000_000L), Value.ofLong(4_000_000_000L), false))
-        .containsEntry(5, ColumnBounds.of(Value.ofLong(1), Value.ofLong(2), false));
+        .containsEntry(5, ColumnBounds.of(Value.ofLong(1_000), Value.ofLong(1_000), false));
     byte[] tail =
         Arrays.copyOfRange(
             content, content.length - file.location().tail().length(), content.length);
@@ -94,39 +97,41 @@ class ImportedFilesTest extends StagingTestBase {
   }
 
   @Test
-  void claimsNothingWithoutStatistics() throws Exception {
+  void computesBoundsWithoutStatistics() throws Exception {
     DataFile file =
         describeFile(
             editColumns(
                 writeParquet("FROM (VALUES (1, 'a'), (NULL, NULL)) t(n1, n2)"),
                 ColumnMetaData::unsetStatistics));
 
-    assertThat(file.bounds().columns().values()).containsOnly(ColumnBounds.of(null, null, true));
+    assertThat(file.location().isImported()).isTrue();
+assertThat(file.bounds().columns()).containsEntry(1, ColumnBounds.of(Value.ofLong(1), Value.ofLong(1), true));
+assertThat(readFooterBounds(store.getObject(URI))).containsOnly(ColumnBounds.of(null, null, true));
   }
 
   @Test
   void distrustsStringOrderAndFloatMaximumOfOldWriters() throws Exception {
     byte[] content = writeParquet("SELECT 1 AS n1, 'a' AS n2, 2.0::DOUBLE AS n3");
 
-    DataFile file =
-        describeFile(editColumns(content, column -> column.getStatistics().unsetNan_count()));
+assertThat(readFooterBounds(editColumns(content, column -> column.getStatistics().unsetNan_count())))
+.containsExactly(ColumnBounds.of(Value.ofLong(1), Value.ofLong(1), false), ColumnBounds.of(null, null, false), ColumnBounds.of(Value.ofDouble(2), null, false));
+}
 
-    assertThat(file.bounds().columns())
-        .containsEntry(1, ColumnBounds.of(Value.ofLong(1), Value.ofLong(1), false))
-        .containsEntry(2, ColumnBounds.of(null, null, false))
-        .containsEntry(3, ColumnBounds.of(Value.ofDouble(2), null, false));
-  }
+private static List<ColumnBounds> readFooterBounds(byte[] content) {
+ ParquetFooter footer = ParquetFooter.read(content);
+ return footer.getColumns().stream().map(column -> footer.computeBounds(column, SCHEMA.columns().get(column.getIndex()).type())).toList();
+}
 
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
         "SELECT 1 AS typo | has no column 'typo'",
-        "SELECT 1.5::DOUBLE AS n1 | does not convert to BIGINT",
-        "SELECT 1::UBIGINT AS n1 | does not convert to BIGINT",
-        "SELECT 1::DECIMAL(10,4) AS n4 | does not convert to DECIMAL(10,3)",
-        "SELECT [1] AS n1 | is nested",
-        "SELECT TIME '01:00' AS n5 | unsupported Parquet type"
+"SELECT 1.5::DOUBLE AS n1 | it has a fractional part",
+"SELECT 9223372036854775808::UBIGINT AS n1 | out of range",
+"SELECT 1.0001::DECIMAL(10,4) AS n4 | more than 3 decimal places",
+"SELECT [1] AS n1 | is nested",
+"SELECT INTERVAL 1 DAY AS n5 | unsupported Parquet type INTERVAL;"
       })
   void refusesColumnsThatDoNotFit(String query, String expectedMessage) throws Exception {
     byte[] content = writeParquet(query);
@@ -142,15 +147,15 @@ class ImportedFilesTest extends StagingTestBase {
     TableSchema notNull =
         TableSchema.create(List.of(new Column(1, "n1", BIGINT, false)), List.of(), List.of());
 
-    assertThatThrownBy(() -> ImportedFiles.describeFile(store, URI, notNull))
+    assertThatThrownBy(() -> importFile(URI, notNull))
         .hasMessageContaining("NOT NULL");
     assertThatThrownBy(
-            () -> ImportedFiles.describeFile(store, URI, TestRows.createSchema(List.of(BIGINT), 1)))
+            () -> importFile(URI, TestRows.createSchema(List.of(BIGINT), 1)))
         .hasMessageContaining("upsert the file instead");
     assertThatThrownBy(
-            () -> ImportedFiles.describeFile(store, store.getLocation() + "data/a.parquet", SCHEMA))
+            () -> importFile(store.getLocation() + "data/a.parquet", SCHEMA))
         .hasMessageContaining("inside the warehouse");
-    assertThatThrownBy(() -> ImportedFiles.describeFile(store, URI + "2", SCHEMA))
+    assertThatThrownBy(() -> importFile(URI + "2", SCHEMA))
         .hasMessageContaining("does not exist");
     assertThatThrownBy(() -> describeFile("n1\n1\n".getBytes(UTF_8)))
         .hasMessageContaining("not a valid Parquet file");

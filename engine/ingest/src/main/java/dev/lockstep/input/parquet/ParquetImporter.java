@@ -1,0 +1,84 @@
+package dev.lockstep.input.parquet;
+
+import java.util.Optional;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import dev.lockstep.storage.StoreLocation;
+import dev.lockstep.storage.ObjectNotFoundException;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.staging.Stager;
+import dev.lockstep.staging.LocalParquet;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
+
+/** Validates Parquet files in the object store, so that a table can reference them. Thread-safe. See journal/imports.md. */
+public final class ParquetImporter {
+  private final ObjectStore store;
+  private final Stager stager;
+
+  /** {@code stager} receives the files that need a conversion. */
+  public ParquetImporter(ObjectStore store, Stager stager) {
+    this.store = store;
+    // Compaction merges packed files, which would lose their source URIs.
+    this.stager = stager.withoutPacking();
+  }
+
+  /**
+   * Reads the whole object at {@code uri}. Returns a reference to it if scans can read it as it is, and otherwise the
+   * files that an upload of it would stage.
+   *
+   * @throws InvalidInputException if an upload of the file would be refused
+   */
+  public List<DataFile> importFile(String uri, TableSchema schema) {
+    checkImportable(store.getLocation(), uri, schema);
+    String key = store.getLocation().toAbsoluteKey(uri);
+    try {
+      Path copy = stager.createScratchFile();
+      try {
+        store.downloadRange(key, 0, store.findSize(key).orElseThrow(() -> new ObjectNotFoundException(key)), copy);
+        return importCopy(copy, key, schema);
+      } finally {
+        Files.deleteIfExists(copy);
+      }
+    } catch (ObjectNotFoundException e) {
+      throw new InvalidInputException(uri + ": the object does not exist; end the URI with '/' to import a directory", e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot import " + uri, e);
+    }
+  }
+
+  private List<DataFile> importCopy(Path copy, String key, TableSchema schema) throws IOException {
+    ParquetRows rows = new ParquetRows(new InputFile(copy, key), InputOptions.DEFAULT);
+    Optional<LocalParquet> inspected = rows.inspectFile(schema, /* minRowCount= */ 1);
+    if (inspected.isEmpty()) {
+      return stager.stageRows(schema, rows).stream().map(staged -> staged.file().withSourceUri(key)).toList();
+    }
+    LocalParquet file = inspected.get();
+    return List.of(new DataFile(ParquetTail.describeImport(copy, key), file.rowCount(), schema.id(),
+        List.copyOf(file.columnNames().keySet()), List.copyOf(file.columnNames().values()), file.bounds()));
+  }
+
+  /** Refuses a {@code uri} or a {@code schema} that no import can have. */
+  public static void checkImportable(StoreLocation warehouse, String uri, TableSchema schema) {
+    String problem;
+    if (!StoreLocation.isAbsolute(uri)) {
+      problem = "it is not of the form s3://bucket/key";
+    } else if (warehouse.containsKey(uri)) {
+      problem = "it lies inside the warehouse, whose objects cleanup may delete";
+    } else if (schema.hasPrimaryKey()) {
+      problem = "the table has a primary key; upsert the file instead";
+    } else {
+      return;
+    }
+    throw new LockstepException(ErrorCode.INVALID_REQUEST, "cannot import '%s': %s".formatted(uri, problem));
+  }
+}

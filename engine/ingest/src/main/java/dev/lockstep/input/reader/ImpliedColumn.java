@@ -1,0 +1,40 @@
+package dev.lockstep.input.reader;
+
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongFunction;
+import java.util.Set;
+import java.util.List;
+import java.util.HashSet;
+import java.util.ArrayList;
+import dev.lockstep.staging.ColumnMatcher;
+
+/**
+ * A column whose values are in a file's path or metadata instead of its rows.
+ *
+ * @param values maps a row index to the unconverted value
+ */
+public record ImpliedColumn(String name, LongFunction<@Nullable Object> values) {
+  /** Returns the first of {@code candidates} for each table column that {@code storedNames} omits. */
+  public static List<ImpliedColumn> selectOmitted(List<ImpliedColumn> candidates, List<String> storedNames, ColumnMatcher matcher) {
+    if (candidates.isEmpty()) {
+      return candidates;
+    }
+    Set<@Nullable Integer> suppliedIndexes = new HashSet<>();
+    storedNames.forEach(name -> suppliedIndexes.add(matcher.findIndex(name)));
+    List<ImpliedColumn> selected = new ArrayList<>();
+    for (ImpliedColumn candidate : candidates) {
+      Integer index = matcher.findIndex(candidate.name);
+      if (index != null && suppliedIndexes.add(index)) {
+        selected.add(candidate);
+      }
+    }
+    return selected;
+  }
+
+  /** Returns {@code storedNames}, followed by the names of {@code columns}. */
+  public static List<String> appendNames(List<String> storedNames, List<ImpliedColumn> columns) {
+    List<String> names = new ArrayList<>(storedNames);
+    columns.forEach(column -> names.add(column.name));
+    return names;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.lockstep.transaction;
+
+import java.util.Set;
+import java.util.Optional;
+import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.transaction.workspace.Workspace;
+import dev.lockstep.transaction.workspace.BoundTable;
+import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.staging.StagedFile;
+import dev.lockstep.input.InputFiles;
+import dev.lockstep.input.parquet.ParquetImporter;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
+import com.google.common.collect.Iterables;
+import com.google.common.base.Splitter;
+
+/** Turns the URIs of an import into files that a commit may reference. */
+final class ImportLoader {
+  private static final int MAX_FILE_COUNT = 10_000;
+
+  /** Each file in progress has a copy on the scratch disk. */
+  private static final int MAX_CONCURRENT_FILES = 8;
+
+  private final Dependencies dependencies;
+  private final Workspace workspace;
+
+  ImportLoader(Dependencies dependencies, Workspace workspace) {
+    this.dependencies = dependencies;
+    this.workspace = workspace;
+  }
+
+  List<StagedFile> loadFiles(BoundTable table, List<String> uris) {
+    Set<String> keys = resolveKeys(table, uris);
+    checkNotImported(table, keys);
+    ParquetImporter importer = new ParquetImporter(dependencies.store(), workspace.getStager());
+    List<StagedFile> files = new ArrayList<>();
+    for (List<String> batch : Iterables.partition(keys, MAX_CONCURRENT_FILES)) {
+      dependencies.config().scheduler().mapConcurrently(batch, key -> importer.importFile(key, table.schema())).stream()
+          .flatMap(List::stream).forEach(file -> files.add(new StagedFile(file, Optional.empty())));
+    }
+    return files;
+  }
+
+  private Set<String> resolveKeys(BoundTable table, List<String> uris) {
+    Set<String> keys = new LinkedHashSet<>();
+    for (String uri : uris) {
+      checkImportAllowed(uri);
+      ParquetImporter.checkImportable(dependencies.store().getLocation(), uri, table.schema());
+      String normalized = dependencies.store().getLocation().toAbsoluteKey(uri);
+      for (String key : uri.endsWith("/") ? listDataFiles(normalized) : List.of(normalized)) {
+        if (!keys.add(key)) {
+          throw new LockstepException(ErrorCode.INVALID_REQUEST, "'%s' is listed twice".formatted(key));
+        }
+      }
+      if (keys.size() > MAX_FILE_COUNT) {
+        throw new LockstepException(ErrorCode.LIMIT_EXCEEDED, "the import exceeds the limit of %d files".formatted(MAX_FILE_COUNT));
+      }
+    }
+    return keys;
+  }
+
+  private List<String> listDataFiles(String prefix) {
+    List<String> keys = dependencies.store().streamObjects(prefix).map(ObjectSummary::key)
+        .filter(key -> InputFiles.isDataFile(key.substring(prefix.length()))).limit(MAX_FILE_COUNT + 1).toList();
+    if (keys.isEmpty()) {
+      throw new LockstepException(ErrorCode.INVALID_DATA, "directory '%s' has no data file".formatted(prefix));
+    }
+    return keys;
+  }
+
+  /** Refuses a file from which the table still has a row. */
+  private void checkNotImported(BoundTable target, Set<String> keys) {
+    Table table = workspace.getSnapshot().getTable(target.name());
+    List<FileEntry> entries = table.listEntries(_ -> true, entry -> findImportUri(entry).filter(keys::contains).isPresent(), Integer.MAX_VALUE);
+    for (FileEntry entry : entries) {
+      try (InternalSession session = workspace.getEngine().openSession(workspace.getQueryContext())) {
+        String liveRows = session.bindLiveRows(table, List.of(entry));
+        if (!session.query("SELECT 1 FROM %s LIMIT 1".formatted(liveRows)).readAllRows().isEmpty()) {
+          throw new LockstepException(ErrorCode.INVALID_REQUEST,
+              "table %s already has rows of '%s'; delete them before importing the file again".formatted(target.name(), findImportUri(entry).orElseThrow()));
+        }
+      }
+    }
+  }
+
+  private static Optional<String> findImportUri(FileEntry entry) {
+    return entry.content().findFile().flatMap(DataFile::findImportUri);
+  }
+
+  private void checkImportAllowed(String uri) {
+    // Some S3 gateways resolve dot segments, which would lead out of an allowed prefix.
+    boolean isAllowed =
+        Splitter.on('/').splitToStream(uri).noneMatch(Set.of(".", "..")::contains)
+            && dependencies.config().importPrefixes().stream()
+                .anyMatch(prefix -> uri.startsWith(prefix.endsWith("/") ? prefix : prefix + "/"));
+    if (!isAllowed) {
+      throw new LockstepException(
+          ErrorCode.PERMISSION_DENIED,
+          "cannot import '%s': it is not under an import prefix that the operator has allowed"
+              .formatted(uri));
+    }
+  }
+}
