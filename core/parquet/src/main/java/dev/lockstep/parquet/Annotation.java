@@ -1,12 +1,12 @@
 package dev.lockstep.parquet;
 
-import org.apache.parquet.format.TimeUnit;
 import dev.lockstep.format.schema.ColumnType;
 import java.time.temporal.ChronoUnit;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface Annotation {
   /** The annotations without parameters. */
   enum Simple implements Annotation {
-    BOOLEAN, FLOAT16, FLOAT,
+    BOOLEAN,
+    FLOAT16,
+    FLOAT,
     DOUBLE,
     STRING,
     JSON,
@@ -76,16 +78,20 @@ sealed interface Annotation {
       case UNKNOWN -> Simple.NULL;
       case INTEGER -> new Int(type.getINTEGER().getBitWidth(), type.getINTEGER().isIsSigned());
       case DECIMAL -> new Decimal(type.getDECIMAL().getPrecision(), type.getDECIMAL().getScale());
-case TIMESTAMP -> new Timestamp(toChronoUnit(type.getTIMESTAMP().getUnit()), type.getTIMESTAMP().isIsAdjustedToUTC());
-case TIME -> new Time(toChronoUnit(type.getTIME().getUnit()));
-case FLOAT16 -> Simple.FLOAT16;
-case BSON -> Simple.BINARY;
+      case TIMESTAMP ->
+          new Timestamp(
+              toChronoUnit(type.getTIMESTAMP().getUnit()), type.getTIMESTAMP().isIsAdjustedToUTC());
+      case TIME -> new Time(toChronoUnit(type.getTIME().getUnit()));
+      case FLOAT16 -> Simple.FLOAT16;
+      case BSON -> Simple.BINARY;
       case null, default -> null;
     };
   }
 
   private static ChronoUnit toChronoUnit(TimeUnit unit) {
-    return unit.isSetMILLIS() ? ChronoUnit.MILLIS : unit.isSetMICROS() ? ChronoUnit.MICROS : ChronoUnit.NANOS;
+    return unit.isSetMILLIS()
+        ? ChronoUnit.MILLIS
+        : unit.isSetMICROS() ? ChronoUnit.MICROS : ChronoUnit.NANOS;
   }
 
   private static @Nullable Annotation fromConvertedType(SchemaElement element) {
@@ -97,9 +103,9 @@ case BSON -> Simple.BINARY;
       case TIMESTAMP_MILLIS -> new Timestamp(ChronoUnit.MILLIS, true);
       case TIMESTAMP_MICROS -> new Timestamp(ChronoUnit.MICROS, true);
       case TIME_MILLIS -> new Time(ChronoUnit.MILLIS);
-case TIME_MICROS -> new Time(ChronoUnit.MICROS);
-case BSON -> Simple.BINARY;
-case INT_8 -> new Int(8, true);
+      case TIME_MICROS -> new Time(ChronoUnit.MICROS);
+      case BSON -> Simple.BINARY;
+      case INT_8 -> new Int(8, true);
       case INT_16 -> new Int(16, true);
       case INT_32 -> new Int(32, true);
       case INT_64 -> new Int(64, true);
@@ -128,8 +134,9 @@ case INT_8 -> new Int(8, true);
     return switch (annotation) {
       case Int(int bitWidth, _) -> type == (bitWidth == Long.SIZE ? Type.INT64 : Type.INT32);
       case Timestamp _ -> type == Type.INT64;
-case Time(ChronoUnit unit) -> type == (unit == ChronoUnit.MILLIS ? Type.INT32 : Type.INT64);
-case Simple.FLOAT16 -> type == Type.FIXED_LEN_BYTE_ARRAY && element.getType_length() == Short.BYTES;
+      case Time(ChronoUnit unit) -> type == (unit == ChronoUnit.MILLIS ? Type.INT32 : Type.INT64);
+      case Simple.FLOAT16 ->
+          type == Type.FIXED_LEN_BYTE_ARRAY && element.getType_length() == Short.BYTES;
       case Decimal(int precision, int scale) ->
           scale >= 0
               && scale <= precision

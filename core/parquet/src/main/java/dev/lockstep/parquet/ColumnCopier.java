@@ -1,6 +1,5 @@
 package dev.lockstep.parquet;
 
-import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.temporal.ChronoUnit;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -155,7 +155,8 @@ public final class ColumnCopier {
 
   private boolean needsNoConversion() {
     TypeKind kind = column.type().kind();
-    return fileColumn.canCastTo(column.type()) && !fileColumn.hasLegacyCalendar()
+    return fileColumn.canCastTo(column.type())
+        && !fileColumn.hasLegacyCalendar()
         && switch (fileColumn.getAnnotation()) {
           // Nothing keeps a stored INT32 within the range that a narrower annotation declares.
           case Int(_, boolean signed) -> signed && kind != TypeKind.SMALLINT;

@@ -1,21 +1,21 @@
 package dev.lockstep.parquet;
 
-import org.apache.parquet.format.Type;
-import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.CompressionCodec;
-import org.apache.parquet.format.ColumnMetaData;
-import java.util.function.UnaryOperator;
-import java.util.Set;
-import java.util.Optional;
-import java.util.List;
-import java.nio.channels.FileChannel;
-import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.format.schema.Timestamps;
-import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.Timestamps;
+import dev.lockstep.format.schema.TypeKind;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Type;
 
 /**
  * Decides whether a column from another writer can be read as it is, so that a plain cast gives the
@@ -25,7 +25,13 @@ import dev.lockstep.format.filter.ColumnBounds;
 public final class ColumnInspector {
   private static final int BUFFER_ROW_COUNT = 16_384;
   private static final int BUFFER_BYTES = 1 << 20;
-  private static final Set<CompressionCodec> COMMON_CODECS = Set.of(CompressionCodec.UNCOMPRESSED, CompressionCodec.SNAPPY, CompressionCodec.ZSTD, CompressionCodec.GZIP, CompressionCodec.LZ4_RAW);
+  private static final Set<CompressionCodec> COMMON_CODECS =
+      Set.of(
+          CompressionCodec.UNCOMPRESSED,
+          CompressionCodec.SNAPPY,
+          CompressionCodec.ZSTD,
+          CompressionCodec.GZIP,
+          CompressionCodec.LZ4_RAW);
 
   private final FileChannel file;
   private final ParquetFooter footer;
@@ -34,7 +40,12 @@ public final class ColumnInspector {
   private final UnaryOperator<Object> converter;
 
   /** {@code converter} maps a value of the closest column type to the type of {@code column}. */
-  public ColumnInspector(FileChannel file, ParquetFooter footer, ParquetColumn fileColumn, Column column, UnaryOperator<Object> converter) {
+  public ColumnInspector(
+      FileChannel file,
+      ParquetFooter footer,
+      ParquetColumn fileColumn,
+      Column column,
+      UnaryOperator<Object> converter) {
     this.file = file;
     this.footer = footer;
     this.fileColumn = fileColumn;
@@ -48,13 +59,16 @@ public final class ColumnInspector {
    * @throws InvalidInputException if a page or a value is invalid
    */
   public Optional<ColumnBounds> inspectValues() {
-    if (!fileColumn.canCastTo(column.type()) || fileColumn.hasNanosecondUnit() || fileColumn.getElement().getConverted_type() == ConvertedType.BSON) {
+    if (!fileColumn.canCastTo(column.type())
+        || fileColumn.hasNanosecondUnit()
+        || fileColumn.getElement().getConverted_type() == ConvertedType.BSON) {
       return Optional.empty();
     }
     ColumnBounds total = null;
     for (RowGroup rowGroup : footer.getRowGroups()) {
       ColumnMetaData chunk = fileColumn.getChunk(rowGroup);
-      if (!COMMON_CODECS.contains(chunk.getCodec()) || !chunk.getEncodings().stream().allMatch(this::isCommonEncoding)) {
+      if (!COMMON_CODECS.contains(chunk.getCodec())
+          || !chunk.getEncodings().stream().allMatch(this::isCommonEncoding)) {
         return Optional.empty();
       }
       ColumnBounds actual = computeBounds(rowGroup);
@@ -76,7 +90,8 @@ public final class ColumnInspector {
     return switch (encoding) {
       case PLAIN, PLAIN_DICTIONARY, RLE_DICTIONARY, RLE, BIT_PACKED, DELTA_BINARY_PACKED -> true;
       case BYTE_STREAM_SPLIT -> type == Type.FLOAT || type == Type.DOUBLE;
-      case DELTA_BYTE_ARRAY, DELTA_LENGTH_BYTE_ARRAY -> type == Type.BYTE_ARRAY && column.type().kind() != TypeKind.DECIMAL;
+      case DELTA_BYTE_ARRAY, DELTA_LENGTH_BYTE_ARRAY ->
+          type == Type.BYTE_ARRAY && column.type().kind() != TypeKind.DECIMAL;
       default -> false;
     };
   }
@@ -85,7 +100,9 @@ public final class ColumnInspector {
     ColumnCopier copier = new ColumnCopier(file, List.of(rowGroup), fileColumn, column, converter);
     ColumnBounds total = null;
     for (long remainingRowCount = rowGroup.getNum_rows(); remainingRowCount > 0; ) {
-      ColumnBuffer buffer = new ColumnBuffer(column, (int) Math.min(BUFFER_ROW_COUNT, remainingRowCount), BUFFER_BYTES);
+      ColumnBuffer buffer =
+          new ColumnBuffer(
+              column, (int) Math.min(BUFFER_ROW_COUNT, remainingRowCount), BUFFER_BYTES);
       copier.fillBuffer(buffer);
       remainingRowCount -= buffer.getRowCount();
       ColumnBounds bounds = new ChunkStatistics(buffer, buffer.getNullCount()).computeBounds();
@@ -96,9 +113,12 @@ public final class ColumnInspector {
 
   private boolean mayBeRebased(ColumnBounds bounds) {
     // A rebase near the cutover moves a value by less than a day.
-    long limit = column.type().kind() == TypeKind.DATE
-        ? LegacyCalendar.CUTOVER_DATE.toEpochDay()
-        : Timestamps.toMicros(LegacyCalendar.CUTOVER_DATE.plusDays(1).atStartOfDay());
-    return fileColumn.hasLegacyCalendar() && !bounds.onlyNulls() && bounds.min().compareTo(Value.ofLong(limit)) < 0;
+    long limit =
+        column.type().kind() == TypeKind.DATE
+            ? LegacyCalendar.CUTOVER_DATE.toEpochDay()
+            : Timestamps.toMicros(LegacyCalendar.CUTOVER_DATE.plusDays(1).atStartOfDay());
+    return fileColumn.hasLegacyCalendar()
+        && !bounds.onlyNulls()
+        && bounds.min().compareTo(Value.ofLong(limit)) < 0;
   }
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.parquet;
 
-import org.brotli.dec.BrotliInputStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.github.luben.zstd.Zstd;
@@ -23,6 +22,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
+import org.brotli.dec.BrotliInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, verifies and decompresses the pages of one column chunk. */
@@ -150,9 +150,15 @@ final class PageReader {
               new SnappyDecompressor().decompress(input, inputOffset, length, output, 0, size);
           case LZ4_RAW ->
               new Lz4Decompressor().decompress(input, inputOffset, length, output, 0, size);
-case LZ4 -> decompressHadoopLz4(ByteBuffer.wrap(input, inputOffset, length), output);
-case GZIP -> readAndClose(new GZIPInputStream(new ByteArrayInputStream(input, inputOffset, length)), output);
-case BROTLI -> readAndClose(new BrotliInputStream(new ByteArrayInputStream(input, inputOffset, length)), output);
+          case LZ4 -> decompressHadoopLz4(ByteBuffer.wrap(input, inputOffset, length), output);
+          case GZIP ->
+              readAndClose(
+                  new GZIPInputStream(new ByteArrayInputStream(input, inputOffset, length)),
+                  output);
+          case BROTLI ->
+              readAndClose(
+                  new BrotliInputStream(new ByteArrayInputStream(input, inputOffset, length)),
+                  output);
           default ->
               throw new InvalidInputException(
                   "compression %s is not supported; use ZSTD or SNAPPY"
@@ -162,7 +168,7 @@ case BROTLI -> readAndClose(new BrotliInputStream(new ByteArrayInputStream(input
     return ByteBuffer.wrap(output).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-private static int readAndClose(InputStream input, byte[] output) throws IOException {
+  private static int readAndClose(InputStream input, byte[] output) throws IOException {
     try (input) {
       int size = input.readNBytes(output, 0, output.length);
       // Gzip verifies its checksum only at the end of the stream.
@@ -171,14 +177,24 @@ private static int readAndClose(InputStream input, byte[] output) throws IOExcep
     }
   }
 
-  /** Each frame is its decompressed size, then LZ4 blocks that each follow their compressed size. */
+  /**
+   * Each frame is its decompressed size, then LZ4 blocks that each follow their compressed size.
+   */
   private static int decompressHadoopLz4(ByteBuffer input, byte[] output) {
     int size = 0;
     while (input.hasRemaining()) {
       int frameEnd = size + input.getInt();
       while (size < frameEnd) {
         ByteBuffer block = PageBytes.readSlice(input, input.getInt());
-        size += new Lz4Decompressor().decompress(block.array(), block.arrayOffset(), block.remaining(), output, size, output.length - size);
+        size +=
+            new Lz4Decompressor()
+                .decompress(
+                    block.array(),
+                    block.arrayOffset(),
+                    block.remaining(),
+                    output,
+                    size,
+                    output.length - size);
       }
     }
     return size;

@@ -1,31 +1,31 @@
 package dev.lockstep.parquet;
 
-import dev.lockstep.parquet.Annotation.Time;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import java.time.LocalTime;
-import java.util.Map;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.Annotation.Decimal;
 import dev.lockstep.parquet.Annotation.Int;
 import dev.lockstep.parquet.Annotation.Simple;
+import dev.lockstep.parquet.Annotation.Time;
 import dev.lockstep.parquet.Annotation.Timestamp;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
 /** A column of a Parquet file from any writer. */
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
@@ -35,7 +35,7 @@ public final class ParquetColumn {
   private final int index;
   private final SchemaElement element;
   private final Annotation annotation;
-private final @Nullable LegacyCalendar legacyCalendar;
+  private final @Nullable LegacyCalendar legacyCalendar;
 
   ParquetColumn(int index, SchemaElement element, Map<String, String> fileProperties) {
     if (!element.isSetType()
@@ -58,7 +58,7 @@ private final @Nullable LegacyCalendar legacyCalendar;
     this.index = index;
     this.element = element;
     this.annotation = found;
-this.legacyCalendar = LegacyCalendar.find(fileProperties, found);
+    this.legacyCalendar = LegacyCalendar.find(fileProperties, found);
   }
 
   public String getName() {
@@ -89,12 +89,12 @@ this.legacyCalendar = LegacyCalendar.find(fileProperties, found);
       case Simple.UUID -> kind == TypeKind.UUID;
       case Simple.DATE -> kind == TypeKind.DATE;
       case Simple.NULL -> true;
-case Simple.FLOAT16 -> false;
-case Time _ -> false;
+      case Simple.FLOAT16 -> false;
+      case Time _ -> false;
     };
   }
 
-/** Returns whether this column has the type that Lockstep writes for {@code column}. */
+  /** Returns whether this column has the type that Lockstep writes for {@code column}. */
   public boolean hasTypeOf(Column column) {
     SchemaElement expected = ParquetTypes.createSchemaElement(column);
     return annotation.equals(Annotation.find(expected))
@@ -163,16 +163,19 @@ case Time _ -> false;
         Instant instant = Instant.EPOCH.plus((Long) stored, unit);
         yield utc ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
       }
-      case Time(ChronoUnit unit) -> LocalTime.ofNanoOfDay(Duration.of(((Number) stored).longValue(), unit).toNanos());
-case Simple simple -> decodeSimple(simple, stored);
+      case Time(ChronoUnit unit) ->
+          LocalTime.ofNanoOfDay(Duration.of(((Number) stored).longValue(), unit).toNanos());
+      case Simple simple -> decodeSimple(simple, stored);
     };
   }
 
   private static Object decodeSimple(Simple annotation, Object stored) {
     return switch (annotation) {
       case BOOLEAN, FLOAT, DOUBLE, BINARY, NULL -> stored;
-      case FLOAT16 -> Float.float16ToFloat(ByteBuffer.wrap((byte[]) stored).order(ByteOrder.LITTLE_ENDIAN).getShort());
-case STRING, JSON -> Utf8.decode((byte[]) stored);
+      case FLOAT16 ->
+          Float.float16ToFloat(
+              ByteBuffer.wrap((byte[]) stored).order(ByteOrder.LITTLE_ENDIAN).getShort());
+      case STRING, JSON -> Utf8.decode((byte[]) stored);
       case DATE -> LocalDate.ofEpochDay((Integer) stored);
       case UUID -> {
         ByteBuffer bytes = ByteBuffer.wrap((byte[]) stored);

@@ -1,6 +1,5 @@
 package dev.lockstep.parquet;
 
-import java.util.Optional;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.data.ParquetTail;
@@ -20,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -34,13 +34,15 @@ public final class ParquetFooter {
 
   private final FileMetaData metadata;
   private final List<ParquetColumn> columns = new ArrayList<>();
-private final Map<String, String> properties = new HashMap<>();
+  private final Map<String, String> properties = new HashMap<>();
 
   private ParquetFooter(FileMetaData metadata, long bodyLength) {
     this.metadata = metadata;
-if (metadata.isSetKey_value_metadata()) {
- metadata.getKey_value_metadata().forEach(entry -> properties.put(entry.getKey(), Strings.nullToEmpty(entry.getValue())));
-}
+    if (metadata.isSetKey_value_metadata()) {
+      metadata
+          .getKey_value_metadata()
+          .forEach(entry -> properties.put(entry.getKey(), Strings.nullToEmpty(entry.getValue())));
+    }
     for (SchemaElement element : Iterables.skip(metadata.getSchema(), 1)) {
       columns.add(new ParquetColumn(columns.size(), element, properties));
     }
@@ -134,9 +136,11 @@ if (metadata.isSetKey_value_metadata()) {
   }
 
   /** Returns a value of the file's key-value metadata. */
-public Optional<String> findProperty(String key) { return Optional.ofNullable(properties.get(key)); }
+  public Optional<String> findProperty(String key) {
+    return Optional.ofNullable(properties.get(key));
+  }
 
-public long getRowCount() {
+  public long getRowCount() {
     return metadata.getNum_rows();
   }
 

@@ -1,29 +1,31 @@
 package dev.lockstep.input;
 
-import dev.lockstep.parquet.InvalidInputException;
 import com.google.common.base.Splitter;
-import java.util.Set;
-import java.util.List;
-import dev.lockstep.input.reader.PartitionPaths;
 import dev.lockstep.input.arrow.ArrowFileRows;
 import dev.lockstep.input.csv.CsvRows;
 import dev.lockstep.input.json.NdjsonRows;
 import dev.lockstep.input.parquet.ParquetRows;
 import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.input.reader.PartitionPaths;
+import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowSource;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 
 /** Opens local files as row sources. */
 public final class InputFiles {
-  private static final Set<String> TRANSACTION_LOGS = Set.of("_delta_log", ".hoodie", "_spark_metadata");
+  private static final Set<String> TRANSACTION_LOGS =
+      Set.of("_delta_log", ".hoodie", "_spark_metadata");
 
-private InputFiles() {}
+  private InputFiles() {}
 
   /**
    * Returns the rows of {@code file}, which must not change while they are in use. Nothing is read
    * yet.
    *
-   * @param displayName the path of the file in error messages, whose {@code name=value} directories supply omitted columns
+   * @param displayName the path of the file in error messages, whose {@code name=value} directories
+   *     supply omitted columns
    */
   public static RowSource open(
       Path file, InputFormat format, String displayName, InputOptions options) {
@@ -42,16 +44,26 @@ private InputFiles() {}
     return open(file, InputFormat.fromFileName(name), name, InputOptions.DEFAULT);
   }
 
-/**
-   * Returns whether {@code relativePath}, in the output directory of a job, names rows and not a marker, checksum or temporary file.
+  /**
+   * Returns whether {@code relativePath}, in the output directory of a job, names rows and not a
+   * marker, checksum or temporary file.
    *
-   * @throws InvalidInputException if it is the log of a table format, whose directory also holds deleted rows
+   * @throws InvalidInputException if it is the log of a table format, whose directory also holds
+   *     deleted rows
    */
   public static boolean isDataFile(String relativePath) {
     List<String> segments = Splitter.on('/').splitToList(relativePath);
     if (segments.stream().anyMatch(TRANSACTION_LOGS::contains)) {
-      throw new InvalidInputException("the directory has the transaction log '%s', so not all of its files are current; list the current files instead".formatted(relativePath));
+      throw new InvalidInputException(
+          "the directory has the transaction log '%s', so not all of its files are current; list the current files instead"
+              .formatted(relativePath));
     }
-    return !relativePath.endsWith("_$folder$") && segments.stream().noneMatch(name -> name.isEmpty() || name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
+    return !relativePath.endsWith("_$folder$")
+        && segments.stream()
+            .noneMatch(
+                name ->
+                    name.isEmpty()
+                        || name.startsWith(".")
+                        || (name.startsWith("_") && !name.contains("=")));
   }
 }

@@ -1,19 +1,18 @@
 package dev.lockstep.staging;
 
-import java.util.stream.IntStream;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.primitives.Ints;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.InvalidInputException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the column names of one input, in any letter case, against a schema. */
@@ -41,7 +40,8 @@ public final class ColumnMatcher {
   }
 
   /**
-   * Returns the index in the schema of each of {@code names}, or {@link #IGNORED} for the unnamed index of a pandas DataFrame.
+   * Returns the index in the schema of each of {@code names}, or {@link #IGNORED} for the unnamed
+   * index of a pandas DataFrame.
    *
    * @throws InvalidInputException if a name is unknown or repeated
    */
@@ -51,8 +51,12 @@ public final class ColumnMatcher {
     for (int i = 0; i < indexes.length; i++) {
       String name = names.get(i);
       Integer index = findIndex(name);
-      if (index == null && name.equals(UNNAMED_INDEX)) { indexes[i] = IGNORED; continue; }
-if (index == null) { throw new InvalidInputException(
+      if (index == null && name.equals(UNNAMED_INDEX)) {
+        indexes[i] = IGNORED;
+        continue;
+      }
+      if (index == null) {
+        throw new InvalidInputException(
             "the table has no column '%s'; its columns are %s"
                 .formatted(
                     Ascii.truncate(name, MAX_QUOTED_LENGTH, "..."),
@@ -66,14 +70,22 @@ if (index == null) { throw new InvalidInputException(
     }
     int omittedIndex = matched.nextClearBit(0);
     if (omittedIndex < schema.columns().size() && Ints.contains(indexes, IGNORED)) {
-      throw new InvalidInputException("the file has an unnamed column, such as a pandas index, which may hold the values of the omitted column '%s'; name it, or write the file with index=False".formatted(schema.columns().get(omittedIndex).name()));
+      throw new InvalidInputException(
+          "the file has an unnamed column, such as a pandas index, which may hold the values of the omitted column '%s'; name it, or write the file with index=False"
+              .formatted(schema.columns().get(omittedIndex).name()));
     }
-    return indexes; }
+    return indexes;
+  }
 
-/** Like {@link #matchColumns}, but returns the columns, each under the index of its name in {@code names}. */
+  /**
+   * Like {@link #matchColumns}, but returns the columns, each under the index of its name in {@code
+   * names}.
+   */
   public ImmutableMap<Integer, Column> getColumns(List<String> names) {
     int[] indexes = matchColumns(names);
-    return IntStream.range(0, indexes.length).filter(i -> indexes[i] != IGNORED).boxed()
+    return IntStream.range(0, indexes.length)
+        .filter(i -> indexes[i] != IGNORED)
+        .boxed()
         .collect(ImmutableMap.toImmutableMap(i -> i, i -> schema.columns().get(indexes[i])));
   }
 

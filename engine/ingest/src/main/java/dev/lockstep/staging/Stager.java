@@ -62,7 +62,7 @@ public final class Stager {
   private final Path scratchDirectory;
   private final RandomGenerator random;
   private final DataPack pack;
-private final int maxPackBytes;
+  private final int maxPackBytes;
   private final Map<FileLocation, byte[]> packedFiles = new LinkedHashMap<>();
   private boolean finished;
 
@@ -77,13 +77,14 @@ private final int maxPackBytes;
       StagingPrefix prefix,
       Path scratchDirectory,
       RandomGenerator random,
-      String packKey, int maxPackBytes) {
+      String packKey,
+      int maxPackBytes) {
     this.store = store;
     this.prefix = prefix;
     this.scratchDirectory = scratchDirectory;
     this.random = random;
     this.pack = new DataPack(packKey);
-this.maxPackBytes = maxPackBytes;
+    this.maxPackBytes = maxPackBytes;
   }
 
   /**
@@ -92,10 +93,18 @@ this.maxPackBytes = maxPackBytes;
    */
   public static Stager createPartial(
       ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random) {
-    return new Stager(store, prefix, scratchDirectory, random, prefix.generatePackKey(random), MAX_PACK_BYTES); }
+    return new Stager(
+        store, prefix, scratchDirectory, random, prefix.generatePackKey(random), MAX_PACK_BYTES);
+  }
 
-/** Returns a stager for the same attempt that gives each file its own object, and needs no {@link #finish}. */
-public Stager withoutPacking() { return new Stager(store, prefix, scratchDirectory, random, pack.getObjectKey(), /* maxPackBytes= */ 0); }
+  /**
+   * Returns a stager for the same attempt that gives each file its own object, and needs no {@link
+   * #finish}.
+   */
+  public Stager withoutPacking() {
+    return new Stager(
+        store, prefix, scratchDirectory, random, pack.getObjectKey(), /* maxPackBytes= */ 0);
+  }
 
   /**
    * Encodes all rows of {@code source}, in memory that does not depend on their number.
@@ -155,7 +164,7 @@ public Stager withoutPacking() { return new Stager(store, prefix, scratchDirecto
   }
 
   /** Creates an empty file, which the caller deletes. */
-public Path createScratchFile() throws IOException {
+  public Path createScratchFile() throws IOException {
     return Files.createTempFile(scratchDirectory, "lockstep-staging-", ".parquet");
   }
 

@@ -107,7 +107,9 @@ class InputFilesTest {
     TableSchema narrow = TestInput.createSchema("id SMALLINT");
 
     assertThat(source.findLocalParquet(TestInput.SCHEMA))
-        .get().extracting(LocalParquet::path, LocalParquet::rowCount, LocalParquet::columnNames).containsExactly(file, 40_000L, Map.of(1, "ID"));
+        .get()
+        .extracting(LocalParquet::path, LocalParquet::rowCount, LocalParquet::columnNames)
+        .containsExactly(file, 40_000L, Map.of(1, "ID"));
     assertThat(source.findLocalParquet(narrow)).isEmpty();
     assertThatThrownBy(() -> TestInput.readRows(source, narrow))
         .hasMessageStartingWith("written.parquet, row 32769: column 'id'");

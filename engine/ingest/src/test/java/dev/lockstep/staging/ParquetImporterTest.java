@@ -1,11 +1,10 @@
 package dev.lockstep.staging;
 
-import dev.lockstep.input.parquet.ParquetImporter;
-import com.google.common.collect.Iterables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
@@ -14,6 +13,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.parquet.ParquetFooter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -48,9 +48,12 @@ class ParquetImporterTest extends StagingTestBase {
 
   private DataFile describeFile(byte[] content) {
     store.overwriteObject(URI, content);
-    return importFile(URI, SCHEMA); }
+    return importFile(URI, SCHEMA);
+  }
 
-private DataFile importFile(String uri, TableSchema schema) { return Iterables.getOnlyElement(new ParquetImporter(store, stager).importFile(uri, schema)); }
+  private DataFile importFile(String uri, TableSchema schema) {
+    return Iterables.getOnlyElement(new ParquetImporter(store, stager).importFile(uri, schema));
+  }
 
   private static byte[] editColumns(byte[] content, Consumer<ColumnMetaData> edit)
       throws IOException {
@@ -105,33 +108,42 @@ private DataFile importFile(String uri, TableSchema schema) { return Iterables.g
                 ColumnMetaData::unsetStatistics));
 
     assertThat(file.location().isImported()).isTrue();
-assertThat(file.bounds().columns()).containsEntry(1, ColumnBounds.of(Value.ofLong(1), Value.ofLong(1), true));
-assertThat(readFooterBounds(store.getObject(URI))).containsOnly(ColumnBounds.of(null, null, true));
+    assertThat(file.bounds().columns())
+        .containsEntry(1, ColumnBounds.of(Value.ofLong(1), Value.ofLong(1), true));
+    assertThat(readFooterBounds(store.getObject(URI)))
+        .containsOnly(ColumnBounds.of(null, null, true));
   }
 
   @Test
   void distrustsStringOrderAndFloatMaximumOfOldWriters() throws Exception {
     byte[] content = writeParquet("SELECT 1 AS n1, 'a' AS n2, 2.0::DOUBLE AS n3");
 
-assertThat(readFooterBounds(editColumns(content, column -> column.getStatistics().unsetNan_count())))
-.containsExactly(ColumnBounds.of(Value.ofLong(1), Value.ofLong(1), false), ColumnBounds.of(null, null, false), ColumnBounds.of(Value.ofDouble(2), null, false));
-}
+    assertThat(
+            readFooterBounds(
+                editColumns(content, column -> column.getStatistics().unsetNan_count())))
+        .containsExactly(
+            ColumnBounds.of(Value.ofLong(1), Value.ofLong(1), false),
+            ColumnBounds.of(null, null, false),
+            ColumnBounds.of(Value.ofDouble(2), null, false));
+  }
 
-private static List<ColumnBounds> readFooterBounds(byte[] content) {
- ParquetFooter footer = ParquetFooter.read(content);
- return footer.getColumns().stream().map(column -> footer.computeBounds(column, SCHEMA.columns().get(column.getIndex()).type())).toList();
-}
+  private static List<ColumnBounds> readFooterBounds(byte[] content) {
+    ParquetFooter footer = ParquetFooter.read(content);
+    return footer.getColumns().stream()
+        .map(column -> footer.computeBounds(column, SCHEMA.columns().get(column.getIndex()).type()))
+        .toList();
+  }
 
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
         "SELECT 1 AS typo | has no column 'typo'",
-"SELECT 1.5::DOUBLE AS n1 | it has a fractional part",
-"SELECT 9223372036854775808::UBIGINT AS n1 | out of range",
-"SELECT 1.0001::DECIMAL(10,4) AS n4 | more than 3 decimal places",
-"SELECT [1] AS n1 | is nested",
-"SELECT INTERVAL 1 DAY AS n5 | unsupported Parquet type INTERVAL;"
+        "SELECT 1.5::DOUBLE AS n1 | it has a fractional part",
+        "SELECT 9223372036854775808::UBIGINT AS n1 | out of range",
+        "SELECT 1.0001::DECIMAL(10,4) AS n4 | more than 3 decimal places",
+        "SELECT [1] AS n1 | is nested",
+        "SELECT INTERVAL 1 DAY AS n5 | unsupported Parquet type INTERVAL;"
       })
   void refusesColumnsThatDoNotFit(String query, String expectedMessage) throws Exception {
     byte[] content = writeParquet(query);
@@ -147,16 +159,12 @@ private static List<ColumnBounds> readFooterBounds(byte[] content) {
     TableSchema notNull =
         TableSchema.create(List.of(new Column(1, "n1", BIGINT, false)), List.of(), List.of());
 
-    assertThatThrownBy(() -> importFile(URI, notNull))
-        .hasMessageContaining("NOT NULL");
-    assertThatThrownBy(
-            () -> importFile(URI, TestRows.createSchema(List.of(BIGINT), 1)))
+    assertThatThrownBy(() -> importFile(URI, notNull)).hasMessageContaining("NOT NULL");
+    assertThatThrownBy(() -> importFile(URI, TestRows.createSchema(List.of(BIGINT), 1)))
         .hasMessageContaining("upsert the file instead");
-    assertThatThrownBy(
-            () -> importFile(store.getLocation() + "data/a.parquet", SCHEMA))
+    assertThatThrownBy(() -> importFile(store.getLocation() + "data/a.parquet", SCHEMA))
         .hasMessageContaining("inside the warehouse");
-    assertThatThrownBy(() -> importFile(URI + "2", SCHEMA))
-        .hasMessageContaining("does not exist");
+    assertThatThrownBy(() -> importFile(URI + "2", SCHEMA)).hasMessageContaining("does not exist");
     assertThatThrownBy(() -> describeFile("n1\n1\n".getBytes(UTF_8)))
         .hasMessageContaining("not a valid Parquet file");
   }

@@ -31,9 +31,11 @@ final class BulkParquetLoader {
   private BulkParquetLoader() {}
 
   /** DuckDB reserves one column name. */
-static boolean canLoad(LocalParquet input) { return input.columnNames().values().stream().noneMatch("file_row_number"::equalsIgnoreCase); }
+  static boolean canLoad(LocalParquet input) {
+    return input.columnNames().values().stream().noneMatch("file_row_number"::equalsIgnoreCase);
+  }
 
-/** Has the result of {@link Stager#stageRows}: later files replace rows of earlier ones. */
+  /** Has the result of {@link Stager#stageRows}: later files replace rows of earlier ones. */
   static List<StagedFile> stageFile(Workspace workspace, BoundTable table, LocalParquet input) {
     TableSchema schema = table.schema();
     try (InternalSession session = workspace.openFileSession(TIMEOUT);

@@ -212,10 +212,17 @@ final class CommitExecution {
     return workspace;
   }
 
-  /** Returns nothing for a request with SQL or an import, which must see one consistent snapshot. */
+  /**
+   * Returns nothing for a request with SQL or an import, which must see one consistent snapshot.
+   */
   private Map<TableName, BoundTable> findCachedTables() {
     Map<TableName, BoundTable> tables = new HashMap<>();
-    if (!request.operations().stream().allMatch(operation -> operation instanceof Operation.OnTable && !(operation instanceof Operation.Import))) { return tables;
+    if (!request.operations().stream()
+        .allMatch(
+            operation ->
+                operation instanceof Operation.OnTable
+                    && !(operation instanceof Operation.Import))) {
+      return tables;
     }
     for (TableName name : listTableNames()) {
       schemaCache

@@ -1,24 +1,24 @@
 package dev.lockstep.transaction;
 
-import java.util.Set;
-import java.util.Optional;
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
-import dev.lockstep.query.InternalSession;
-import dev.lockstep.transaction.workspace.Workspace;
-import dev.lockstep.transaction.workspace.BoundTable;
-import dev.lockstep.storage.ObjectSummary;
-import dev.lockstep.staging.StagedFile;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.parquet.ParquetImporter;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
-import com.google.common.collect.Iterables;
-import com.google.common.base.Splitter;
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.staging.StagedFile;
+import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.transaction.workspace.BoundTable;
+import dev.lockstep.transaction.workspace.Workspace;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** Turns the URIs of an import into files that a commit may reference. */
 final class ImportLoader {
@@ -41,8 +41,13 @@ final class ImportLoader {
     ParquetImporter importer = new ParquetImporter(dependencies.store(), workspace.getStager());
     List<StagedFile> files = new ArrayList<>();
     for (List<String> batch : Iterables.partition(keys, MAX_CONCURRENT_FILES)) {
-      dependencies.config().scheduler().mapConcurrently(batch, key -> importer.importFile(key, table.schema())).stream()
-          .flatMap(List::stream).forEach(file -> files.add(new StagedFile(file, Optional.empty())));
+      dependencies
+          .config()
+          .scheduler()
+          .mapConcurrently(batch, key -> importer.importFile(key, table.schema()))
+          .stream()
+          .flatMap(List::stream)
+          .forEach(file -> files.add(new StagedFile(file, Optional.empty())));
     }
     return files;
   }
@@ -55,21 +60,31 @@ final class ImportLoader {
       String normalized = dependencies.store().getLocation().toAbsoluteKey(uri);
       for (String key : uri.endsWith("/") ? listDataFiles(normalized) : List.of(normalized)) {
         if (!keys.add(key)) {
-          throw new LockstepException(ErrorCode.INVALID_REQUEST, "'%s' is listed twice".formatted(key));
+          throw new LockstepException(
+              ErrorCode.INVALID_REQUEST, "'%s' is listed twice".formatted(key));
         }
       }
       if (keys.size() > MAX_FILE_COUNT) {
-        throw new LockstepException(ErrorCode.LIMIT_EXCEEDED, "the import exceeds the limit of %d files".formatted(MAX_FILE_COUNT));
+        throw new LockstepException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the import exceeds the limit of %d files".formatted(MAX_FILE_COUNT));
       }
     }
     return keys;
   }
 
   private List<String> listDataFiles(String prefix) {
-    List<String> keys = dependencies.store().streamObjects(prefix).map(ObjectSummary::key)
-        .filter(key -> InputFiles.isDataFile(key.substring(prefix.length()))).limit(MAX_FILE_COUNT + 1).toList();
+    List<String> keys =
+        dependencies
+            .store()
+            .streamObjects(prefix)
+            .map(ObjectSummary::key)
+            .filter(key -> InputFiles.isDataFile(key.substring(prefix.length())))
+            .limit(MAX_FILE_COUNT + 1)
+            .toList();
     if (keys.isEmpty()) {
-      throw new LockstepException(ErrorCode.INVALID_DATA, "directory '%s' has no data file".formatted(prefix));
+      throw new LockstepException(
+          ErrorCode.INVALID_DATA, "directory '%s' has no data file".formatted(prefix));
     }
     return keys;
   }
@@ -77,13 +92,23 @@ final class ImportLoader {
   /** Refuses a file from which the table still has a row. */
   private void checkNotImported(BoundTable target, Set<String> keys) {
     Table table = workspace.getSnapshot().getTable(target.name());
-    List<FileEntry> entries = table.listEntries(_ -> true, entry -> findImportUri(entry).filter(keys::contains).isPresent(), Integer.MAX_VALUE);
+    List<FileEntry> entries =
+        table.listEntries(
+            _ -> true,
+            entry -> findImportUri(entry).filter(keys::contains).isPresent(),
+            Integer.MAX_VALUE);
     for (FileEntry entry : entries) {
-      try (InternalSession session = workspace.getEngine().openSession(workspace.getQueryContext())) {
+      try (InternalSession session =
+          workspace.getEngine().openSession(workspace.getQueryContext())) {
         String liveRows = session.bindLiveRows(table, List.of(entry));
-        if (!session.query("SELECT 1 FROM %s LIMIT 1".formatted(liveRows)).readAllRows().isEmpty()) {
-          throw new LockstepException(ErrorCode.INVALID_REQUEST,
-              "table %s already has rows of '%s'; delete them before importing the file again".formatted(target.name(), findImportUri(entry).orElseThrow()));
+        if (!session
+            .query("SELECT 1 FROM %s LIMIT 1".formatted(liveRows))
+            .readAllRows()
+            .isEmpty()) {
+          throw new LockstepException(
+              ErrorCode.INVALID_REQUEST,
+              "table %s already has rows of '%s'; delete them before importing the file again"
+                  .formatted(target.name(), findImportUri(entry).orElseThrow()));
         }
       }
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class OperationExecutor {
   private final Workspace workspace;
   private final RowLoader rowLoader;
-private final ImportLoader importLoader;
+  private final ImportLoader importLoader;
   private final DmlExecutor dmlExecutor;
   private final DdlExecutor ddlExecutor;
   private final TableRestorer restorer;
@@ -39,7 +39,7 @@ private final ImportLoader importLoader;
     this.workspace = workspace;
     this.rowLoader = new RowLoader(dependencies, workspace, clientAttemptId);
     this.importLoader = new ImportLoader(dependencies, workspace);
-this.dmlExecutor = new DmlExecutor(workspace);
+    this.dmlExecutor = new DmlExecutor(workspace);
     this.ddlExecutor = new DdlExecutor(workspace, random);
     this.restorer = new TableRestorer(workspace, ddlExecutor, dependencies.resolver());
   }

@@ -1,24 +1,18 @@
 package dev.lockstep.transaction;
 
-import com.google.common.base.Splitter;
-import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.parquet.InvalidInputException;
-
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +20,6 @@ import org.slf4j.LoggerFactory;
 /** Turns the input of an operation into files that a commit may reference. */
 final class RowLoader {
   private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
-
-  
 
   private final Dependencies dependencies;
   private final Workspace workspace;
@@ -98,5 +90,4 @@ final class RowLoader {
                   table.name(), file.location(), file.schemaId(), file.columnIds(), schema.id()));
     }
   }
-
 }

@@ -1,30 +1,33 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.input.InputOptions;
-import dev.lockstep.input.InputFormat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import java.util.Arrays;
-import java.util.List;
-import java.sql.Statement;
-import java.sql.Connection;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.lockstep.maintenance.verification.Verifier;
-import dev.lockstep.query.duckdb.SqlLiterals;
-import dev.lockstep.input.InputFiles;
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.common.ErrorCode;
-import com.google.common.io.Resources;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Uploads and imports of files from other writers. testing/scripts/write_file_fixtures.py writes the fixtures. */
+import com.google.common.io.Resources;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.input.InputFiles;
+import dev.lockstep.input.InputFormat;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.maintenance.verification.Verifier;
+import dev.lockstep.query.duckdb.SqlLiterals;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Uploads and imports of files from other writers. testing/scripts/write_file_fixtures.py writes
+ * the fixtures.
+ */
 class ForeignFilesTest extends WarehouseTestBase {
   private static final TableName IMPORTED = TableName.parse("fleet.imported");
   private static final TableName UPLOADED = TableName.parse("fleet.uploaded");
@@ -32,7 +35,10 @@ class ForeignFilesTest extends WarehouseTestBase {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       range-index.parquet; id INT NOT NULL, name TEXT; 10|a,20|b,30|c
       unnamed-index.parquet; id BIGINT, name TEXT; 10|a,20|b,30|c
       polars.parquet; id BIGINT, name TEXT; 10|a,20|b,30|c
@@ -41,7 +47,8 @@ class ForeignFilesTest extends WarehouseTestBase {
       byte-stream-split.parquet; price DECIMAL(20,2); -1.25
       unusual-types.parquet; count DECIMAL(20,0), ratio FLOAT, time TEXT; 18446744073709551615|1.5|12:30:00
       """)
-  void uploadAndImportGiveSameValues(String name, String columns, String expectedRows) throws IOException {
+  void uploadAndImportGiveSameValues(String name, String columns, String expectedRows)
+      throws IOException {
     createTables(columns);
 
     uploadAndImport(name, readFixture(name));
@@ -50,29 +57,44 @@ class ForeignFilesTest extends WarehouseTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"range-index.feather", "unnamed-index.feather", "unnamed-index.csv", "polars.json"})
+  @ValueSource(
+      strings = {
+        "range-index.feather",
+        "unnamed-index.feather",
+        "unnamed-index.csv",
+        "polars.json"
+      })
   void uploadsDefaultOutputOfDataFrames(String name) throws IOException {
     createTables("id BIGINT, name TEXT, day DATE");
 
     uploadFile("day=2026-01-02/" + name, readFixture(name));
 
-    assertThat(readTable(UPLOADED.toString())).containsExactly("10|a|2026-01-02", "20|b|2026-01-02", "30|c|2026-01-02");
+    assertThat(readTable(UPLOADED.toString()))
+        .containsExactly("10|a|2026-01-02", "20|b|2026-01-02", "30|c|2026-01-02");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       flipped-bit.parquet; id BIGINT; a page fails its checksum
       invalid-utf8.parquet; name TEXT; UTF-8
       malformed-json.parquet; document JSON; not a valid JSON
       stale-index.parquet; id BIGINT, name TEXT; has 3 values, but the file has 2 rows
       unnamed-index.parquet; id BIGINT, name TEXT, rank INT; may hold the values of the omitted column
       """)
-  void uploadAndImportRefuseSameFiles(String name, String columns, String expectedMessage) throws IOException {
+  void uploadAndImportRefuseSameFiles(String name, String columns, String expectedMessage)
+      throws IOException {
     createTables(columns);
     byte[] content = readFixture(name);
 
-    warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> uploadFile(name, content)).contains(name, expectedMessage);
-    warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> importFile(name, content)).contains(name, expectedMessage);
+    warehouse
+        .assertRefused(ErrorCode.INVALID_DATA, () -> uploadFile(name, content))
+        .contains(name, expectedMessage);
+    warehouse
+        .assertRefused(ErrorCode.INVALID_DATA, () -> importFile(name, content))
+        .contains(name, expectedMessage);
   }
 
   @Test
@@ -89,23 +111,32 @@ class ForeignFilesTest extends WarehouseTestBase {
   void readsPartitionValuesFromPath(int rowCount) throws Exception {
     createTables("id BIGINT, day DATE NOT NULL, depot TEXT, shift INT");
 
-    uploadAndImport("job=7/id=-1/DAY=2026-01-02/depot=a%2Fb+ü 5%/shift=__HIVE_DEFAULT_PARTITION__/part-0.parquet",
+    uploadAndImport(
+        "job=7/id=-1/DAY=2026-01-02/depot=a%2Fb+ü 5%/shift=__HIVE_DEFAULT_PARTITION__/part-0.parquet",
         writeParquet("SELECT range AS id FROM range(%d)".formatted(rowCount), ""));
 
-    assertBothTables("SELECT depot, shift, min(id), count(*) FROM %s WHERE day = '2026-01-02' GROUP BY ALL", "a/b+ü 5%|null|0|" + rowCount);
+    assertBothTables(
+        "SELECT depot, shift, min(id), count(*) FROM %s WHERE day = '2026-01-02' GROUP BY ALL",
+        "a/b+ü 5%|null|0|" + rowCount);
   }
 
   @Test
   void rebasesLegacyCalendarOfSpark() throws Exception {
     createTables("day DATE, time TIMESTAMPTZ");
     // The Julian 0001-01-01 is 719,164 days before the epoch.
-    String query = "SELECT DATE '1970-01-01' - 719164 AS day, to_timestamp(-719164 * 86400.0) AS time";
+    String query =
+        "SELECT DATE '1970-01-01' - 719164 AS day, to_timestamp(-719164 * 86400.0) AS time";
     String metadata = ", KV_METADATA {'org.apache.spark.legacyDateTime': ''";
 
-    uploadAndImport("a.parquet", writeParquet(query, metadata + ", 'org.apache.spark.timeZone': 'UTC'}"));
+    uploadAndImport(
+        "a.parquet", writeParquet(query, metadata + ", 'org.apache.spark.timeZone': 'UTC'}"));
 
     assertBothTables("FROM %s", "0001-01-01|0001-01-01T00:00:00Z");
-    warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> importFile("b.parquet", writeParquet(query, metadata + "}"))).contains("legacy calendar");
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_DATA,
+            () -> importFile("b.parquet", writeParquet(query, metadata + "}")))
+        .contains("legacy calendar");
   }
 
   @Test
@@ -124,7 +155,9 @@ class ForeignFilesTest extends WarehouseTestBase {
   @ValueSource(ints = {1_000, 1_200_000})
   void reportsImportedFileThatChanged(int rowCount) throws Exception {
     createTables("id BIGINT");
-    byte[] content = writeParquet("SELECT range AS id FROM range(%d)".formatted(rowCount), ", COMPRESSION uncompressed");
+    byte[] content =
+        writeParquet(
+            "SELECT range AS id FROM range(%d)".formatted(rowCount), ", COMPRESSION uncompressed");
     importFile("a.parquet", content);
     String uri = TestWarehouse.IMPORT_PREFIX + "a.parquet";
     String query = "SELECT sum(id) FROM " + IMPORTED;
@@ -140,7 +173,8 @@ class ForeignFilesTest extends WarehouseTestBase {
 
     warehouse.putExternalObject(uri, content);
     assertThat(listProblems()).isEmpty();
-    assertThat(warehouse.query(query)).containsExactly(String.valueOf(rowCount * (rowCount - 1L) / 2));
+    assertThat(warehouse.query(query))
+        .containsExactly(String.valueOf(rowCount * (rowCount - 1L) / 2));
   }
 
   @ParameterizedTest
@@ -149,29 +183,54 @@ class ForeignFilesTest extends WarehouseTestBase {
     createTables("id BIGINT");
     byte[] content = readFixture(name);
     importFile(name, content);
-    assertThat(warehouse.getSnapshot(warehouse.getLatestVersion()).getTable(IMPORTED).listEntries(Filter.all()))
-        .extracting(entry -> entry.content().findFile().orElseThrow().location().isImported()).containsExactly(isInPlace);
+    assertThat(
+            warehouse
+                .getSnapshot(warehouse.getLatestVersion())
+                .getTable(IMPORTED)
+                .listEntries(Filter.all()))
+        .extracting(entry -> entry.content().findFile().orElseThrow().location().isImported())
+        .containsExactly(isInPlace);
     warehouse.execute("DELETE FROM fleet.imported WHERE id = 5");
 
-    warehouse.assertRefused(ErrorCode.INVALID_REQUEST, () -> importFile(name, content)).contains("already has rows");
+    warehouse
+        .assertRefused(ErrorCode.INVALID_REQUEST, () -> importFile(name, content))
+        .contains("already has rows");
 
-    warehouse.commit(BaseVersion.LATEST, new Operation.Delete(IMPORTED, "id > 0"), createImport(name));
+    warehouse.commit(
+        BaseVersion.LATEST, new Operation.Delete(IMPORTED, "id > 0"), createImport(name));
     assertThat(readTable(IMPORTED.toString())).containsExactly("1", "5", "9");
   }
 
   @Test
   void importsDataFilesOfDirectory() throws IOException {
     createTables("id BIGINT, shift INT");
-    for (String name : List.of("shift=1/a.parquet", "shift=2/000000_0", "_SUCCESS", "_temporary/a.parquet", ".a.crc")) {
-      warehouse.putExternalObject(TestWarehouse.IMPORT_PREFIX + "job/" + name, readFixture("original.parquet"));
+    for (String name :
+        List.of(
+            "shift=1/a.parquet",
+            "shift=2/000000_0",
+            "_SUCCESS",
+            "_temporary/a.parquet",
+            ".a.crc")) {
+      warehouse.putExternalObject(
+          TestWarehouse.IMPORT_PREFIX + "job/" + name, readFixture("original.parquet"));
     }
 
     warehouse.commit(BaseVersion.OMITTED, createImport("job/"));
 
-    assertThat(warehouse.query("SELECT shift, sum(id) FROM fleet.imported GROUP BY 1 ORDER BY 1")).containsExactly("1|15", "2|15");
-    warehouse.putExternalObject(TestWarehouse.IMPORT_PREFIX + "delta/_delta_log/0.json", new byte[1]);
-    warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> warehouse.commit(BaseVersion.OMITTED, createImport("delta/"))).contains("transaction log");
-    warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> warehouse.commit(BaseVersion.OMITTED, createImport("missing/"))).contains("no data file");
+    assertThat(warehouse.query("SELECT shift, sum(id) FROM fleet.imported GROUP BY 1 ORDER BY 1"))
+        .containsExactly("1|15", "2|15");
+    warehouse.putExternalObject(
+        TestWarehouse.IMPORT_PREFIX + "delta/_delta_log/0.json", new byte[1]);
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_DATA,
+            () -> warehouse.commit(BaseVersion.OMITTED, createImport("delta/")))
+        .contains("transaction log");
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_DATA,
+            () -> warehouse.commit(BaseVersion.OMITTED, createImport("missing/")))
+        .contains("no data file");
   }
 
   private List<String> listProblems() {
@@ -179,12 +238,16 @@ class ForeignFilesTest extends WarehouseTestBase {
   }
 
   private void createTables(String columns) {
-    warehouse.execute("CREATE OR REPLACE TABLE %s (%s)".formatted(IMPORTED, columns), "CREATE OR REPLACE TABLE %s (%s)".formatted(UPLOADED, columns));
+    warehouse.execute(
+        "CREATE OR REPLACE TABLE %s (%s)".formatted(IMPORTED, columns),
+        "CREATE OR REPLACE TABLE %s (%s)".formatted(UPLOADED, columns));
   }
 
   private void assertBothTables(String query, String expectedRows) {
     for (TableName table : List.of(IMPORTED, UPLOADED)) {
-      assertThat(String.join(",", warehouse.query(query.formatted(table)))).as("%s", table).isEqualTo(expectedRows);
+      assertThat(String.join(",", warehouse.query(query.formatted(table))))
+          .as("%s", table)
+          .isEqualTo(expectedRows);
     }
   }
 
@@ -195,7 +258,13 @@ class ForeignFilesTest extends WarehouseTestBase {
 
   private void uploadFile(String path, byte[] content) throws IOException {
     Path file = Files.write(directory.resolve("upload"), content);
-    warehouse.commit(BaseVersion.OMITTED, new Operation.Append(UPLOADED, RowInput.of(InputFiles.open(file, InputFormat.fromFileName(path), path, InputOptions.DEFAULT))));
+    warehouse.commit(
+        BaseVersion.OMITTED,
+        new Operation.Append(
+            UPLOADED,
+            RowInput.of(
+                InputFiles.open(
+                    file, InputFormat.fromFileName(path), path, InputOptions.DEFAULT))));
   }
 
   private void importFile(String path, byte[] content) {
@@ -213,8 +282,11 @@ class ForeignFilesTest extends WarehouseTestBase {
 
   private byte[] writeParquet(String query, String options) throws Exception {
     Path file = directory.resolve("written.parquet");
-    try (Connection connection = PlainDuckDb.connect(); Statement statement = connection.createStatement()) {
-      statement.execute("COPY (%s) TO %s (FORMAT parquet%s)".formatted(query, SqlLiterals.quote(file.toString()), options));
+    try (Connection connection = PlainDuckDb.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (%s) TO %s (FORMAT parquet%s)"
+              .formatted(query, SqlLiterals.quote(file.toString()), options));
     }
     return Files.readAllBytes(file);
   }

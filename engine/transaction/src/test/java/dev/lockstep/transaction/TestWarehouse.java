@@ -99,19 +99,25 @@ public final class TestWarehouse implements AutoCloseable {
     objects.overwriteObject(uri, content);
   }
 
-  public MaintenanceContext createMaintenanceContext() { return 
-        new MaintenanceContext(
-            catalog,
-            store,
-            createNodeCache(store),
-            commitService.getCommitter(),
-            commitService.getHeadTracker(),
-            retention,
-            resolver,
-            SystemScheduler.INSTANCE);
-    }
+  public MaintenanceContext createMaintenanceContext() {
+    return new MaintenanceContext(
+        catalog,
+        store,
+        createNodeCache(store),
+        commitService.getCommitter(),
+        commitService.getHeadTracker(),
+        retention,
+        resolver,
+        SystemScheduler.INSTANCE);
+  }
 
-public DatasetCompactor createCompactor() { return new DatasetCompactor(createMaintenanceContext(), engine, directory, MaintenanceDuties.ALL, new MaintenanceMetrics());
+  public DatasetCompactor createCompactor() {
+    return new DatasetCompactor(
+        createMaintenanceContext(),
+        engine,
+        directory,
+        MaintenanceDuties.ALL,
+        new MaintenanceMetrics());
   }
 
   public CountingObjectStore getStore() {

@@ -1,17 +1,17 @@
 package dev.lockstep.format.data;
 
-import java.nio.file.Path;
-import com.google.common.math.IntMath;
-import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.IntMath;
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.FileLocation;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
@@ -19,7 +19,8 @@ import java.util.zip.CRC32C;
  *
  * <p>The checksums sit between the last column chunk and the footer. Parquet readers follow
  * absolute offsets and never see them, so the file stays valid Parquet, and one GET returns all
- * that a verified ranged read needs. The tail of an imported file is only its footer, and its block checksums are in its {@link FileLocation}.
+ * that a verified ranged read needs. The tail of an imported file is only its footer, and its block
+ * checksums are in its {@link FileLocation}.
  */
 public final class ParquetTail {
   /** Files up to this size are read whole and have no tail. */
@@ -45,20 +46,29 @@ public final class ParquetTail {
     this.location = location;
     this.blockChecksums = blockChecksums;
     this.footer = footer;
-    this.blockBytes = requireNonNull(location.tail()).blockChecksums().isEmpty() ? BLOCK_BYTES : getImportedBlockBytes(getBodyLength());
+    this.blockBytes =
+        requireNonNull(location.tail()).blockChecksums().isEmpty()
+            ? BLOCK_BYTES
+            : getImportedBlockBytes(getBodyLength());
   }
 
   private static int getImportedBlockBytes(long bodyLength) {
-    return IntMath.ceilingPowerOfTwo(Math.clamp(Math.ceilDiv(bodyLength, TARGET_IMPORTED_BLOCK_COUNT), BLOCK_BYTES, MAX_BLOCK_BYTES));
+    return IntMath.ceilingPowerOfTwo(
+        Math.clamp(
+            Math.ceilDiv(bodyLength, TARGET_IMPORTED_BLOCK_COUNT), BLOCK_BYTES, MAX_BLOCK_BYTES));
   }
 
-  /** Returns the location of the foreign object at {@code uri}, given a local {@code copy} of it. */
+  /**
+   * Returns the location of the foreign object at {@code uri}, given a local {@code copy} of it.
+   */
   public static FileLocation describeImport(Path copy, String uri) throws IOException {
     try (RandomAccessFile input = new RandomAccessFile(copy.toFile(), "r")) {
       byte[] tail = new byte[readFooterLength(input)];
       long bodyLength = input.length() - tail.length;
       byte[] block = new byte[getImportedBlockBytes(bodyLength)];
-      ByteBuffer checksums = ByteBuffer.allocate(Math.toIntExact(Math.ceilDiv(bodyLength, block.length) * Integer.BYTES));
+      ByteBuffer checksums =
+          ByteBuffer.allocate(
+              Math.toIntExact(Math.ceilDiv(bodyLength, block.length) * Integer.BYTES));
       input.seek(0);
       for (long offset = 0; offset < bodyLength; offset += block.length) {
         int length = (int) Math.min(block.length, bodyLength - offset);
@@ -66,8 +76,13 @@ public final class ParquetTail {
         checksums.putInt(Checksums.compute(ByteBuffer.wrap(block, 0, length)));
       }
       input.readFully(tail);
-      return new FileLocation(uri, 0, input.length(), 0,
-          new FileLocation.Tail(tail.length, Checksums.compute(tail), ByteString.copyFrom(checksums.flip())));
+      return new FileLocation(
+          uri,
+          0,
+          input.length(),
+          0,
+          new FileLocation.Tail(
+              tail.length, Checksums.compute(tail), ByteString.copyFrom(checksums.flip())));
     }
   }
 
@@ -125,7 +140,10 @@ public final class ParquetTail {
     Checksums.verify(tail, requireNonNull(location.tail()).checksum(), "the tail of " + location);
     int footerLength = Integer.reverseBytes(tail.getInt(bytes.length - FOOTER_SUFFIX_BYTES));
     int footerOffset = bytes.length - FOOTER_SUFFIX_BYTES - footerLength;
-    ByteBuffer blockChecksums = location.isImported() ? location.tail().blockChecksums().asReadOnlyByteBuffer().slice() : tail.slice(0, footerOffset);
+    ByteBuffer blockChecksums =
+        location.isImported()
+            ? location.tail().blockChecksums().asReadOnlyByteBuffer().slice()
+            : tail.slice(0, footerOffset);
     return new ParquetTail(location, blockChecksums, tail.slice(footerOffset, footerLength));
   }
 
@@ -150,10 +168,12 @@ public final class ParquetTail {
   }
 
   /**
-   * Verifies an aligned range of the body that starts at {@code offset}. Files that were imported in format version 1 have no block checksums.
+   * Verifies an aligned range of the body that starts at {@code offset}. Files that were imported
+   * in format version 1 have no block checksums.
    */
   public void verifyBlocks(long offset, ByteBuffer bytes) {
-    if (location.isImported() && !blockChecksums.hasRemaining()) { return;
+    if (location.isImported() && !blockChecksums.hasRemaining()) {
+      return;
     }
     checkArgument(offset == alignStart(offset), "offset=%s is not at a block boundary", offset);
     for (int start = 0; start < bytes.remaining(); start += blockBytes) {

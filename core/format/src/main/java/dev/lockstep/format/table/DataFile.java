@@ -23,7 +23,8 @@ public record DataFile(
     int schemaId,
     List<Integer> columnIds,
     List<String> importedNames,
-    Bounds bounds, String sourceUri) {
+    Bounds bounds,
+    String sourceUri) {
   public DataFile {
     columnIds = List.copyOf(columnIds);
     importedNames = List.copyOf(importedNames);
@@ -35,7 +36,13 @@ public record DataFile(
         columnIds);
   }
 
-  public DataFile(FileLocation location, long rowCount, int schemaId, List<Integer> columnIds, List<String> importedNames, Bounds bounds) {
+  public DataFile(
+      FileLocation location,
+      long rowCount,
+      int schemaId,
+      List<Integer> columnIds,
+      List<String> importedNames,
+      Bounds bounds) {
     this(location, rowCount, schemaId, columnIds, importedNames, bounds, "");
   }
 
@@ -45,7 +52,9 @@ public record DataFile(
 
   /** Returns the URI from which the rows were imported, whether in place or by conversion. */
   public Optional<String> findImportUri() {
-    return location.isImported() ? Optional.of(location.objectKey()) : Optional.of(sourceUri).filter(uri -> !uri.isEmpty());
+    return location.isImported()
+        ? Optional.of(location.objectKey())
+        : Optional.of(sourceUri).filter(uri -> !uri.isEmpty());
   }
 
   /** Returns the name of a column inside the file, or empty if the file lacks the column. */
@@ -79,11 +88,15 @@ public record DataFile(
             .setRowCount(rowCount)
             .setSchemaId(schemaId)
             .addAllColumnIds(columnIds)
-            .addAllImportedNames(importedNames).setSourceUri(sourceUri)
+            .addAllImportedNames(importedNames)
+            .setSourceUri(sourceUri)
             .addAllBounds(bounds.toProto());
     FileLocation.Tail tail = location.tail();
     if (tail != null) {
-      proto.setTailLength(tail.length()).setTailChecksum(tail.checksum()).setBlockChecksums(tail.blockChecksums());
+      proto
+          .setTailLength(tail.length())
+          .setTailChecksum(tail.checksum())
+          .setBlockChecksums(tail.blockChecksums());
     }
     return proto.build();
   }
@@ -92,7 +105,8 @@ public record DataFile(
     FileLocation.Tail tail =
         proto.getTailLength() == 0
             ? null
-            : new FileLocation.Tail(proto.getTailLength(), proto.getTailChecksum(), proto.getBlockChecksums());
+            : new FileLocation.Tail(
+                proto.getTailLength(), proto.getTailChecksum(), proto.getBlockChecksums());
     return new DataFile(
         new FileLocation(
             proto.getObjectKey(), proto.getOffset(), proto.getLength(), proto.getChecksum(), tail),
@@ -100,6 +114,7 @@ public record DataFile(
         proto.getSchemaId(),
         proto.getColumnIdsList(),
         proto.getImportedNamesList(),
-        Bounds.fromProto(proto.getBoundsList()), proto.getSourceUri());
+        Bounds.fromProto(proto.getBoundsList()),
+        proto.getSourceUri());
   }
 }

@@ -1,8 +1,8 @@
 package dev.lockstep.format.table;
 
-import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.data.StagingPrefix;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +18,8 @@ public record FileLocation(
   /**
    * The last {@code length} bytes of a file: its block checksums, if any, and its Parquet footer.
    *
-   * @param blockChecksums those of an imported file, which cannot hold them itself; empty for any other
-   *     file, and for a file that was imported in format version 1
+   * @param blockChecksums those of an imported file, which cannot hold them itself; empty for any
+   *     other file, and for a file that was imported in format version 1
    */
   public record Tail(int length, int checksum, ByteString blockChecksums) {
     public Tail(int length, int checksum) {

@@ -42,7 +42,7 @@ public final class ArrowColumnReader implements ColumnReader {
   }
 
   private final List<Column> columns;
-private final List<Integer> vectorIndexes;
+  private final List<Integer> vectorIndexes;
   private final ValueConverter converter;
   private final Batches laterBatches;
   private @Nullable ArrowCursor batch;
@@ -53,8 +53,8 @@ private final List<Integer> vectorIndexes;
   public ArrowColumnReader(
       ArrowCursor firstBatch, Batches laterBatches, TableSchema schema, InputOptions options) {
     var columnsByIndex = new ColumnMatcher(schema).getColumns(firstBatch.getNames());
-this.columns = columnsByIndex.values().asList();
-this.vectorIndexes = columnsByIndex.keySet().asList();
+    this.columns = columnsByIndex.values().asList();
+    this.vectorIndexes = columnsByIndex.keySet().asList();
     this.converter = new ValueConverter(options);
     this.laterBatches = laterBatches;
     this.batch = firstBatch;
@@ -85,7 +85,7 @@ this.vectorIndexes = columnsByIndex.keySet().asList();
 
   private void copyVector(ArrowCursor source, int columnIndex, ColumnBuffer target) {
     int vectorIndex = vectorIndexes.get(columnIndex);
-FieldVector vector = source.getVector(vectorIndex);
+    FieldVector vector = source.getVector(vectorIndex);
     IntConsumer directCopier = findDirectCopier(vector, target);
     boolean hasNulls = vector.getNullCount() > 0;
     int row = copiedCounts[columnIndex];

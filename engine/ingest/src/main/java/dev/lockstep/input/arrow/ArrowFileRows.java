@@ -1,26 +1,26 @@
 package dev.lockstep.input.arrow;
 
-import dev.lockstep.input.reader.PandasIndex;
-import dev.lockstep.staging.ColumnMatcher;
-import dev.lockstep.input.reader.ImpliedColumn;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.List;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.ImpliedColumn;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.NamedRowReader;
+import dev.lockstep.input.reader.PandasIndex;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.input.value.InputFailures;
 import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An Arrow IPC stream or file. */
@@ -30,14 +30,16 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
 
   @Override
   public RowReader openReader(TableSchema schema) {
-return new FileReader(schema);
+    return new FileReader(schema);
   }
 
   private final class FileReader extends NamedRowReader {
     private final ArrowStream stream = register(new ArrowStream(file));
     private boolean isStarted;
 
-    FileReader(TableSchema schema) { super(schema, options); }
+    FileReader(TableSchema schema) {
+      super(schema, options);
+    }
 
     @Override
     protected @Nullable NamedRow readNamedRow() throws IOException {
@@ -50,12 +52,15 @@ return new FileReader(schema);
     }
 
     @Override
-    public String describePosition() { return stream.describePosition(); }
+    public String describePosition() {
+      return stream.describePosition();
+    }
   }
 
   private List<ImpliedColumn> listImpliedColumns(ArrowStream stream) throws IOException {
     Supplier<Long> rowCount = Suppliers.memoize(this::countRows);
-    return file.listImpliedColumns(stream.findPandasIndex().map(index -> index.toColumn(rowCount::get)));
+    return file.listImpliedColumns(
+        stream.findPandasIndex().map(index -> index.toColumn(rowCount::get)));
   }
 
   private long countRows() {
@@ -79,7 +84,11 @@ return new FileReader(schema);
     ColumnReader reader = null;
     try {
       ArrowCursor firstBatch = stream.readBatch();
-      if (firstBatch != null && !firstBatch.getNames().isEmpty() && ImpliedColumn.selectOmitted(listImpliedColumns(stream), firstBatch.getNames(), new ColumnMatcher(schema)).isEmpty()) {
+      if (firstBatch != null
+          && !firstBatch.getNames().isEmpty()
+          && ImpliedColumn.selectOmitted(
+                  listImpliedColumns(stream), firstBatch.getNames(), new ColumnMatcher(schema))
+              .isEmpty()) {
         reader = new ArrowColumnReader(firstBatch, stream, schema, options);
       }
       return Optional.ofNullable(reader);
@@ -96,14 +105,18 @@ return new FileReader(schema);
     RowFingerprint fingerprint = new RowFingerprint(hasher);
     ArrowStream stream = new ArrowStream(file);
     Optional<PandasIndex> index;
-try (stream) { stream.addBatches(fingerprint); index = stream.findPandasIndex();
+    try (stream) {
+      stream.addBatches(fingerprint);
+      index = stream.findPandasIndex();
     } catch (InvalidInputException e) {
       throw e.withPosition(stream.describePosition());
     } catch (IOException e) {
       throw InputFailures.describeFailure(e).withPosition(stream.describePosition());
     }
     fingerprint.finish();
-index.ifPresent(range -> hasher.putUnencodedChars(range.name()).putLong(range.start()).putLong(range.step()));
-file.hashPartitionValues(hasher);
+    index.ifPresent(
+        range ->
+            hasher.putUnencodedChars(range.name()).putLong(range.start()).putLong(range.step()));
+    file.hashPartitionValues(hasher);
   }
 }

@@ -1,15 +1,15 @@
 package dev.lockstep.input.arrow;
 
-import dev.lockstep.input.reader.PandasIndex;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.NamedRow;
+import dev.lockstep.input.reader.PandasIndex;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.parquet.InvalidInputException;
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
@@ -70,11 +70,17 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
   }
 
   /** Valid after the first read. */
-Optional<PandasIndex> findPandasIndex() throws IOException {
-  return Optional.ofNullable(requireNonNull(reader).getVectorSchemaRoot().getSchema().getCustomMetadata().get(PandasIndex.METADATA_KEY)).flatMap(PandasIndex::parse);
-}
+  Optional<PandasIndex> findPandasIndex() throws IOException {
+    return Optional.ofNullable(
+            requireNonNull(reader)
+                .getVectorSchemaRoot()
+                .getSchema()
+                .getCustomMetadata()
+                .get(PandasIndex.METADATA_KEY))
+        .flatMap(PandasIndex::parse);
+  }
 
-/** Adds all remaining batches to {@code fingerprint}. */
+  /** Adds all remaining batches to {@code fingerprint}. */
   void addBatches(RowFingerprint fingerprint) throws IOException {
     translateErrors(
         () -> {

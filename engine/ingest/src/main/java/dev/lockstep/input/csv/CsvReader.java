@@ -1,7 +1,5 @@
 package dev.lockstep.input.csv;
 
-import dev.lockstep.staging.ColumnMatcher;
-import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
@@ -10,7 +8,9 @@ import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.ConvertingReader;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.ColumnMatcher;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,7 @@ final class CsvReader extends ConvertingReader {
     super(schema, options);
     this.file = file;
     this.options = options;
-addImpliedColumns(file.getPartitionColumns());
+    addImpliedColumns(file.getPartitionColumns());
   }
 
   @Override
@@ -49,11 +49,11 @@ addImpliedColumns(file.getPartitionColumns());
     lineNumber = records.getLineNumber() - pendingNullCount;
     if (pendingNullCount > 0) {
       pendingNullCount--;
-      return convertRow( new Object[1]);
+      return convertRow(new Object[1]);
     }
     @Nullable String[] fields = pendingFields;
     pendingFields = null;
-    return convertRow( selectValues(fields));
+    return convertRow(selectValues(fields));
   }
 
   private CsvRecords openRecords() throws IOException {
@@ -116,8 +116,10 @@ addImpliedColumns(file.getPartitionColumns());
       String field = fields[i];
       if (i < names.size() && !names.get(i).isEmpty()) {
         Column column = findColumn(valueCount);
-if (column != null) {
-repeatsHeader = repeatsHeader && field != null && isSameName(field, names.get(i)); values[valueCount] = isNull(field, column) ? null : field; }
+        if (column != null) {
+          repeatsHeader = repeatsHeader && field != null && isSameName(field, names.get(i));
+          values[valueCount] = isNull(field, column) ? null : field;
+        }
         valueCount++;
       } else if (!CsvRecords.isBlank(field)) {
         throw new InvalidInputException(

@@ -37,7 +37,7 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
 
     ObjectReader(TableSchema schema) {
       super(schema, options);
-addImpliedColumns(file.getPartitionColumns());
+      addImpliedColumns(file.getPartitionColumns());
     }
 
     @Override

@@ -1,35 +1,35 @@
 package dev.lockstep.input.parquet;
 
-import dev.lockstep.parquet.ParquetColumn;
-import dev.lockstep.input.reader.InputFile;
-import dev.lockstep.input.reader.ImpliedColumn;
-import java.util.function.UnaryOperator;
-import java.util.function.Consumer;
-import java.util.Objects;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.ColumnTasks;
+import dev.lockstep.input.reader.ImpliedColumn;
+import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.parquet.ColumnCopier;
 import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
-import dev.lockstep.staging.ColumnMatcher;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Decodes the columns of a Parquet file in parallel. */
 final class ParquetColumnReader implements ColumnReader {
   private final List<Column> columns;
   private final FileChannel channel;
-private final List<Consumer<ColumnBuffer>> copiers = new ArrayList<>();
+  private final List<Consumer<ColumnBuffer>> copiers = new ArrayList<>();
 
-  ParquetColumnReader(InputFile file, ParquetFooter footer, TableSchema schema, InputOptions options) throws IOException {
+  ParquetColumnReader(
+      InputFile file, ParquetFooter footer, TableSchema schema, InputOptions options)
+      throws IOException {
     ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
     this.columns = mapping.columns().values().asList();
     this.channel = FileChannel.open(file.path());
@@ -38,9 +38,16 @@ private final List<Consumer<ColumnBuffer>> copiers = new ArrayList<>();
     for (int index : mapping.columns().keySet()) {
       Column column = columns.get(copiers.size());
       UnaryOperator<Object> converter = value -> valueConverter.convertValue(value, column);
-      copiers.add(index < stored.size()
-          ? new ColumnCopier(channel, footer.getRowGroups(), stored.get(index), column, converter)::fillBuffer
-          : new ImpliedCopier(mapping.impliedColumns().get(index - stored.size()), footer.getRowCount(), converter)::fillBuffer);
+      copiers.add(
+          index < stored.size()
+              ? new ColumnCopier(
+                      channel, footer.getRowGroups(), stored.get(index), column, converter)
+                  ::fillBuffer
+              : new ImpliedCopier(
+                      mapping.impliedColumns().get(index - stored.size()),
+                      footer.getRowCount(),
+                      converter)
+                  ::fillBuffer);
     }
   }
 

@@ -1,26 +1,29 @@
 package dev.lockstep.input.parquet;
 
-import java.util.Optional;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import dev.lockstep.storage.StoreLocation;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.LocalParquet;
+import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
-import dev.lockstep.staging.Stager;
-import dev.lockstep.staging.LocalParquet;
-import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.input.reader.InputFile;
-import dev.lockstep.input.InputOptions;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.data.ParquetTail;
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
+import dev.lockstep.storage.StoreLocation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 
-/** Validates Parquet files in the object store, so that a table can reference them. Thread-safe. See journal/imports.md. */
+/**
+ * Validates Parquet files in the object store, so that a table can reference them. Thread-safe. See
+ * journal/imports.md.
+ */
 public final class ParquetImporter {
   private final ObjectStore store;
   private final Stager stager;
@@ -33,8 +36,8 @@ public final class ParquetImporter {
   }
 
   /**
-   * Reads the whole object at {@code uri}. Returns a reference to it if scans can read it as it is, and otherwise the
-   * files that an upload of it would stage.
+   * Reads the whole object at {@code uri}. Returns a reference to it if scans can read it as it is,
+   * and otherwise the files that an upload of it would stage.
    *
    * @throws InvalidInputException if an upload of the file would be refused
    */
@@ -44,13 +47,15 @@ public final class ParquetImporter {
     try {
       Path copy = stager.createScratchFile();
       try {
-        store.downloadRange(key, 0, store.findSize(key).orElseThrow(() -> new ObjectNotFoundException(key)), copy);
+        store.downloadRange(
+            key, 0, store.findSize(key).orElseThrow(() -> new ObjectNotFoundException(key)), copy);
         return importCopy(copy, key, schema);
       } finally {
         Files.deleteIfExists(copy);
       }
     } catch (ObjectNotFoundException e) {
-      throw new InvalidInputException(uri + ": the object does not exist; end the URI with '/' to import a directory", e);
+      throw new InvalidInputException(
+          uri + ": the object does not exist; end the URI with '/' to import a directory", e);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot import " + uri, e);
     }
@@ -60,11 +65,19 @@ public final class ParquetImporter {
     ParquetRows rows = new ParquetRows(new InputFile(copy, key), InputOptions.DEFAULT);
     Optional<LocalParquet> inspected = rows.inspectFile(schema, /* minRowCount= */ 1);
     if (inspected.isEmpty()) {
-      return stager.stageRows(schema, rows).stream().map(staged -> staged.file().withSourceUri(key)).toList();
+      return stager.stageRows(schema, rows).stream()
+          .map(staged -> staged.file().withSourceUri(key))
+          .toList();
     }
     LocalParquet file = inspected.get();
-    return List.of(new DataFile(ParquetTail.describeImport(copy, key), file.rowCount(), schema.id(),
-        List.copyOf(file.columnNames().keySet()), List.copyOf(file.columnNames().values()), file.bounds()));
+    return List.of(
+        new DataFile(
+            ParquetTail.describeImport(copy, key),
+            file.rowCount(),
+            schema.id(),
+            List.copyOf(file.columnNames().keySet()),
+            List.copyOf(file.columnNames().values()),
+            file.bounds()));
   }
 
   /** Refuses a {@code uri} or a {@code schema} that no import can have. */
@@ -79,6 +92,7 @@ public final class ParquetImporter {
     } else {
       return;
     }
-    throw new LockstepException(ErrorCode.INVALID_REQUEST, "cannot import '%s': %s".formatted(uri, problem));
+    throw new LockstepException(
+        ErrorCode.INVALID_REQUEST, "cannot import '%s': %s".formatted(uri, problem));
   }
 }

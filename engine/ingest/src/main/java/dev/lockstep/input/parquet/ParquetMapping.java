@@ -1,29 +1,36 @@
 package dev.lockstep.input.parquet;
 
-import java.util.List;
-import dev.lockstep.staging.ColumnMatcher;
-import dev.lockstep.parquet.ParquetFooter;
-import dev.lockstep.input.reader.PandasIndex;
-import dev.lockstep.input.reader.InputFile;
-import dev.lockstep.input.reader.ImpliedColumn;
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.schema.Column;
 import com.google.common.collect.ImmutableMap;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.reader.ImpliedColumn;
+import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.input.reader.PandasIndex;
+import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.staging.ColumnMatcher;
+import java.util.List;
 
 /**
  * The table columns that a Parquet file supplies.
  *
- * @param columns each under the index of its source; {@code impliedColumns} follow the stored columns
+ * @param columns each under the index of its source; {@code impliedColumns} follow the stored
+ *     columns
  */
 record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn> impliedColumns) {
   static ParquetMapping create(InputFile file, ParquetFooter footer, TableSchema schema) {
     ColumnMatcher matcher = new ColumnMatcher(schema);
     List<String> names = footer.getColumnNames();
-    List<ImpliedColumn> implied = ImpliedColumn.selectOmitted(listImpliedColumns(file, footer), names, matcher);
-    return new ParquetMapping(matcher.getColumns(ImpliedColumn.appendNames(names, implied)), implied);
+    List<ImpliedColumn> implied =
+        ImpliedColumn.selectOmitted(listImpliedColumns(file, footer), names, matcher);
+    return new ParquetMapping(
+        matcher.getColumns(ImpliedColumn.appendNames(names, implied)), implied);
   }
 
   static List<ImpliedColumn> listImpliedColumns(InputFile file, ParquetFooter footer) {
-    return file.listImpliedColumns(footer.findProperty(PandasIndex.METADATA_KEY).flatMap(PandasIndex::parse).map(index -> index.toColumn(footer::getRowCount)));
+    return file.listImpliedColumns(
+        footer
+            .findProperty(PandasIndex.METADATA_KEY)
+            .flatMap(PandasIndex::parse)
+            .map(index -> index.toColumn(footer::getRowCount)));
   }
 }

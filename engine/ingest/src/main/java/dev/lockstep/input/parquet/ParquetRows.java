@@ -1,24 +1,22 @@
 package dev.lockstep.input.parquet;
 
-import dev.lockstep.parquet.ColumnInspector;
-import dev.lockstep.input.reader.ColumnTasks;
-import dev.lockstep.input.value.ValueConverter;
-import dev.lockstep.format.filter.ColumnBounds;
-import dev.lockstep.format.filter.Bounds;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hasher;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.ColumnTasks;
 import dev.lockstep.input.reader.ConvertingReader;
 import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.input.value.ValueConverter;
+import dev.lockstep.parquet.ColumnInspector;
 import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetDecoder;
 import dev.lockstep.parquet.ParquetFooter;
-import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
@@ -31,6 +29,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file. */
@@ -63,17 +62,24 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
   }
 
   @Override
-public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
+  public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
     return inspectFile(schema, MIN_BULK_ROW_COUNT);
   }
 
-  /** Decodes all values. Returns empty if the file needs a conversion, is invalid or has fewer than {@code minRowCount} rows. */
+  /**
+   * Decodes all values. Returns empty if the file needs a conversion, is invalid or has fewer than
+   * {@code minRowCount} rows.
+   */
   Optional<LocalParquet> inspectFile(TableSchema schema, long minRowCount) {
     try (FileChannel channel = FileChannel.open(file.path())) {
       ParquetFooter footer = ParquetFooter.read(channel);
       ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
-      boolean omitsRequiredColumn = schema.columns().stream().anyMatch(column -> !column.nullable() && !mapping.columns().containsValue(column));
-      if (footer.getRowCount() < minRowCount || !mapping.impliedColumns().isEmpty() || omitsRequiredColumn) {
+      boolean omitsRequiredColumn =
+          schema.columns().stream()
+              .anyMatch(column -> !column.nullable() && !mapping.columns().containsValue(column));
+      if (footer.getRowCount() < minRowCount
+          || !mapping.impliedColumns().isEmpty()
+          || omitsRequiredColumn) {
         return Optional.empty();
       }
       ValueConverter converter = new ValueConverter(options);
@@ -82,12 +88,24 @@ public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
           mapping.columns().keySet().parallelStream().mapToInt(Integer::intValue),
           index -> {
             Column column = requireNonNull(mapping.columns().get(index));
-            new ColumnInspector(channel, footer, footer.getColumns().get(index), column, value -> converter.convertValue(value, column))
-                .inspectValues().ifPresent(found -> bounds.put(column.id(), found));
+            new ColumnInspector(
+                    channel,
+                    footer,
+                    footer.getColumns().get(index),
+                    column,
+                    value -> converter.convertValue(value, column))
+                .inspectValues()
+                .ifPresent(found -> bounds.put(column.id(), found));
           });
       Map<Integer, String> names = new LinkedHashMap<>();
-      mapping.columns().forEach((index, column) -> names.put(column.id(), footer.getColumns().get(index).getName()));
-      return bounds.size() < names.size() ? Optional.empty() : Optional.of(new LocalParquet(file.path(), footer.getRowCount(), names, new Bounds(bounds)));
+      mapping
+          .columns()
+          .forEach(
+              (index, column) -> names.put(column.id(), footer.getColumns().get(index).getName()));
+      return bounds.size() < names.size()
+          ? Optional.empty()
+          : Optional.of(
+              new LocalParquet(file.path(), footer.getRowCount(), names, new Bounds(bounds)));
     } catch (IOException | InvalidInputException _) {
       return Optional.empty(); // The row reader reports the problem, with its position.
     }
@@ -95,7 +113,7 @@ public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
 
   private final class FileReader extends ConvertingReader {
     private @Nullable ParquetDecoder decoder;
-    
+
     private long rowNumber;
 
     FileReader(TableSchema schema) {
@@ -109,12 +127,12 @@ public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
             file.isCompressed() ? decompressFile() : register(FileChannel.open(file.path()));
         ParquetFooter footer = ParquetFooter.read(channel);
         addImpliedColumns(ParquetMapping.listImpliedColumns(file, footer));
-setColumnNames(footer.getColumnNames());
+        setColumnNames(footer.getColumnNames());
         decoder = new ParquetDecoder(channel, footer, footer.getColumns());
       }
       rowNumber++;
       @Nullable Object[] values = decoder.readRow();
-      return values == null ? null : convertRow( values);
+      return values == null ? null : convertRow(values);
     }
 
     /** Parquet is read from its end, which needs random access. */

@@ -22,13 +22,13 @@ public abstract class ConvertingReader implements RowReader {
   private final ColumnMatcher matcher;
   private final List<Closeable> resources = new ArrayList<>();
   private final List<ImpliedColumn> candidates = new ArrayList<>();
-private List<ImpliedColumn> impliedColumns = List.of();
+  private List<ImpliedColumn> impliedColumns = List.of();
 
-/** The index in the schema of each stored column, and then of each implied column. */
-private int[] columnIndexes = new int[0];
+  /** The index in the schema of each stored column, and then of each implied column. */
+  private int[] columnIndexes = new int[0];
 
-private long rowIndex;
-private ValueConverter converter;
+  private long rowIndex;
+  private ValueConverter converter;
 
   protected ConvertingReader(TableSchema schema, InputOptions options) {
     this.columns = schema.columns();
@@ -55,7 +55,9 @@ private ValueConverter converter;
   }
 
   /** Adds columns for {@link #setColumnNames} to use where the input omits them. */
-  protected final void addImpliedColumns(List<ImpliedColumn> added) { candidates.addAll(added); }
+  protected final void addImpliedColumns(List<ImpliedColumn> added) {
+    candidates.addAll(added);
+  }
 
   /** Sets the names of the values that {@link #convertRow} gets from now on. */
   protected final void setColumnNames(List<String> names) {
@@ -73,12 +75,15 @@ private ValueConverter converter;
     converter = new ValueConverter(options);
   }
 
-/** Returns a row of the table, given {@code values} in the order of {@link #setColumnNames}. */
+  /** Returns a row of the table, given {@code values} in the order of {@link #setColumnNames}. */
   protected final @Nullable Object[] convertRow(@Nullable Object[] values) {
     @Nullable Object[] row = new Object[columns.size()];
     int storedCount = columnIndexes.length - impliedColumns.size();
     for (int i = 0; i < columnIndexes.length; i++) {
-      Object value = i < storedCount ? values[i] : impliedColumns.get(i - storedCount).values().apply(rowIndex);
+      Object value =
+          i < storedCount
+              ? values[i]
+              : impliedColumns.get(i - storedCount).values().apply(rowIndex);
       Column column = findColumn(i);
       if (value != null && column != null) {
         row[columnIndexes[i]] = converter.convertValue(value, column);

@@ -1,12 +1,12 @@
 package dev.lockstep.input.reader;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongFunction;
-import java.util.Set;
-import java.util.List;
-import java.util.HashSet;
-import java.util.ArrayList;
 import dev.lockstep.staging.ColumnMatcher;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column whose values are in a file's path or metadata instead of its rows.
@@ -14,8 +14,11 @@ import dev.lockstep.staging.ColumnMatcher;
  * @param values maps a row index to the unconverted value
  */
 public record ImpliedColumn(String name, LongFunction<@Nullable Object> values) {
-  /** Returns the first of {@code candidates} for each table column that {@code storedNames} omits. */
-  public static List<ImpliedColumn> selectOmitted(List<ImpliedColumn> candidates, List<String> storedNames, ColumnMatcher matcher) {
+  /**
+   * Returns the first of {@code candidates} for each table column that {@code storedNames} omits.
+   */
+  public static List<ImpliedColumn> selectOmitted(
+      List<ImpliedColumn> candidates, List<String> storedNames, ColumnMatcher matcher) {
     if (candidates.isEmpty()) {
       return candidates;
     }

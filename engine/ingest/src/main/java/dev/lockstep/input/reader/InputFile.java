@@ -1,8 +1,5 @@
 package dev.lockstep.input.reader;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -17,6 +14,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -31,22 +31,25 @@ public record InputFile(Path path, String displayName) {
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
   private static final int BUFFER_BYTES = 64 << 10;
 
-  public List<ImpliedColumn> getPartitionColumns() { return PartitionPaths.parseColumns(displayName); }
-
-/** Returns {@code pandasIndex}, followed by the partition columns. */
-public List<ImpliedColumn> listImpliedColumns(Optional<ImpliedColumn> pandasIndex) {
- return Stream.concat(pandasIndex.stream(), getPartitionColumns().stream()).toList(); }
-
-/** Files with equal bytes hold different rows if they are in different partitions. */
-public void hashPartitionValues(Hasher hasher) {
-  for (ImpliedColumn column : getPartitionColumns()) {
-    Object value = column.values().apply(0);
-    String text = value == null ? column.name() : column.name() + "=" + value;
-    hasher.putInt(text.length()).putUnencodedChars(text);
+  public List<ImpliedColumn> getPartitionColumns() {
+    return PartitionPaths.parseColumns(displayName);
   }
-}
 
-public boolean isCompressed() throws IOException {
+  /** Returns {@code pandasIndex}, followed by the partition columns. */
+  public List<ImpliedColumn> listImpliedColumns(Optional<ImpliedColumn> pandasIndex) {
+    return Stream.concat(pandasIndex.stream(), getPartitionColumns().stream()).toList();
+  }
+
+  /** Files with equal bytes hold different rows if they are in different partitions. */
+  public void hashPartitionValues(Hasher hasher) {
+    for (ImpliedColumn column : getPartitionColumns()) {
+      Object value = column.values().apply(0);
+      String text = value == null ? column.name() : column.name() + "=" + value;
+      hasher.putInt(text.length()).putUnencodedChars(text);
+    }
+  }
+
+  public boolean isCompressed() throws IOException {
     try (InputStream input = Files.newInputStream(path)) {
       return Arrays.equals(input.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
     }
@@ -101,7 +104,7 @@ public boolean isCompressed() throws IOException {
       hasher
           .putLong(byteCount)
           .putString(options.equals(InputOptions.DEFAULT) ? "" : options.toString(), UTF_8);
-hashPartitionValues(hasher);
+      hashPartitionValues(hasher);
     } catch (IOException e) {
       throw InputFailures.describeFailure(e).withPosition(displayName);
     }

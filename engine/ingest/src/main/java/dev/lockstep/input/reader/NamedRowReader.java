@@ -26,6 +26,6 @@ public abstract class NamedRowReader extends ConvertingReader {
       setColumnNames(row.names());
       names = row.names();
     }
-    return convertRow( row.values());
+    return convertRow(row.values());
   }
 }

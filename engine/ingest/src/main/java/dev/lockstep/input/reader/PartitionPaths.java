@@ -1,14 +1,18 @@
 package dev.lockstep.input.reader;
 
-import java.util.regex.Pattern;
-import java.util.List;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.net.URLDecoder;
-import com.google.common.base.Splitter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Reads the Hive-style {@code name=value} directories in which Spark, pandas and polars store partition columns. */
+import com.google.common.base.Splitter;
+import java.net.URLDecoder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Reads the Hive-style {@code name=value} directories in which Spark, pandas and polars store
+ * partition columns.
+ */
 public final class PartitionPaths {
   private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
   private static final Pattern LITERAL_PERCENT = Pattern.compile("%(?!\\p{XDigit}{2})");
@@ -37,13 +41,15 @@ public final class PartitionPaths {
       if (separatorIndex > 0) {
         String text = unescapeText(directory.substring(separatorIndex + 1));
         String value = text.equals(NULL_VALUE) ? null : text;
-        columns.add(new ImpliedColumn(unescapeText(directory.substring(0, separatorIndex)), _ -> value));
+        columns.add(
+            new ImpliedColumn(unescapeText(directory.substring(0, separatorIndex)), _ -> value));
       }
     }
     return columns;
   }
 
   private static String unescapeText(String text) {
-    return URLDecoder.decode(LITERAL_PERCENT.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+    return URLDecoder.decode(
+        LITERAL_PERCENT.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
   }
 }

@@ -1,7 +1,5 @@
 package dev.lockstep.input.value;
 
-import java.time.format.DateTimeFormatter;
-import java.time.LocalTime;
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -11,6 +9,8 @@ import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.Utf8;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

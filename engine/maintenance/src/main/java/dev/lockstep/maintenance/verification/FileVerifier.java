@@ -1,6 +1,5 @@
 package dev.lockstep.maintenance.verification;
 
-import dev.lockstep.storage.ObjectSuffix;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.ErrorCode;
@@ -10,6 +9,7 @@ import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSuffix;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.zip.CRC32C;
@@ -33,8 +33,8 @@ final class FileVerifier {
             file);
       }
     } else if (first.isImported()) {
-// One URI can have been imported with different contents.
-files.forEach(file -> verifyImported(store, file));
+      // One URI can have been imported with different contents.
+      files.forEach(file -> verifyImported(store, file));
     } else {
       verifyStandalone(store, first);
     }
@@ -52,11 +52,13 @@ files.forEach(file -> verifyImported(store, file));
     }
   }
 
-private static void verifyImported(ObjectStore store, FileLocation file) {
+  private static void verifyImported(ObjectStore store, FileLocation file) {
     ObjectSuffix suffix = store.getSuffix(file.objectKey(), requireNonNull(file.tail()).length());
     if (suffix.objectSize() != file.length()) {
-      throw new LockstepException(ErrorCode.DATA_CORRUPTED,
-          "%s has %d bytes, but had %d when it was imported".formatted(file, suffix.objectSize(), file.length()));
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "%s has %d bytes, but had %d when it was imported"
+              .formatted(file, suffix.objectSize(), file.length()));
     }
     ParquetTail tail = ParquetTail.parse(file, suffix.bytes());
     for (long offset = 0; offset < tail.getBodyLength(); offset += READ_BYTES) {

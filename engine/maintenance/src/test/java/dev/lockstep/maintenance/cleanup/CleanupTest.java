@@ -1,7 +1,5 @@
 package dev.lockstep.maintenance.cleanup;
 
-import dev.lockstep.staging.Stager;
-import dev.lockstep.input.parquet.ParquetImporter;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,12 +28,13 @@ import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.maintenance.InterceptingStore.Point;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
-
+import dev.lockstep.staging.Stager;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -308,7 +307,13 @@ class CleanupTest {
     String key = "s3://lake/import.parquet";
     warehouse.objects.overwriteObject(key, Files.readAllBytes(local));
     Table events = warehouse.getTable(table);
-    DataFile imported = new ParquetImporter(warehouse.objects, new Stager(warehouse.objects, new StagingPrefix("0123456789"), directory, new Random(1))).importFile(key, events.getSchema()).getFirst();
+    DataFile imported =
+        new ParquetImporter(
+                warehouse.objects,
+                new Stager(
+                    warehouse.objects, new StagingPrefix("0123456789"), directory, new Random(1)))
+            .importFile(key, events.getSchema())
+            .getFirst();
     warehouse.commit(
         _ ->
             List.of(

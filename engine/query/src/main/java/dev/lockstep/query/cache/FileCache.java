@@ -1,6 +1,5 @@
 package dev.lockstep.query.cache;
 
-import dev.lockstep.format.data.ParquetTail;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -8,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
 import dev.lockstep.format.Checksums;
+import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.duckdb.Execution;
@@ -21,7 +21,7 @@ import java.util.function.Function;
 /** The node's cache of data files, shared by all statements. Thread-safe. */
 public final class FileCache {
   /** A request must end at a block boundary. */
- static final int MAX_REQUEST_BYTES = ParquetTail.MAX_BLOCK_BYTES;
+  static final int MAX_REQUEST_BYTES = ParquetTail.MAX_BLOCK_BYTES;
 
   private static final int MAX_CONCURRENT_REQUESTS = 64;
   private static final long MAX_OFFERED_BYTES =

@@ -1,7 +1,7 @@
 package dev.lockstep.query.duckdb;
 
-import dev.lockstep.query.lexer.Lexer;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,8 +2,8 @@ package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.lexer.Lexer;
-import dev.lockstep.query.lexer.Token;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -14,7 +14,11 @@ public final class ImportCommand extends ClientCommand {
   @Parameters(index = "0", paramLabel = "TABLE", description = "The table, as dataset.table.")
   private String table = "";
 
-  @Parameters(index = "1..*", arity = "1..*", paramLabel = "URI", description = "s3://bucket/key, or s3://bucket/directory/")
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "URI",
+      description = "s3://bucket/key, or s3://bucket/directory/")
   private List<String> uris = List.of();
 
   @Mixin private final CommitOptions commit = new CommitOptions();

@@ -1,25 +1,25 @@
 package dev.lockstep.cli.client;
 
-import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
-import java.net.URLEncoder;
-import dev.lockstep.input.reader.PartitionPaths;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.input.reader.PartitionPaths;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** A {@code multipart/form-data} body that streams its files from disk on each attempt. */
 final class MultipartBody {
-private static final Pattern UNSAFE_CHARACTER = Pattern.compile("[\"\\\\\\p{Cntrl}]");
+  private static final Pattern UNSAFE_CHARACTER = Pattern.compile("[\"\\\\\\p{Cntrl}]");
 
   private final String boundary = UUID.randomUUID().toString();
   private final List<BodyPublisher> segments = new ArrayList<>();
@@ -37,7 +37,10 @@ private static final Pattern UNSAFE_CHARACTER = Pattern.compile("[\"\\\\\\p{Cntr
     long offset = totalFileBytes;
     long size = Files.size(file);
     totalFileBytes += size;
-    String fileName = UNSAFE_CHARACTER.matcher(PartitionPaths.getPartitionedName(file)).replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.UTF_8));
+    String fileName =
+        UNSAFE_CHARACTER
+            .matcher(PartitionPaths.getPartitionedName(file))
+            .replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.UTF_8));
     segments.add(
         formatHeaders("name=\"%s\"; filename=\"%s\"".formatted(partName, fileName), contentType));
     if (size > 0) {

@@ -1,6 +1,5 @@
 package dev.lockstep.iceberg.export;
 
-import dev.lockstep.format.schema.TypeKind;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -8,6 +7,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
@@ -107,8 +107,8 @@ final class FileChecker {
         && schema
             .findColumn(name)
             .filter(column -> column.name().equals(name) && fileColumn.hasTypeOf(column))
-// PyIceberg fails on the Arrow extension type that pyarrow records for JSON.
-.filter(column -> column.type().kind() != TypeKind.JSON)
+            // PyIceberg fails on the Arrow extension type that pyarrow records for JSON.
+            .filter(column -> column.type().kind() != TypeKind.JSON)
             // After a rename or a drop, the name may belong to another column than at the import.
             .flatMap(column -> file.findColumnName(column.id()))
             .filter(name::equals)
