@@ -21,12 +21,10 @@ import org.slf4j.LoggerFactory;
 final class RowLoader {
   private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
 
-  private final Dependencies dependencies;
   private final Workspace workspace;
   private final @Nullable String clientAttemptId;
 
-  RowLoader(Dependencies dependencies, Workspace workspace, @Nullable String clientAttemptId) {
-    this.dependencies = dependencies;
+  RowLoader(Workspace workspace, @Nullable String clientAttemptId) {
     this.workspace = workspace;
     this.clientAttemptId = clientAttemptId;
   }
