@@ -13,7 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Where a cluster keeps its objects. It holds no secret. */
-record StoreAddress(String location, List<URI> endpoints, String region) implements Serializable {
+record StoreAddress(String location, List<URI> endpoints, String region, @Nullable String kmsKeyId)
+    implements Serializable {
   StoreAddress {
     endpoints = List.copyOf(endpoints);
   }
@@ -26,12 +27,18 @@ record StoreAddress(String location, List<URI> endpoints, String region) impleme
             .valueStream()
             .map(endpoint -> URI.create(endpoint.asText()))
             .toList(),
-        store.required("region").asText());
+        store.required("region").asText(),
+        store.path("kms_key_id").textValue());
   }
 
   ObjectStore openStore(@Nullable S3Credentials credentials, @Nullable Path trustedCertificate) {
     return S3ObjectStore.open(
         new S3Config(
-            StoreLocation.parse(location), endpoints, region, credentials, trustedCertificate));
+            StoreLocation.parse(location),
+            endpoints,
+            region,
+            credentials,
+            trustedCertificate,
+            kmsKeyId));
   }
 }

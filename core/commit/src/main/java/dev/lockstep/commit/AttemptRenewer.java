@@ -6,7 +6,6 @@ import dev.lockstep.commit.request.SequencerClient;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
-import dev.lockstep.common.LockstepException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +67,7 @@ final class AttemptRenewer {
       client.sendRequest(
           SequencerRequest.newBuilder().setRenew(renewal).build(),
           Deadline.createAfter(scheduler, RENEWAL_INTERVAL));
-    } catch (LockstepException e) {
+    } catch (RuntimeException e) {
       LOG.debug("renewal of attemptCount={} failed", renewal.getAttemptsCount(), e);
     }
   }

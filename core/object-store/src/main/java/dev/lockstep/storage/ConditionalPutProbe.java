@@ -5,12 +5,15 @@ import dev.lockstep.common.LockstepException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The start-up check that a store enforces {@code If-None-Match: *}, which some ignore. */
 public final class ConditionalPutProbe {
   /** Objects under this prefix are left only by a crashed probe and are safe to delete. */
   public static final String KEY_PREFIX = "probes/";
 
+  private static final Logger LOG = LoggerFactory.getLogger(ConditionalPutProbe.class);
   private static final byte[] FIRST_CONTENT = {1};
   private static final byte[] SECOND_CONTENT = {2};
 
@@ -22,7 +25,10 @@ public final class ConditionalPutProbe {
     store.putIfAbsent(key, FIRST_CONTENT);
     boolean isEnforced =
         isOverwriteRefused(store, key) && Arrays.equals(store.getObject(key), FIRST_CONTENT);
-    store.deleteObjects(List.of(key));
+    List<DeleteFailure> failures = store.deleteObjects(List.of(key));
+    if (!failures.isEmpty()) {
+      LOG.warn("cleanup cannot delete objects at {}: {}", store.getLocation(), failures);
+    }
     if (!isEnforced) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param endpoints equivalent servers that requests are spread over, with failover; empty for AWS
  * @param credentials null for the AWS default credentials chain
  * @param trustedCertificate a PEM file that replaces the JVM's trust store, or null
+ * @param kmsKeyId the key that uploads name for SSE-KMS; null for the bucket's default encryption
  */
 public record S3Config(
     StoreLocation location,
     List<URI> endpoints,
     String region,
     @Nullable S3Credentials credentials,
-    @Nullable Path trustedCertificate) {
+    @Nullable Path trustedCertificate,
+    @Nullable String kmsKeyId) {
   public static final String DEFAULT_REGION = "us-east-1";
 
   public S3Config {
@@ -38,6 +40,6 @@ public record S3Config(
   public static S3Config forEndpoints(
       String location, List<URI> endpoints, S3Credentials credentials) {
     return new S3Config(
-        StoreLocation.parse(location), endpoints, DEFAULT_REGION, credentials, null);
+        StoreLocation.parse(location), endpoints, DEFAULT_REGION, credentials, null, null);
   }
 }

@@ -57,7 +57,7 @@ public record CatalogServerConfig(
   ZooKeeperCatalogConfig createClientConfig(List<MemberAddress> servers, String chroot) {
     return ZooKeeperCatalogConfig.of(Joiner.on(',').join(servers) + chroot)
         .withSecret(secret)
-        .withTls(tls == null ? null : tls.trustedCertificate());
+        .withTls(tls);
   }
 
   MemberAddress getOwnAddress() {

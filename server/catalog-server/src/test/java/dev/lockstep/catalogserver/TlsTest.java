@@ -31,7 +31,7 @@ final class TlsTest extends EnsembleTest {
     assertRecoversAllWrites();
 
     ZooKeeperCatalogConfig config = ensemble.createClientConfig();
-    for (Path trusted : Arrays.asList(null, generateIdentity("other").certificate())) {
+    for (TlsFiles trusted : Arrays.asList(null, generateIdentity("other"))) {
       try (Catalog client =
           ZooKeeperCatalog.connect(
               config

@@ -4,7 +4,6 @@ import dev.lockstep.server.api.HttpApi;
 import dev.lockstep.server.http.HttpServer;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.http.RouteGroup;
-import dev.lockstep.storage.ConditionalPutProbe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -71,7 +70,7 @@ public final class Node implements AutoCloseable {
   /** Starts a node whose HTTP port also serves the route groups that {@code extensions} creates. */
   public static Node start(
       NodeConfig config, Backends backends, Function<NodeServices, List<RouteGroup>> extensions) {
-    ConditionalPutProbe.checkStore(backends.store());
+    StartupChecks.waitUntilPassed(config, backends);
     ShutdownSequence shutdown = new ShutdownSequence();
     try {
       Node node = new Node(config, backends, extensions, shutdown);

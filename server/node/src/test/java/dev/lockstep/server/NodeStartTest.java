@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -12,6 +17,10 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +42,54 @@ class NodeStartTest {
 
     assertThatThrownBy(() -> Node.start(config, backends)).hasMessageContaining("conditional PUT");
     assertThat(objects.streamObjects("")).isEmpty();
+  }
+
+  @Test
+  void waitsOutAStoreOutage(@TempDir Path directory) {
+    AtomicBoolean isDown = new AtomicBoolean(true);
+    ObjectStore store =
+        new ForwardingObjectStore(new InMemoryObjectStore()) {
+          @Override
+          public void putIfAbsent(String key, byte[] content) {
+            if (isDown.getAndSet(false)) {
+              throw new LockstepException(ErrorCode.UNAVAILABLE, "outage");
+            }
+            super.putIfAbsent(key, content);
+          }
+        };
+    NodeConfig config = TestCluster.createConfig("node", directory, Set.of(Duty.QUERY), null);
+
+    try (var _ =
+        Node.start(config, new Backends(new InMemoryCatalog(), store, List.of(), "region"))) {
+      assertThat(store.findSize("warehouse-id")).isPresent();
+    }
+  }
+
+  @Test
+  void doesNotStartBesideASequencerWithAnotherSecret(@TempDir Path directory) throws Exception {
+    InMemoryCatalog catalog = new InMemoryCatalog();
+    ObjectStore store = new InMemoryObjectStore();
+    NodeConfig first =
+        TestCluster.createConfig("first", directory, EnumSet.allOf(Duty.class), null);
+    NodeConfig second =
+        TestCluster.createConfig(
+            "second",
+            directory,
+            Set.of(Duty.QUERY),
+            new RpcSecurity("another-secret-for-tests", null),
+            NodeConfig.Tuning.EMBEDDED);
+    CompletableFuture<Node> start;
+
+    try (var _ =
+        Node.start(first, new Backends(catalog.openSession(), store, List.of(), "region"))) {
+      TestCluster.waitUntil(() -> Membership.readCoordinatorAddress(catalog).isPresent());
+      start =
+          CompletableFuture.supplyAsync(
+              () -> Node.start(second, new Backends(catalog, store, List.of(), "region")),
+              Futures.VIRTUAL_THREADS);
+      assertThatThrownBy(() -> start.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    }
+    start.get().close();
   }
 
   @Test

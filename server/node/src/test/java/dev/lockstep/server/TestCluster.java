@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class TestCluster implements AutoCloseable {
   static final String ADMIN_TOKEN = "admin-token-for-tests";
 
+  private static final String CLUSTER_SECRET = "cluster-secret-for-tests";
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
@@ -54,25 +55,20 @@ final class TestCluster implements AutoCloseable {
 
   static NodeConfig createConfig(
       String name, Path directory, Set<Duty> duties, @Nullable TlsFiles tls) {
-    return createConfig(name, directory, duties, tls, NodeConfig.Tuning.EMBEDDED);
+    return createConfig(
+        name, directory, duties, new RpcSecurity(CLUSTER_SECRET, tls), NodeConfig.Tuning.EMBEDDED);
   }
 
-  private static NodeConfig createConfig(
+  static NodeConfig createConfig(
       String name,
       Path directory,
       Set<Duty> duties,
-      @Nullable TlsFiles tls,
+      RpcSecurity security,
       NodeConfig.Tuning tuning) {
     return new NodeConfig(
         name,
         directory.resolve(name),
-        new NodeConfig.Network(
-            InetAddress.getLoopbackAddress(),
-            "127.0.0.1",
-            0,
-            0,
-            0,
-            new RpcSecurity("cluster-secret-for-tests", tls)),
+        new NodeConfig.Network(InetAddress.getLoopbackAddress(), "127.0.0.1", 0, 0, 0, security),
         duties,
         ADMIN_TOKEN,
         Duration.ofHours(1),
@@ -98,7 +94,13 @@ final class TestCluster implements AutoCloseable {
     Set<Duty> dutySet =
         duties.length == 0 ? EnumSet.complementOf(EnumSet.of(Duty.MAINTENANCE)) : Set.of(duties);
     CountingObjectStore counter = new CountingObjectStore(store);
-    NodeConfig config = createConfig("node-" + nodes.size(), directory, dutySet, tls, tuning);
+    NodeConfig config =
+        createConfig(
+            "node-" + nodes.size(),
+            directory,
+            dutySet,
+            new RpcSecurity(CLUSTER_SECRET, tls),
+            tuning);
     Node node =
         Node.start(config, new Backends(catalog.openSession(), counter, List.of(), "us-east-1"));
     nodes.add(node);

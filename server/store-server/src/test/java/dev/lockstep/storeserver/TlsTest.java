@@ -57,7 +57,8 @@ class TlsTest {
             cluster.getUrls(),
             S3Config.DEFAULT_REGION,
             TestCluster.CREDENTIALS,
-            trustedCertificate),
+            trustedCertificate,
+            null),
         Duration.ZERO);
   }
 

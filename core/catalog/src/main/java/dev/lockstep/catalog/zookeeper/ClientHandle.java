@@ -1,6 +1,7 @@
 package dev.lockstep.catalog.zookeeper;
 
 import com.google.common.net.HostAndPort;
+import dev.lockstep.common.TlsFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -59,12 +60,16 @@ final class ClientHandle extends ZooKeeper {
     clientConfig.setProperty(
         ZKClientConfig.ZOOKEEPER_REQUEST_TIMEOUT,
         Long.toString(Connection.RESPONSE_TIMEOUT.toMillis()));
-    if (config.trustedCertificates() != null) {
+    TlsFiles tls = config.tls();
+    if (tls != null) {
       clientConfig.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
       clientConfig.setProperty(
           ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
       clientConfig.setProperty(
-          "zookeeper.ssl.trustStore.location", config.trustedCertificates().toString());
+          "zookeeper.ssl.trustStore.location", tls.trustedCertificate().toString());
+      clientConfig.setProperty(
+          "zookeeper.ssl.keyStore.location", IdentityFiles.getPath(tls).toString());
+      clientConfig.setProperty("zookeeper.ssl.keyStore.type", "PEM");
       clientConfig.setProperty("zookeeper.ssl.trustStore.type", "PEM");
     }
     return clientConfig;

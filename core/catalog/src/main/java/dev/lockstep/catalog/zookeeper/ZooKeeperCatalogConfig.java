@@ -2,8 +2,8 @@ package dev.lockstep.catalog.zookeeper;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.common.TlsFiles;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param chroot the znode below which all data is stored
  * @param secret the digest password. Only its holders can access the znodes that it creates.
- * @param trustedCertificates a PEM file of certificate authorities, which enables TLS
+ * @param tls enables TLS, with this identity if the server asks for one
  * @param sessionTimeout how long ephemeral entries outlive a client that stops responding
  * @param requestTimeout the longest that one call blocks, including failover
  */
@@ -24,7 +24,7 @@ public record ZooKeeperCatalogConfig(
     List<InetSocketAddress> servers,
     String chroot,
     @Nullable String secret,
-    @Nullable Path trustedCertificates,
+    @Nullable TlsFiles tls,
     Duration sessionTimeout,
     Duration requestTimeout) {
   public static final String DEFAULT_CHROOT = "/lockstep";
@@ -55,18 +55,18 @@ public record ZooKeeperCatalogConfig(
 
   public ZooKeeperCatalogConfig withSecret(@Nullable String newSecret) {
     return new ZooKeeperCatalogConfig(
-        servers, chroot, newSecret, trustedCertificates, sessionTimeout, requestTimeout);
+        servers, chroot, newSecret, tls, sessionTimeout, requestTimeout);
   }
 
-  public ZooKeeperCatalogConfig withTls(@Nullable Path newTrustedCertificates) {
+  public ZooKeeperCatalogConfig withTls(@Nullable TlsFiles newTls) {
     return new ZooKeeperCatalogConfig(
-        servers, chroot, secret, newTrustedCertificates, sessionTimeout, requestTimeout);
+        servers, chroot, secret, newTls, sessionTimeout, requestTimeout);
   }
 
   public ZooKeeperCatalogConfig withTimeouts(
       Duration newSessionTimeout, Duration newRequestTimeout) {
     return new ZooKeeperCatalogConfig(
-        servers, chroot, secret, trustedCertificates, newSessionTimeout, newRequestTimeout);
+        servers, chroot, secret, tls, newSessionTimeout, newRequestTimeout);
   }
 
   /** Omits the secret. */

@@ -172,8 +172,8 @@ public final class SnapshotResolver implements AutoCloseable {
         if (!inUse.isEmpty()) {
           retention.pin(VersionSet.union(inUse).intersect(retained));
         }
-      } catch (LockstepException e) {
-        LOG.warn("cannot renew snapshot leases: {}", e.getMessage());
+      } catch (RuntimeException e) {
+        LOG.warn("cannot renew snapshot leases: {}", e.toString());
       }
     }
   }

@@ -13,7 +13,6 @@ import dev.lockstep.commit.request.SequencerService;
 import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.RootEntry;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
@@ -130,7 +129,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
         if (candidate.isStandby() && termStore == null) {
           monitor.probeSequencer().ifPresent(failingLease::set);
         }
-      } catch (LockstepException e) {
+      } catch (RuntimeException e) {
         LOG.debug("cannot probe the sequencer", e);
       }
     }
@@ -151,7 +150,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
           RootPointer root = RootEntry.readLatest(context.catalog()).pointer();
           filterCache.prefetchFilters(context.nodeCache(), Head.read(context.nodeCache(), root));
         }
-      } catch (LockstepException e) {
+      } catch (RuntimeException e) {
         LOG.debug("cannot prefetch the outcome filters", e);
       }
     }

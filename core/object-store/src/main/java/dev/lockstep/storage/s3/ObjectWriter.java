@@ -9,6 +9,7 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectSuffix;
+import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.StoreLocation;
 import dev.lockstep.storage.StoreLocation.Address;
 import java.io.IOException;
@@ -20,10 +21,13 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** The conditional PUTs and multipart uploads of {@link S3ObjectStore}. */
 final class ObjectWriter {
@@ -46,10 +50,13 @@ final class ObjectWriter {
   private final RequestRunner runner;
   private final ObjectReader reader;
   private final Hedger hedger;
+  private final @Nullable String kmsKeyId;
+  private final @Nullable ServerSideEncryption encryption;
 
-  ObjectWriter(
-      StoreLocation location, RequestRunner runner, ObjectReader reader, MonotonicClock clock) {
-    this.location = location;
+  ObjectWriter(S3Config config, RequestRunner runner, ObjectReader reader, MonotonicClock clock) {
+    this.location = config.location();
+    this.kmsKeyId = config.kmsKeyId();
+    this.encryption = kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS;
     this.runner = runner;
     this.reader = reader;
     this.hedger = new Hedger(clock);
@@ -104,6 +111,7 @@ final class ObjectWriter {
   }
 
   private boolean putSinglePart(String key, Address address, ByteSource content, long size) {
+    String checksum = computeMd5(content);
     RequestRunner.Attempt<Boolean> attempt =
         client -> {
           try {
@@ -113,6 +121,9 @@ final class ObjectWriter {
                         .bucket(address.bucket())
                         .key(address.key())
                         .ifNoneMatch("*")
+                        .contentMD5(checksum)
+                        .serverSideEncryption(encryption)
+                        .ssekmsKeyId(kmsKeyId)
                         .overrideConfiguration(
                             override -> override.apiCallAttemptTimeout(getUploadTimeout(size))),
                 createBody(content, size));
@@ -137,7 +148,12 @@ final class ObjectWriter {
                   "CreateMultipartUpload " + key,
                   client ->
                       client.createMultipartUpload(
-                          request -> request.bucket(address.bucket()).key(address.key())))
+                          request ->
+                              request
+                                  .bucket(address.bucket())
+                                  .key(address.key())
+                                  .serverSideEncryption(encryption)
+                                  .ssekmsKeyId(kmsKeyId)))
               .uploadId();
       // After an exception the upload stays open: the store is failing, and cleanup aborts it.
       Completion completion =
@@ -178,6 +194,7 @@ final class ObjectWriter {
 
   private CompletedPart uploadPart(
       Address address, String uploadId, int partNumber, ByteSource content, long size) {
+    String checksum = computeMd5(content);
     String etag =
         runner
             .runRequest(
@@ -190,6 +207,7 @@ final class ObjectWriter {
                                 .key(address.key())
                                 .uploadId(uploadId)
                                 .partNumber(partNumber)
+                                .contentMD5(checksum)
                                 .overrideConfiguration(
                                     override ->
                                         override.apiCallAttemptTimeout(getUploadTimeout(size))),
@@ -251,6 +269,15 @@ final class ObjectWriter {
   private static boolean containsBytes(ByteSource content, long offset, byte[] expected)
       throws IOException {
     return content.slice(offset, expected.length).contentEquals(ByteSource.wrap(expected));
+  }
+
+  /** Lets the store refuse a damaged upload. Object Lock needs it, and all stores know MD5. */
+  private static String computeMd5(ByteSource content) {
+    try (var stream = content.openStream()) {
+      return Md5Utils.md5AsBase64(stream);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The socket timeout covers only reads, and a frozen server blocks a large write forever. */

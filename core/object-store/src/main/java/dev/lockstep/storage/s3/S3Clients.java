@@ -13,6 +13,7 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
@@ -49,11 +50,13 @@ final class S3Clients {
       TrustManager[] trustManagers = PemFiles.loadTrustManagers(config.trustedCertificate());
       httpClient.tlsTrustManagersProvider(() -> trustManagers);
     }
-    // Readers verify the checksum in each reference, so the SDK's checksums would be redundant.
+    // Uploads and, through the plug-in, deletes carry an MD5, and readers verify each reference, so
+    // the SDK's other checksums would be redundant.
     // "Expect: 100-continue" would add a round trip to every PUT.
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(httpClient)
+            .addPlugin(LegacyMd5Plugin.create())
             .region(Region.of(config.region()))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

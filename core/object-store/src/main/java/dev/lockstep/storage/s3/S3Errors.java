@@ -12,7 +12,14 @@ final class S3Errors {
   private static final Set<Integer> TRANSIENT_STATUSES = Set.of(408, 409, 429, 500, 502, 503, 504);
 
   private static final Set<String> TRANSIENT_CODES =
-      Set.of("RequestTimeout", "InternalError", "SlowDown", "ServiceUnavailable");
+      Set.of(
+          "RequestTimeout",
+          "InternalError",
+          "SlowDown",
+          "ServiceUnavailable",
+          "BadDigest",
+          "ExpiredToken",
+          "TokenRefreshRequired");
 
   private S3Errors() {}
 
@@ -25,12 +32,15 @@ final class S3Errors {
     return !isPreconditionFailure(response)
         && (TRANSIENT_STATUSES.contains(response.statusCode())
             || TRANSIENT_CODES.contains(getErrorCode(response))
+            || isThrottling(response)
             || response.isClockSkewException());
   }
 
   static boolean isThrottling(SdkException error) {
     return error instanceof S3Exception response
-        && (response.statusCode() == 503 || response.statusCode() == 429);
+        && (response.statusCode() == 503
+            || response.isThrottlingException()
+            || getErrorCode(response).equals("KMS.ThrottlingException"));
   }
 
   static boolean isPreconditionFailure(S3Exception error) {
@@ -53,13 +63,16 @@ final class S3Errors {
   /** Converts a permanent error that has no special meaning for its request. */
   static LockstepException convertError(S3Exception error, String description) {
     boolean isDenied = error.statusCode() == 401 || error.statusCode() == 403;
+    // A denial concerns this process's credentials, not the rights of the caller's token.
     return new LockstepException(
-        isDenied ? ErrorCode.PERMISSION_DENIED : ErrorCode.INTERNAL,
-        "the object store refused %s with status=%d, code=%s; check the %s"
+        ErrorCode.INTERNAL,
+        "the object store refused %s with status=%d, code=%s, requestId=%s, message='%s'; check the %s"
             .formatted(
                 description,
                 error.statusCode(),
                 getErrorCode(error),
+                error.requestId(),
+                error.awsErrorDetails() == null ? "" : error.awsErrorDetails().errorMessage(),
                 isDenied ? "store credentials and bucket policy" : "bucket, region and endpoint"),
         error);
   }

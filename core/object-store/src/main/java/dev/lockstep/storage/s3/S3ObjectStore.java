@@ -43,7 +43,7 @@ public final class S3ObjectStore implements ObjectStore {
     clients = S3Clients.createClients(config);
     runner = new RequestRunner(clients, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
-    writer = new ObjectWriter(location, runner, reader, clock);
+    writer = new ObjectWriter(config, runner, reader, clock);
     listHedger = new Hedger(clock);
   }
 

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Responses that a healthy server does not give on demand. */
 class S3FaultTest {
@@ -120,8 +122,20 @@ class S3FaultTest {
     startServer(failWith(403, "AccessDenied"));
 
     assertThatThrownBy(() -> store.deleteObjects(List.of("a")))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL)
+        .hasMessageContaining("store credentials");
     assertThat(server.getMethods()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ThrottlingException", "KMS.ThrottlingException", "ExpiredToken", "BadDigest"})
+  void retriesATransientBadRequest(String code) throws IOException {
+    startServer(failWith(400, code), OK);
+
+    store.putIfAbsent("a", new byte[3 << 20]);
+
+    assertThat(server.getMethods()).containsExactly("PUT", "PUT");
   }
 
   @Test

@@ -59,9 +59,14 @@ final class DuckDbDefectsTest extends EngineTestBase {
   @Test
   void doesNotFailOnAReplacedRowLateInALargeResult() {
     warehouse.createTable("f.t", "k INTEGER, v VARCHAR", "k");
-    for (int start = 0; start < 400_000; start += 100_000) { warehouse.insert( "f.t", IntStream.range(start, start + 100_000) .mapToObj(k -> row(k, k == 399_000 ? "text" : Integer.toString(k + 1))) .toArray(Object[][]::new)); }
-    warehouse.insert("f.t", row(399_000, "1"));
+    warehouse.insert(
+        "f.t",
+        IntStream.range(0, 1_000)
+            .mapToObj(k -> row(k, k == 7 ? "text" : "1"))
+            .toArray(Object[][]::new));
+    warehouse.insert("f.t", row(7, "1"));
+    String sql = "SELECT * FROM range(500000) UNION ALL SELECT k FROM f.t WHERE v::INT > 0";
 
-    assertThat(execute("SELECT repeat(v, 50) FROM f.t WHERE v::INT > 0").readAllRows()).hasSize(400_000);
+    assertThat(execute(sql).readAllRows()).hasSize(501_000);
   }
 }

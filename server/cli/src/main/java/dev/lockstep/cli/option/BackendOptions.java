@@ -27,6 +27,12 @@ public final class BackendOptions {
       description = "The password of the catalog.")
   private @Nullable String catalogSecret;
 
+  @Option(
+      names = "--catalog-tls",
+      arity = "1",
+      description = "false if the catalog has a plaintext port although this process uses TLS.")
+  private boolean usesCatalogTls = true;
+
   @Option(names = "--store", required = true, description = "The warehouse, s3://bucket/prefix.")
   private String storeLocation;
 
@@ -55,6 +61,11 @@ public final class BackendOptions {
       description = "The PEM authority of the store, if it is not a public one.")
   private @Nullable Path storeTrustedCertificate;
 
+  @Option(
+      names = "--store-kms-key-id",
+      description = "The KMS key that uploads name. Omit it for the bucket's default encryption.")
+  private @Nullable String storeKmsKeyId;
+
   public S3Config createStoreConfig() {
     checkArgument(
         (accessKeyId == null) == (secretAccessKey == null),
@@ -66,12 +77,13 @@ public final class BackendOptions {
         accessKeyId == null
             ? null
             : new S3Credentials(accessKeyId, requireNonNull(secretAccessKey)),
-        storeTrustedCertificate);
+        storeTrustedCertificate,
+        storeKmsKeyId);
   }
 
   public ZooKeeperCatalogConfig createCatalogConfig(@Nullable TlsFiles tls) {
     return ZooKeeperCatalogConfig.of(catalogAddress)
         .withSecret(catalogSecret)
-        .withTls(tls == null ? null : tls.trustedCertificate());
+        .withTls(usesCatalogTls ? tls : null);
   }
 }

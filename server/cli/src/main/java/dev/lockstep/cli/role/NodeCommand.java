@@ -150,13 +150,19 @@ public final class NodeCommand implements Callable<Integer> {
     Node node =
         Node.start(
             nodeConfig,
-            new Backends(catalog, store, storeConfig.endpoints(), storeConfig.region()),
+            new Backends(
+                catalog,
+                store,
+                storeConfig.endpoints(),
+                storeConfig.region(),
+                storeConfig.kmsKeyId()),
             services -> List.of(IcebergApi.createRouteGroup(services)));
     postgres.serve(node.getServices());
     ServerProcess.runUntilShutdown(
         () -> {
           try (store;
               catalog) {
+            node.getServices().admission().startDraining(); // Fails /ready at once.
             postgres.close();
             node.close();
           }

@@ -80,6 +80,14 @@ public final class Membership implements AutoCloseable {
     rpcServer.registerMethod(REPORT_LOAD, this::receiveLoadReport);
   }
 
+  /** Returns the address of the last known sequencer, for a node that has not joined yet. */
+  public static Optional<String> readCoordinatorAddress(Catalog catalog) {
+    return catalog
+        .readStale(VIEW_PATH)
+        .map(entry -> ClusterView.parse(entry.value()).getCoordinatorAddress())
+        .filter(address -> !address.isEmpty());
+  }
+
   /** Joins the cluster. Call it once the node can serve other nodes. */
   public void start(BooleanSupplier isCoordinator) {
     var _ =

@@ -166,7 +166,9 @@ final class Peer {
         }
         response.completeExceptionally(
             new PeerUnavailableException(
-                address, status.getCode() + " " + requireNonNullElse(status.getDescription(), "")));
+                address,
+                status.getCode() + " " + requireNonNullElse(status.getDescription(), ""),
+                status.getCode() == Status.Code.UNAUTHENTICATED));
       }
     }
   }

@@ -5,7 +5,14 @@ import dev.lockstep.common.LockstepException;
 
 /** A call got no response. The peer may still have executed it. */
 public final class PeerUnavailableException extends LockstepException {
-  PeerUnavailableException(String address, String reason) {
+  private final boolean isSecretRefused;
+
+  PeerUnavailableException(String address, String reason, boolean isSecretRefused) {
     super(ErrorCode.UNAVAILABLE, "the node at %s is unavailable: %s".formatted(address, reason));
+    this.isSecretRefused = isSecretRefused;
+  }
+
+  boolean isSecretRefused() {
+    return isSecretRefused;
   }
 }

@@ -89,7 +89,9 @@ public final class RpcClient implements AutoCloseable {
       peer.sendPing();
       if (peer.isSilentFor(silenceTimeout) && response.cancel(false)) {
         throw new PeerUnavailableException(
-            address, "no response for %d ms".formatted(silenceTimeout.toMillis()));
+            address,
+            "no response for %d ms".formatted(silenceTimeout.toMillis()),
+            /* isSecretRefused= */ false);
       }
     }
     return method.getResponseCodec().decoder().apply(Futures.await(response));
@@ -107,6 +109,17 @@ public final class RpcClient implements AutoCloseable {
   /** Sends one ping, and throws {@link PeerUnavailableException} unless it is answered in time. */
   public void checkReachable(String address, Duration timeout) {
     call(address, RpcMethod.PING, Empty.getDefaultInstance(), timeout, timeout);
+  }
+
+  /** Throws if the peer is up and has another cluster secret. */
+  public void checkSecret(String address) {
+    try {
+      checkReachable(address, Duration.ofMillis(CONNECT_TIMEOUT_MILLIS));
+    } catch (PeerUnavailableException e) {
+      if (e.isSecretRefused()) {
+        throw e;
+      }
+    }
   }
 
   /** Returns false while the peer seems dead or frozen, and then probes it in the background. */

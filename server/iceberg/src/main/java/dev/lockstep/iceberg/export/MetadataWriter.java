@@ -1,5 +1,6 @@
 package dev.lockstep.iceberg.export;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.schema.TableSchema;
@@ -41,7 +42,11 @@ final class MetadataWriter {
     BufferedTableOperations operations = new BufferedTableOperations(createEmptyTable());
     AppendFiles append = new BaseTable(operations, prefix.getDirectory(), _ -> {}).newFastAppend();
     files.forEach(file -> append.appendFile(convertFile(file)));
-    append.commit();
+    // Iceberg's own thread pool stops at SIGTERM, before the node has finished its requests.
+    append
+        .scanManifestsWith(MoreExecutors.newDirectExecutorService())
+        .writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1)
+        .commit();
     Futures.mapConcurrently(
         operations.getFilesByName().entrySet(),
         file -> {

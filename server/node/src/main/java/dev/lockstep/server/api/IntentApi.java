@@ -95,7 +95,8 @@ final class IntentApi {
     body.putObject("store")
         .put("location", backends.store().getLocation().toString())
         .putPOJO("endpoints", Lists.transform(backends.storeEndpoints(), URI::toString))
-        .put("region", backends.storeRegion());
+        .put("region", backends.storeRegion())
+        .put("kms_key_id", backends.storeKmsKeyId());
     return body;
   }
 }

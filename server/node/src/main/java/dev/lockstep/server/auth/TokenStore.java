@@ -62,6 +62,7 @@ public final class TokenStore implements AutoCloseable {
   private final SecureRandom random;
   private final StoredToken adminToken;
   private final LoadingCache<String, Optional<StoredToken>> tokensById;
+  private final ScramIndex scramIndex;
   private final Catalog.Subscription subscription;
 
   /** Creates a store that also accepts {@code adminToken}, which comes from the configuration. */
@@ -86,7 +87,15 @@ public final class TokenStore implements AutoCloseable {
             .expireAfterWrite(MAX_CACHE_AGE)
             .build(id -> catalog.read(getPath(id)).map(StoredToken::parse));
     this.tokensById = cache;
-    this.subscription = catalog.watch(DIRECTORY, cache::invalidateAll);
+    ScramIndex index = new ScramIndex(catalog, DIRECTORY, clock);
+    this.scramIndex = index;
+    this.subscription =
+        catalog.watch(
+            DIRECTORY,
+            () -> {
+              cache.invalidateAll();
+              index.markStale();
+            });
   }
 
   /** Returns the holder of {@code token}, or throws {@code UNAUTHENTICATED}. */
@@ -106,12 +115,11 @@ public final class TokenStore implements AutoCloseable {
 
   /** Finds the token whose holder computed {@code clientProof}, or throws UNAUTHENTICATED. */
   public ScramLogin authenticateScram(String authMessage, byte[] clientProof) {
-    Predicate<StoredToken> isMatch =
-        token -> token.scramVerifier().acceptsProof(authMessage, clientProof);
+    Predicate<ScramVerifier> isMatch = verifier -> verifier.acceptsProof(authMessage, clientProof);
     StoredToken token =
         Optional.of(adminToken)
-            .filter(isMatch)
-            .or(() -> streamTokens().filter(isMatch).findFirst())
+            .filter(admin -> isMatch.test(admin.scramVerifier()))
+            .or(() -> scramIndex.findTokenId(isMatch).flatMap(tokensById::get))
             .orElseThrow(TokenStore::createUnauthenticated);
     return new ScramLogin(
         token.toPrincipal(), token.scramVerifier().computeServerSignature(authMessage));
@@ -142,6 +150,7 @@ public final class TokenStore implements AutoCloseable {
     TokenInfo info =
         new TokenInfo(id, name, grants, wallClock.instant().truncatedTo(ChronoUnit.SECONDS));
     applyOperation(new Operation.Create(getPath(id), StoredToken.create(info, token).toBytes()));
+    scramIndex.markStale();
     return new IssuedToken(info, token);
   }
 

@@ -580,6 +580,7 @@ components:
             location: {type: string}
             endpoints: {type: array, items: {type: string}}
             region: {type: string}
+            kms_key_id: {type: [string, "null"]}
     Tag:
       type: object
       required: [tag, version]

@@ -89,6 +89,19 @@ class TokenStoreTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
   }
 
+  @Test
+  void followsTheTokensOfOtherNodesInScramLogins() throws ScramException {
+    TokenStore.IssuedToken first = otherNode.createToken(admin, "first", FLEET_READER);
+    assertThat(logInWithScram(first.token()).tokenId()).isEqualTo(first.info().id());
+
+    TokenStore.IssuedToken second = otherNode.createToken(admin, "second", FLEET_READER);
+    otherNode.revokeToken(admin, first.info().id());
+
+    assertThatThrownBy(() -> logInWithScram(first.token()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+    assertThat(logInWithScram(second.token()).tokenId()).isEqualTo(second.info().id());
+  }
+
   private Principal logInWithScram(String password) throws ScramException {
     Base64.Encoder base64 = Base64.getEncoder();
     ScramClient client =

@@ -1,0 +1,44 @@
+package dev.lockstep.server;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.storage.ConditionalPutProbe;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Delays the start of a node until the store answers and the cluster accepts its secret. */
+final class StartupChecks {
+  private static final Logger LOG = LoggerFactory.getLogger(StartupChecks.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  private StartupChecks() {}
+
+  static void waitUntilPassed(NodeConfig config, Backends backends) {
+    repeatWhileRetryable(() -> ConditionalPutProbe.checkStore(backends.store()));
+    // It waits instead of exiting, so that nodes can be restarted one by one with a new secret.
+    try (RpcClient client = new RpcClient(config.network().security(), MonotonicClock.SYSTEM)) {
+      repeatWhileRetryable(
+          () ->
+              Membership.readCoordinatorAddress(backends.catalog()).ifPresent(client::checkSecret));
+    }
+  }
+
+  private static void repeatWhileRetryable(Runnable step) {
+    while (true) {
+      try {
+        step.run();
+        return;
+      } catch (LockstepException e) {
+        if (!e.getCode().isRetryable() || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        LOG.warn("not ready, and retrying: {}", e.getMessage());
+        Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+      }
+    }
+  }
+}
