@@ -36,6 +36,7 @@
     <module>testing/simulation</module>
     <module>testing/chaos</module>
     <module>testing/benchmark</module>
+    <module>testing/differential</module>
   </modules>
 
   <properties>

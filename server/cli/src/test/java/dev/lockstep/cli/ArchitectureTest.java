@@ -49,6 +49,7 @@ final class ArchitectureTest {
       iceberg: server
       benchmark: client
       chaos: client input
+      differential
       cli: server postgres iceberg catalogserver storeserver benchmark chaos
       """;
 
@@ -84,9 +85,9 @@ final class ArchitectureTest {
   void sdksStayInTheirAdapters() {
     checkOnlyUsedIn("org.apache.zookeeper..", "catalog.zookeeper", "catalogserver");
     checkOnlyUsedIn("software.amazon.awssdk..", "storage.s3");
-    checkOnlyUsedIn("org.duckdb..", "query", "benchmark");
+    checkOnlyUsedIn("org.duckdb..", "query", "benchmark", "differential");
     checkOnlyUsedIn("org.apache.iceberg..", "iceberg");
-    checkOnlyUsedIn("picocli..", "cli");
+    checkOnlyUsedIn("picocli..", "cli", "differential");
     checkOnlyUsedIn("ch.qos.logback..", "cli");
   }
 
@@ -127,6 +128,7 @@ final class ArchitectureTest {
     MutableGraph<String> layers = GraphBuilder.directed().build();
     for (String line : LAYERS.lines().toList()) {
       List<String> names = Splitter.onPattern(":? ").splitToList(line);
+      layers.addNode(names.getFirst());
       names.stream().skip(1).forEach(dependency -> layers.putEdge(names.getFirst(), dependency));
     }
     return layers;

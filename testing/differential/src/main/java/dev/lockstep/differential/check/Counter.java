@@ -1,0 +1,17 @@
+package dev.lockstep.differential.check;
+
+/** What a run counts, to show how much of it was a real comparison. */
+public enum Counter {
+  HISTORIES,
+  COMMITS,
+  COMPACTIONS,
+  /** Results that were compared and equal. */
+  EQUAL_RESULTS,
+  /** Of the equal results, those with at least one row. */
+  NON_EMPTY_RESULTS,
+  OLD_VERSION_READS,
+  /** Statements that both sides refused. */
+  SHARED_ERRORS,
+  /** Statements that the cluster refused, and that have an expression that fails on a live row. */
+  ORDER_DEPENDENT_ERRORS
+}

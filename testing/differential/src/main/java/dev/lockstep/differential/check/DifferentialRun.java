@@ -1,0 +1,81 @@
+package dev.lockstep.differential.check;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.lockstep.differential.engine.ClusterClient;
+import dev.lockstep.differential.grammar.HistoryGenerator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the histories of a range of seeds concurrently.
+ *
+ * @param duration the time after which no further history starts
+ * @param minimizeTimeout the time for minimizing each difference
+ */
+public record DifferentialRun(
+    long firstSeed, long seedCount, Duration duration, int threadCount, Duration minimizeTimeout) {
+  /** The seeds that showed a difference, and how much was compared. */
+  public record Summary(List<Long> failedSeeds, Multiset<Counter> counters) {}
+
+  /** Passes the reproduction of each difference to {@code reporter}, from any thread. */
+  public Summary runSeeds(Path clusterDirectory, Consumer<String> reporter)
+      throws IOException, InterruptedException, ExecutionException {
+    Multiset<Counter> counters = ConcurrentHashMultiset.create();
+    Queue<Long> failedSeeds = new ConcurrentLinkedQueue<>();
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try (ClusterClient client = new ClusterClient(clusterDirectory);
+        ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      Callable<@Nullable Void> worker =
+          () -> {
+            for (long seed = nextSeed.getAndIncrement();
+                seed - firstSeed < seedCount && stopwatch.elapsed().compareTo(duration) < 0;
+                seed = nextSeed.getAndIncrement()) {
+              Optional<Difference> difference =
+                  HistoryRunner.findDifference(
+                      client, HistoryGenerator.generateHistory(seed), counters);
+              counters.add(Counter.HISTORIES);
+              if (difference.isPresent()) {
+                failedSeeds.add(seed);
+                reporter.accept(
+                    "-- seed %d, found after %d s\n%s\n"
+                        .formatted(
+                            seed,
+                            stopwatch.elapsed().toSeconds(),
+                            minimizeDifference(client, difference.get()).formatReproduction()));
+              }
+            }
+            return null;
+          };
+      for (Future<?> future : executor.invokeAll(Collections.nCopies(threadCount, worker))) {
+        future.get();
+      }
+    }
+    return new Summary(failedSeeds.stream().sorted().toList(), counters);
+  }
+
+  private Difference minimizeDifference(ClusterClient client, Difference difference)
+      throws IOException, InterruptedException, SQLException {
+    // A node that has crashed cannot replay anything.
+    return difference.mismatch().kind() == Mismatch.Kind.NO_RESPONSE
+        ? difference
+        : Minimizer.minimizeDifference(client, difference, minimizeTimeout);
+  }
+}

@@ -1,0 +1,188 @@
+package dev.lockstep.differential.check;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Multiset;
+import dev.lockstep.differential.engine.ClusterClient;
+import dev.lockstep.differential.engine.ClusterDataset;
+import dev.lockstep.differential.engine.Outcome;
+import dev.lockstep.differential.engine.ReferenceDatabase;
+import dev.lockstep.differential.history.Query;
+import dev.lockstep.differential.history.Statement;
+import dev.lockstep.differential.history.Step;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one history on both sides, up to its first difference.
+ *
+ * <p>SQL does not define the order of evaluation. If an expression fails on a live row, the cluster
+ * may therefore refuse the statement. If it does not, the failing rows cannot have mattered, and
+ * the outcome must be DuckDB's with NULL for the failures. In all other cases, both sides must
+ * agree on whether a statement fails.
+ */
+final class HistoryRunner {
+  /** DuckDB's outcome of a query, and whether the cluster may refuse the query regardless. */
+  private record Expectation(
+      Query query, Outcome outcome, boolean mayFail, Supplier<List<List<Object>>> unlimitedRows) {}
+
+  private record PendingRead(int stepIndex, long version, Expectation expectation) {}
+
+  private final ClusterDataset dataset;
+  private final ReferenceDatabase reference;
+  private final Multiset<Counter> counters;
+  private final List<PendingRead> pendingReads = new ArrayList<>();
+  private long restoreVersion;
+
+  private HistoryRunner(
+      ClusterDataset dataset, ReferenceDatabase reference, Multiset<Counter> counters) {
+    this.dataset = dataset;
+    this.reference = reference;
+    this.counters = counters;
+  }
+
+  static Optional<Difference> findDifference(
+      ClusterClient client, List<Step> steps, Multiset<Counter> counters)
+      throws IOException, InterruptedException, SQLException {
+    try (ReferenceDatabase reference = new ReferenceDatabase()) {
+      return new HistoryRunner(ClusterDataset.createDataset(client), reference, counters)
+          .runSteps(steps);
+    }
+  }
+
+  private Optional<Difference> runSteps(List<Step> steps)
+      throws IOException, InterruptedException, SQLException {
+    Optional<Difference> difference = Optional.empty();
+    for (int index = 0; index < steps.size() && difference.isEmpty(); index++) {
+      List<Step> prefix = steps.subList(0, index + 1);
+      try {
+        difference =
+            runStep(steps.get(index), index)
+                .map(mismatch -> new Difference(prefix, prefix.size() - 1, mismatch));
+      } catch (IOException e) {
+        return Optional.of(
+            new Difference(prefix, index, new Mismatch(Mismatch.Kind.NO_RESPONSE, e.toString())));
+      }
+    }
+    for (int index = 0; index < pendingReads.size() && difference.isEmpty(); index++) {
+      PendingRead read = pendingReads.get(index);
+      counters.add(Counter.OLD_VERSION_READS);
+      difference =
+          checkQuery(read.expectation(), read.version())
+              .map(mismatch -> new Difference(steps, read.stepIndex(), mismatch));
+    }
+    dataset.dropDataset();
+    return difference;
+  }
+
+  private Optional<Mismatch> runStep(Step step, int stepIndex)
+      throws IOException, InterruptedException, SQLException {
+    return switch (step) {
+      case Step.Write write -> checkWrite(write);
+      case Step.Read(Query query) -> checkQuery(computeExpectation(query), null);
+      case Step.DeferredRead(Query query) -> {
+        Expectation current = computeExpectation(query);
+        // Later steps change the reference, so the rows are read now.
+        List<List<Object>> rows =
+            query.limitClause().isEmpty() ? List.of() : current.unlimitedRows().get();
+        pendingReads.add(
+            new PendingRead(
+                stepIndex,
+                dataset.getVersion(),
+                new Expectation(query, current.outcome(), current.mayFail(), () -> rows)));
+        yield Optional.empty();
+      }
+      case Step.RestorePoint(String referenceSql) -> {
+        restoreVersion = dataset.getVersion();
+        reference.runTransaction(List.of(referenceSql));
+        yield Optional.empty();
+      }
+      case Step.Compaction() -> {
+        counters.add(Counter.COMPACTIONS);
+        yield dataset.awaitCompaction()
+            ? Optional.empty()
+            : Optional.of(
+                new Mismatch(
+                    Mismatch.Kind.COMPACTION_TIMEOUT, "the dataset's files were not merged"));
+      }
+    };
+  }
+
+  private Expectation computeExpectation(Query query) {
+    boolean mayFail = reference.hasFailingRow(query.unlimited());
+    String sql = mayFail ? query.unlimited().guardedSql() : query.unlimited().referenceSql();
+    return new Expectation(
+        query,
+        reference.runQuery(sql + query.limitClause()),
+        mayFail,
+        () -> reference.runQuery(sql) instanceof Outcome.Rows result ? result.rows() : List.of());
+  }
+
+  private Optional<Mismatch> checkQuery(Expectation expectation, @Nullable Long version)
+      throws IOException, InterruptedException {
+    Outcome outcome = dataset.runQuery(expectation.query().getStatement(), version);
+    if (expectation.mayFail() && isEvaluationError(outcome)) {
+      counters.add(Counter.ORDER_DEPENDENT_ERRORS);
+      return Optional.empty();
+    }
+    if (!(expectation.outcome() instanceof Outcome.Rows expected
+        && outcome instanceof Outcome.Rows actual)) {
+      return compareErrors(expectation.outcome(), outcome);
+    }
+    Optional<Mismatch> mismatch =
+        new ResultComparator(expectation.query(), expected)
+            .findMismatch(actual, expectation.unlimitedRows());
+    if (mismatch.isEmpty()) {
+      counters.add(Counter.EQUAL_RESULTS);
+      counters.add(Counter.NON_EMPTY_RESULTS, actual.rows().isEmpty() ? 0 : 1);
+    }
+    return mismatch;
+  }
+
+  private Optional<Mismatch> checkWrite(Step.Write write)
+      throws IOException, InterruptedException, SQLException {
+    boolean mayFail = write.referenceStatements().stream().anyMatch(reference::hasFailingRow);
+    Outcome actual =
+        dataset.commitOperations(write.operations().stream().map(this::addRestoreVersion).toList());
+    if (mayFail && isEvaluationError(actual)) {
+      counters.add(Counter.ORDER_DEPENDENT_ERRORS);
+      return Optional.empty();
+    }
+    counters.add(Counter.COMMITS, actual instanceof Outcome.Committed ? 1 : 0);
+    return compareErrors(
+        reference.runTransaction(
+            write.referenceStatements().stream()
+                .map(mayFail ? Statement::guardedSql : Statement::referenceSql)
+                .toList()),
+        actual);
+  }
+
+  private Optional<Mismatch> compareErrors(Outcome expected, Outcome actual) {
+    if (actual instanceof Outcome.Failure failure) {
+      if (!failure.isRefusal() || !(expected instanceof Outcome.Failure)) {
+        return Optional.of(new Mismatch(Mismatch.Kind.UNEXPECTED_ERROR, failure.message()));
+      }
+      counters.add(Counter.SHARED_ERRORS);
+    } else if (expected instanceof Outcome.Failure failure) {
+      return Optional.of(
+          new Mismatch(Mismatch.Kind.MISSING_ERROR, "DuckDB reports " + failure.message()));
+    }
+    return Optional.empty();
+  }
+
+  private ObjectNode addRestoreVersion(ObjectNode operation) {
+    return operation.path("op").asText().equals("restore")
+        ? operation.deepCopy().put("version", restoreVersion)
+        : operation;
+  }
+
+  private static boolean isEvaluationError(Outcome outcome) {
+    return outcome instanceof Outcome.Failure(String message, boolean isRefusal)
+        && isRefusal
+        && (message.contains("Conversion Error") || message.contains("Out of Range Error"));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.lockstep.differential.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.differential.history.Statement;
+import dev.lockstep.differential.history.Step;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+
+/** Plain tables in an in-memory DuckDB, which define the expected outcomes. */
+public final class ReferenceDatabase implements AutoCloseable {
+  private final Connection connection;
+
+  public ReferenceDatabase() throws SQLException {
+    Properties properties = new Properties();
+    properties.putAll(
+        Map.of(
+            "threads",
+            "1",
+            "memory_limit",
+            "2GB",
+            "temp_directory",
+            "",
+            "autoinstall_known_extensions",
+            "false",
+            "autoload_known_extensions",
+            "false"));
+    connection = DriverManager.getConnection("jdbc:duckdb:", properties);
+    // Statistics propagation gives wrong results, as for (CASE WHEN b THEN 'a' END) IN ('a').
+    executeSql(
+        "SET TimeZone = 'UTC'; SET Calendar = 'gregorian'; SET disabled_optimizers = 'statistics_propagation'");
+    executeSql("CREATE SCHEMA " + Step.DATASET + "; USE " + Step.DATASET);
+  }
+
+  public Outcome runQuery(String sql) {
+    // Values are read as text, because the driver changes dates before 1582 and infinite ones.
+    try (PreparedStatement original = connection.prepareStatement(sql);
+        PreparedStatement asText =
+            connection.prepareStatement("SELECT COLUMNS(*)::VARCHAR FROM (" + sql + ")");
+        ResultSet result = asText.executeQuery()) {
+      ResultSetMetaData metadata = requireNonNull(original.getMetaData());
+      List<Outcome.Column> columns = new ArrayList<>();
+      for (int index = 1; index <= metadata.getColumnCount(); index++) {
+        columns.add(
+            new Outcome.Column(metadata.getColumnLabel(index), metadata.getColumnTypeName(index)));
+      }
+      List<List<Object>> rows = new ArrayList<>();
+      while (result.next()) {
+        List<Object> row = new ArrayList<>(columns.size());
+        for (Outcome.Column column : columns) {
+          row.add(CanonicalValues.parseText(column.type(), result.getString(row.size() + 1)));
+        }
+        rows.add(row);
+      }
+      return new Outcome.Rows(columns, rows);
+    } catch (SQLException e) {
+      return createFailure(e);
+    }
+  }
+
+  /** Applies all of {@code statements} or none. */
+  public Outcome runTransaction(List<String> statements) throws SQLException {
+    executeSql("BEGIN");
+    try {
+      for (String sql : statements) {
+        executeSql(sql);
+      }
+    } catch (SQLException e) {
+      executeSql("ROLLBACK");
+      return createFailure(e);
+    }
+    executeSql("COMMIT");
+    return new Outcome.Committed();
+  }
+
+  /** Returns whether an expression of {@code statement} fails on a live row of its table. */
+  public boolean hasFailingRow(Statement statement) {
+    return statement.errorProbes().stream()
+        .anyMatch(probe -> runQuery(probe) instanceof Outcome.Failure);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private static Outcome createFailure(SQLException error) {
+    return new Outcome.Failure(String.valueOf(error.getMessage()), true);
+  }
+}
