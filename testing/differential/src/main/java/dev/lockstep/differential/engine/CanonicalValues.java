@@ -1,5 +1,7 @@
 package dev.lockstep.differential.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.time.Instant;
@@ -71,12 +73,12 @@ final class CanonicalValues {
     if (!match.matches()) {
       return text;
     }
-    int year = Integer.parseInt(match.group(1));
+    int year = Integer.parseInt(requireNonNull(match.group(1)));
     String time = match.group(5);
     return LocalDate.of(
             match.group(4) == null ? year : 1 - year,
-            Integer.parseInt(match.group(2)),
-            Integer.parseInt(match.group(3)))
+            Integer.parseInt(requireNonNull(match.group(2))),
+            Integer.parseInt(requireNonNull(match.group(3))))
         .atTime(time == null ? LocalTime.MIDNIGHT : LocalTime.parse(time));
   }
 }

@@ -58,6 +58,7 @@ final class StatementBuilder {
         .replaceAll(
             match ->
                 Matcher.quoteReplacement(
-                    formatter.apply(parameters.get(Integer.parseInt(match.group(1))))));
+                    formatter.apply(
+                        parameters.get(Integer.parseInt(requireNonNull(match.group(1)))))));
   }
 }
