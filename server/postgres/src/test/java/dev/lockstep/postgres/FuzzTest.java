@@ -6,6 +6,7 @@ import static dev.lockstep.postgres.RawClient.encodePacket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.ZoneOffset;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -148,7 +149,7 @@ class FuzzTest extends EndpointTestBase {
                   : TextDecoder.decode(
                       type,
                       new String(
-                          mutate(TextEncoder.encode(type, samples.get(typeName)), random), UTF_8)));
+                          mutate(TextEncoder.encode(type, samples.get(typeName), ZoneOffset.UTC), random), UTF_8), ZoneOffset.UTC));
         });
   }
 

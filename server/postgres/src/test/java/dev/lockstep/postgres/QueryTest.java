@@ -213,7 +213,8 @@ class QueryTest extends EndpointTestBase {
       0A000 | SAVEPOINT a
       0A000 | COPY t TO '/tmp/t.csv'
       42704 | SET lockstep.vesion = 1
-      22023 | SET TIME ZONE 'Europe/Berlin'
+      22023 | SET TIME ZONE 'Europe/Atlantis'
+      22023 | SET DateStyle = 'ISO, DMY'
       55P02 | SET lockstep.committed_version = 1
       """)
   void reportsSqlStatesAndStaysUsable(String expectedState, String sql) throws SQLException {

@@ -2,6 +2,8 @@ package dev.lockstep.query.duckdb;
 
 import static java.util.stream.Collectors.joining;
 
+import java.math.MathContext;
+import com.google.common.base.Ascii;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.ColumnType;
@@ -75,12 +77,28 @@ public final class SqlLiterals {
     return cast("'" + value + "'", type);
   }
 
+  /** Renders {@code value} without losing a significant digit, or refuses it. */
   private static String renderDecimal(BigDecimal value) {
-    long scale = Math.max(0, value.scale());
-    long precision = Math.max(0, (long) value.precision() - value.scale()) + scale;
-    return precision > ColumnType.MAX_DECIMAL_PRECISION
-        ? castText(value.doubleValue(), "DOUBLE")
-        : castText(value.toPlainString(), "DECIMAL(" + Math.max(1, precision) + "," + scale + ")");
+    BigDecimal stripped = value.stripTrailingZeros();
+    long integerDigitCount =
+        value.signum() == 0 ? 0 : Math.max(0, (long) value.precision() - value.scale());
+    long maxScale = ColumnType.MAX_DECIMAL_PRECISION - integerDigitCount;
+    if (Math.max(0, stripped.scale()) <= maxScale) {
+      int scale = Math.clamp(value.scale(), 0, (int) maxScale);
+      return castText(
+          stripped.setScale(scale).toPlainString(),
+          "DECIMAL(" + Math.max(1, integerDigitCount + scale) + "," + scale + ")");
+    }
+    double approximation = value.doubleValue();
+    if (Double.isFinite(approximation)
+        && (BigDecimal.valueOf(approximation).compareTo(value) == 0
+            || new BigDecimal(approximation).round(new MathContext(stripped.precision())).compareTo(value) == 0)) {
+      return castText(approximation, "DOUBLE");
+    }
+    throw new LockstepException(
+        ErrorCode.INVALID_REQUEST,
+        "the number %s fits neither a DECIMAL of %d digits nor a DOUBLE; round it"
+            .formatted(Ascii.truncate(value.toString(), 100, "..."), ColumnType.MAX_DECIMAL_PRECISION));
   }
 
   // Java writes a plus sign before years above 9999, which DuckDB does not read.

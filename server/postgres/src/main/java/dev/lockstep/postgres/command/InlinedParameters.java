@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.command;
 
+import java.time.ZoneOffset;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.ScalarType;
 import dev.lockstep.postgres.type.TextDecoder;
@@ -40,7 +41,7 @@ public final class InlinedParameters {
       }
       boolean isBytea = type.matches("bytea") && HEX_LITERAL.matcher(literal.text()).matches();
       if (isBytea || type.matches("numeric")) {
-        Object value = TextDecoder.decode(isBytea ? BYTEA : NUMERIC, literal.getUnquotedText());
+        Object value = TextDecoder.decode(isBytea ? BYTEA : NUMERIC, literal.getUnquotedText(), ZoneOffset.UTC);
         result
             .append(sql, copiedLength, literal.offset())
             .append(' ')

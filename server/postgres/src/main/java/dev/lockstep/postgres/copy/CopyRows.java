@@ -2,6 +2,12 @@ package dev.lockstep.postgres.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.postgres.type.PostgresType;
+import java.math.RoundingMode;
+import java.math.BigDecimal;
+import java.time.ZoneId;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.Column;
@@ -22,17 +28,19 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The rows in a file of COPY data. Values are parsed like those of any other input. */
+/** The rows in a file of COPY data. */
 public final class CopyRows implements RowSource {
   private final Path file;
   private final List<String> columnNames;
   private final CopyOptions options;
+  private final ZoneId zone;
   private long rowCount;
 
-  public CopyRows(Path file, List<String> columnNames, CopyOptions options) {
+  public CopyRows(Path file, List<String> columnNames, CopyOptions options, ZoneId zone) {
     this.file = file;
     this.columnNames = List.copyOf(columnNames);
     this.options = options;
+    this.zone = zone;
   }
 
   /** Returns the number of rows that the last reader has returned. */
@@ -62,6 +70,7 @@ public final class CopyRows implements RowSource {
 
   private final class Reader implements RowReader {
     private final List<Column> columns;
+    private final List<PostgresType> types;
     private final int[] columnIndexes;
     private final InputStream input;
     private final CopyRecords records;
@@ -69,6 +78,7 @@ public final class CopyRows implements RowSource {
 
     Reader(TableSchema schema) throws IOException {
       columns = schema.columns();
+      types = columns.stream().map(column -> PostgresType.fromEngineName(column.type().toString())).toList();
       columnIndexes = new ColumnMatcher(schema).matchColumns(columnNames);
       input = Files.newInputStream(file);
       records = new CopyRecords(input, options);
@@ -82,7 +92,9 @@ public final class CopyRows implements RowSource {
         }
         List<@Nullable String> fields = readRecord();
         return fields == null ? null : convertFields(fields);
-      } catch (InvalidInputException | PostgresException e) {
+      } catch (PostgresException e) {
+        throw e.getState().createError("%s: %s", describePosition(), e.getMessage());
+      } catch (InvalidInputException e) {
         throw new InvalidInputException(describePosition() + ": " + e.getMessage(), e);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -103,23 +115,35 @@ public final class CopyRows implements RowSource {
       for (int index = 0; index < columnIndexes.length; index++) {
         String text = fields.get(index);
         if (text != null) {
-          row[columnIndexes[index]] = parseValue(text, columns.get(columnIndexes[index]));
+          row[columnIndexes[index]] = parseValue(text, columnIndexes[index]);
         }
       }
       rowCount++;
       return row;
     }
 
-    private static Object parseValue(String text, Column column) {
+    private Object parseValue(String text, int columnIndex) {
+      Column column = columns.get(columnIndex);
+      PostgresType type = types.get(columnIndex);
       try {
-        // In other input, bytes without the hexadecimal prefix are base64.
-        return column.type().kind() == TypeKind.BLOB
-            ? TextDecoder.parseBytea(text)
-            : TextValues.DEFAULT.parseValue(text, column.type());
-      } catch (InvalidInputException | IllegalArgumentException e) {
-        throw new InvalidInputException(
-            "column '%s': %s".formatted(column.name(), e.getMessage()), e);
+        Object value = TextDecoder.decode(type, text, zone);
+        if (value instanceof String && type.scalar().getCategory() == 'D') {
+          throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+              "%s cannot be stored; write NULL or a finite value", value);
+        }
+        return value instanceof BigDecimal number ? roundDecimal(number, column.type()) : value;
+      } catch (PostgresException e) {
+        throw e.getState().createError("column '%s': %s", column.name(), e.getMessage());
       }
+    }
+
+    private static BigDecimal roundDecimal(BigDecimal number, ColumnType type) {
+      BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
+      if (rounded.precision() > type.precision()) {
+        throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
+            "value %s is out of range for type %s", number, type);
+      }
+      return rounded;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.lockstep.postgres.session;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.ZoneId;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
@@ -53,7 +54,7 @@ final class CopyReceiver {
   }
 
   /** Returns the number of rows loaded. {@code context} is that of the session's transaction. */
-  long copyRows(Command.Copy copy, QueryContext context) {
+  long copyRows(Command.Copy copy, QueryContext context, ZoneId zone) {
     String dataset = copy.dataset() == null ? context.defaultDataset() : copy.dataset();
     if (dataset == null) {
       throw SqlState.UNDEFINED_TABLE.createError(
@@ -72,7 +73,7 @@ final class CopyReceiver {
         sendCopyInResponse(columnCount);
         receiveData(file, context.cancellation());
         return loadRows(
-            table, new CopyRows(file, columnNames, copy.options()), copy.options(), context);
+            table, new CopyRows(file, columnNames, copy.options(), zone), copy.options(), context);
       } finally {
         Files.delete(file);
       }

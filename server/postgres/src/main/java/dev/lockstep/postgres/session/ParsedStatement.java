@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import java.time.ZoneId;
 import com.google.common.primitives.Ints;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.command.CommandParser;
@@ -110,11 +111,11 @@ final class ParsedStatement {
     command = parseWithCasts(TextDecoder::needsCast);
   }
 
-  Object decodeParameter(int index, byte[] bytes, boolean isBinary) {
+  Object decodeParameter(int index, byte[] bytes, boolean isBinary, ZoneId zone) {
     Optional<PostgresType> type = PostgresType.findByOid(parameterOids[index]);
     if (!isBinary) {
       return TextDecoder.decode(
-          type.orElse(PostgresType.TEXT), Message.decodeText(bytes, 0, bytes.length));
+          type.orElse(PostgresType.TEXT), Message.decodeText(bytes, 0, bytes.length), zone);
     }
     return BinaryCodec.decode(
         type.orElseThrow(

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import java.time.ZoneId;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
@@ -42,7 +43,7 @@ final class Portal {
 
   /** Starts the query if necessary, because only its result has the exact types. */
   void describeResult(Command.WithRows command, QueryRunner queries) {
-    sendDescription(new RowSender(writer, openRows(command, queries).columns(), resultFormats));
+    sendDescription(new RowSender(writer, openRows(command, queries).columns(), resultFormats, queries.getTimeZone()));
   }
 
   /** Runs a query outside any transaction, and sends its whole result. Returns the row count. */
@@ -51,14 +52,14 @@ final class Portal {
     queries.runRouted(
         new SqlStatement(query.sql(), new ArrayList<>(parameters)),
         cancellation,
-        result -> rowCount.set(sendRows(result, Long.MAX_VALUE, sendsDescription)));
+        result -> rowCount.set(sendRows(result, Long.MAX_VALUE, sendsDescription, queries.getTimeZone())));
     return rowCount.get();
   }
 
   /** Sends the next rows of a query in the session's transaction. Returns their number. */
   long fetchRows(
       Command.WithRows command, QueryRunner queries, long maxRowCount, boolean sendsDescription) {
-    return sendRows(openRows(command, queries), maxRowCount, sendsDescription);
+    return sendRows(openRows(command, queries), maxRowCount, sendsDescription, queries.getTimeZone());
   }
 
   /** Runs a command without a result, and returns its tag. */
@@ -83,8 +84,8 @@ final class Portal {
     return rows;
   }
 
-  private long sendRows(Rows result, long maxRowCount, boolean sendsDescription) {
-    RowSender sender = new RowSender(writer, result.columns(), resultFormats);
+  private long sendRows(Rows result, long maxRowCount, boolean sendsDescription, ZoneId zone) {
+    RowSender sender = new RowSender(writer, result.columns(), resultFormats, zone);
     if (sendsDescription) {
       sendDescription(sender);
     }

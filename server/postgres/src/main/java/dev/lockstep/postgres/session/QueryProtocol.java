@@ -104,7 +104,7 @@ final class QueryProtocol {
           length == -1
               ? null
               : statement.decodeParameter(
-                  index, message.readBytes(length), formats.isBinary(index)));
+                  index, message.readBytes(length), formats.isBinary(index), queries.getTimeZone()));
     }
     Formats resultFormats = Formats.read(message);
     message.expectEnd();
@@ -149,7 +149,7 @@ final class QueryProtocol {
           StatementDescription description =
               queries.describe(command, statement.getParameterCount(), cancellation);
           sendParameterDescription(statement, description.parameterTypes());
-          RowSender sender = new RowSender(writer, description.columns(), Formats.TEXT);
+          RowSender sender = new RowSender(writer, description.columns(), Formats.TEXT, queries.getTimeZone());
           sender.sendDescription();
           statement.setDescribedTypes(sender.getTypes());
         });

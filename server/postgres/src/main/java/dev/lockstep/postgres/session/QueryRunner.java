@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import java.time.ZoneId;
 import com.google.common.collect.Lists;
 import dev.lockstep.postgres.catalog.CatalogEnvironment;
 import dev.lockstep.postgres.catalog.CatalogQuery;
@@ -36,6 +37,10 @@ final class QueryRunner {
     this.principal = principal;
     this.settings = settings;
     this.block = block;
+  }
+
+  ZoneId getTimeZone() {
+    return settings.getTimeZone();
   }
 
   /** Runs a query outside any transaction, on a node whose caches hold its dataset. */

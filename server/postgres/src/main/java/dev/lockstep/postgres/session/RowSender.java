@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import java.time.ZoneId;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextEncoder;
@@ -32,8 +33,9 @@ final class RowSender {
   private final List<ResultColumn> columns;
   private final List<PostgresType> types;
   private final Formats formats;
+  private final ZoneId zone;
 
-  RowSender(MessageWriter writer, List<ResultColumn> columns, Formats formats) {
+  RowSender(MessageWriter writer, List<ResultColumn> columns, Formats formats, ZoneId zone) {
     if (columns.size() > MAX_COLUMN_COUNT) {
       throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
           "the result has %d columns; the limit is %d", columns.size(), MAX_COLUMN_COUNT);
@@ -44,6 +46,7 @@ final class RowSender {
     this.types =
         columns.stream().map(column -> PostgresType.fromEngineName(column.type())).toList();
     this.formats = formats;
+    this.zone = zone;
   }
 
   List<PostgresType> getTypes() {
@@ -137,7 +140,7 @@ final class RowSender {
         byte[] bytes =
             formats.isBinary(index)
                 ? BinaryCodec.encode(type, value)
-                : TextEncoder.encode(type, value);
+                : TextEncoder.encode(type, value, zone);
         writer.putInt(bytes.length).putBytes(bytes);
       }
     }

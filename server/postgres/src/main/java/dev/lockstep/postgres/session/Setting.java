@@ -2,6 +2,8 @@ package dev.lockstep.postgres.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.sql.postgres.TimeZones;
+import java.time.ZoneOffset;
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
@@ -31,6 +33,7 @@ enum Setting {
   DEFAULT_READ_ONLY("default_transaction_read_only", "off", Syntax.BOOLEAN),
   READ_ONLY("transaction_read_only", "off", Syntax.BOOLEAN),
   APPLICATION_NAME("application_name", "", Syntax.TEXT),
+  TIME_ZONE("TimeZone", "UTC", Syntax.TIME_ZONE),
 
   // Clients set these as a matter of course. No value changes any behavior.
   CLIENT_MIN_MESSAGES("client_min_messages", "notice", Syntax.TEXT),
@@ -46,10 +49,9 @@ enum Setting {
       "transaction_isolation", "serializable", "serializable|repeatable read|read (un)?committed"),
   BYTEA_OUTPUT("bytea_output", "hex", "hex"),
   CLIENT_ENCODING("client_encoding", "UTF8", "'?(utf-?8|unicode|sql_ascii)'?"),
-  DATE_STYLE("DateStyle", "ISO, MDY", "iso(, ?(mdy|dmy|ymd))?"),
+  DATE_STYLE("DateStyle", "ISO, MDY", "iso(, ?(mdy|us))?"),
   INTERVAL_STYLE("IntervalStyle", "postgres", "postgres"),
   STANDARD_STRINGS("standard_conforming_strings", "on", "on|true"),
-  TIME_ZONE("TimeZone", "UTC", "(etc/)?(utc|gmt)|z|[+-]?0?0(:00)?"),
 
   INTEGER_DATETIMES("integer_datetimes", "on", Syntax.READ_ONLY),
   IS_SUPERUSER("is_superuser", "off", Syntax.READ_ONLY),
@@ -89,6 +91,7 @@ enum Setting {
     BOOLEAN,
     VERSION,
     DURATION,
+    TIME_ZONE,
     FIXED,
     READ_ONLY
   }
@@ -147,6 +150,7 @@ enum Setting {
         yield Ascii.equalsIgnoreCase(value, "latest") ? "" : value;
       }
       case DURATION -> Long.toString(parseMillis(value));
+      case TIME_ZONE -> parseTimeZone(value);
       case FIXED -> {
         checkValue(
             value, acceptedPattern, "'%s', the only supported value".formatted(defaultValue));
@@ -156,6 +160,21 @@ enum Setting {
           throw SqlState.CANT_CHANGE_RUNTIME_PARAM.createError(
               "parameter \"%s\" cannot be changed", parameterName);
     };
+  }
+
+  private String parseTimeZone(String value) {
+    // A plain number counts hours east of Greenwich, whereas a POSIX offset counts west.
+    if (value.matches("[+-]?(0?\\d|1[0-5])(\\.(0|25|5|75))?")) {
+      int seconds = (int) (Double.parseDouble(value) * TimeUnit.HOURS.toSeconds(1));
+      return "<%s>%s".formatted(formatOffset(seconds), formatOffset(-seconds));
+    }
+    return TimeZones.findSessionZone(value)
+        .map(zone -> zone instanceof ZoneOffset ? Ascii.toUpperCase(value) : zone.getId())
+        .orElseThrow(() -> createValueError(value, "a time zone such as 'Europe/Berlin'"));
+  }
+
+  private static String formatOffset(int seconds) {
+    return ZoneOffset.ofTotalSeconds(seconds).getId().replace(":00", "").replace("Z", "+00");
   }
 
   private long parseMillis(String value) {

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.sql.postgres.TimeZones;
+import java.time.ZoneId;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -34,10 +36,7 @@ final class Settings {
     startupValues.forEach(
         (name, value) -> {
           Setting setting = Setting.fromName(name);
-          // Drivers send their machine's zone unasked. ParameterStatus tells them that it is UTC.
-          if (setting != Setting.TIME_ZONE) {
-            defaults.put(setting, setting.parseValue(value));
-          }
+          defaults.put(setting, setting.parseValue(value));
         });
   }
 
@@ -105,6 +104,10 @@ final class Settings {
 
   Optional<String> findValue(Setting setting) {
     return Optional.of(getValue(setting)).filter(value -> !value.isEmpty());
+  }
+
+  ZoneId getTimeZone() {
+    return TimeZones.findSessionZone(getValue(Setting.TIME_ZONE)).orElseThrow().normalized();
   }
 
   Duration getDuration(Setting setting) {

@@ -68,14 +68,14 @@ public final class BinaryCodec {
           Numerics.encode(
               value instanceof BigDecimal number ? number : new BigDecimal(value.toString()));
       case NAME, TEXT, BPCHAR, VARCHAR, JSON ->
-          TextEncoder.formatScalar(type, value).getBytes(UTF_8);
-      case JSONB -> ((char) JSONB_VERSION + TextEncoder.formatScalar(type, value)).getBytes(UTF_8);
+          TextEncoder.formatScalar(type, value, ZoneOffset.UTC).getBytes(UTF_8);
+      case JSONB -> ((char) JSONB_VERSION + TextEncoder.formatScalar(type, value, ZoneOffset.UTC)).getBytes(UTF_8);
       case DATE -> Ints.toByteArray(toDays((LocalDate) value));
       case TIME -> Longs.toByteArray(((LocalTime) value).toNanoOfDay() / NANOS_PER_MICRO);
       case TIMESTAMP -> Longs.toByteArray(toMicros((LocalDateTime) value));
       case TIMESTAMPTZ -> Longs.toByteArray(toMicros(TextEncoder.toUtc((Instant) value)));
       case INTERVAL -> {
-        Interval interval = Interval.parseEngineText((String) value);
+        Interval interval = IntervalParser.parseInterval((String) value);
         yield ByteBuffer.allocate(type.getLength())
             .putLong(interval.micros())
             .putInt(interval.days())
@@ -130,7 +130,10 @@ public final class BinaryCodec {
     List<@Nullable Object> elements = new ArrayList<>();
     if (dimensionCount == 1) {
       int elementCount = buffer.getInt();
-      buffer.getInt(); // The lower bound.
+      int lowerBound = buffer.getInt();
+      if (lowerBound != 1 && elementCount > 0) {
+        throw new IllegalArgumentException("the lower bound is %d, not 1".formatted(lowerBound));
+      }
       while (elements.size() < elementCount) {
         int length = buffer.getInt();
         elements.add(

@@ -1,40 +1,49 @@
 package dev.lockstep.postgres.type;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
 
 /** A value of type INTERVAL. The engine delivers one as text. */
 record Interval(int months, int days, long micros) {
   private static final int MONTHS_PER_YEAR = 12;
-  private static final Pattern ENGINE_FORMAT =
-      Pattern.compile(
-          "(?:(-?\\d+) years? ?)?(?:(-?\\d+) months? ?)?(?:(-?\\d+) days? ?)?(?:(-?)(\\d+):(\\d+):([\\d.]+))?");
-
-  static Interval parseEngineText(String text) {
-    Matcher parts = ENGINE_FORMAT.matcher(text);
-    checkState(parts.matches(), "unexpected interval text '%s'", text);
-    Duration time =
-        parts.group(5) == null
-            ? Duration.ZERO
-            : Duration.parse(
-                "%sPT%sH%sM%sS"
-                    .formatted(parts.group(4), parts.group(5), parts.group(6), parts.group(7)));
-    return new Interval(
-        parseCount(parts.group(1)) * MONTHS_PER_YEAR + parseCount(parts.group(2)),
-        parseCount(parts.group(3)),
-        TimeUnit.MICROSECONDS.convert(time));
-  }
-
-  private static int parseCount(@Nullable String digits) {
-    return digits == null ? 0 : Integer.parseInt(digits);
-  }
+  private static final List<String> DATE_UNITS = List.of(" year", " mon", " day");
 
   String toEngineText() {
     return months + " months " + days + " days " + micros + " microseconds";
+  }
+
+  /** Returns the text in IntervalStyle postgres, where a field after a negative one has a sign. */
+  String toPostgresText() {
+    StringJoiner text = new StringJoiner(" ");
+    int[] counts = {months / MONTHS_PER_YEAR, months % MONTHS_PER_YEAR, days};
+    String plusSign = "";
+    for (int index = 0; index < counts.length; index++) {
+      int count = counts[index];
+      if (count != 0) {
+        text.add(
+            (count > 0 ? plusSign : "") + count + DATE_UNITS.get(index) + (count == 1 ? "" : "s"));
+        plusSign = count < 0 ? "+" : "";
+      }
+    }
+    if (micros != 0 || text.length() == 0) {
+      text.add((micros < 0 ? "-" : plusSign) + formatTime());
+    }
+    return text.toString();
+  }
+
+  private String formatTime() {
+    Duration time = Duration.of(micros, ChronoUnit.MICROS).abs();
+    String fraction = BigDecimal.valueOf(time.toNanosPart(), 9).stripTrailingZeros().toPlainString();
+    return String.format(
+        Locale.ROOT,
+        "%02d:%02d:%02d%s",
+        time.toHours(),
+        time.toMinutesPart(),
+        time.toSecondsPart(),
+        fraction.substring(1));
   }
 }

@@ -59,6 +59,10 @@ public record PostgresType(ScalarType scalar, boolean isArray, int modifier) {
     return isArray ? -1 : scalar.getLength();
   }
 
+  String getSqlName() {
+    return scalar.getSqlName() + (isArray ? "[]" : "");
+  }
+
   public String getEngineName() {
     return scalar.getEngineName() + (isArray ? "[]" : "");
   }

@@ -2,6 +2,11 @@ package dev.lockstep.postgres.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.parquet.InvalidInputException;
+import com.google.common.base.CharMatcher;
+import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
+import java.time.ZoneId;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.UnsignedBytes;
 import dev.lockstep.format.schema.ColumnType;
@@ -17,24 +22,41 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Parses parameters in the text format. */
+/** Parses the text of literals, parameters and COPY fields as PostgreSQL does, or refuses it. */
 public final class TextDecoder {
   private static final String HEX_PREFIX = "\\x";
   private static final int MAX_NUMBER_LENGTH = 1000;
   private static final int OCTAL_ESCAPE_LENGTH = 4;
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?(?:\\d++\\.?\\d*+|\\.\\d+)(?:[eE][+-]?\\d{1,4})?");
+  private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[+-]?inf(?:inity)?");
 
   private TextDecoder() {}
 
-  /** Returns the value of {@code text} as a parameter for the engine. */
-  public static Object decode(PostgresType type, String text) {
+  /**
+   * Returns the value of {@code text} as a parameter for the engine.
+   *
+   * @param zone the session's time zone, for a TIMESTAMPTZ that names none
+   */
+  public static Object decode(PostgresType type, String text, ZoneId zone) {
     try {
       return type.isArray()
-          ? parseArray(type.scalar(), text.strip())
-          : parseScalar(type.scalar(), text);
-    } catch (IllegalArgumentException | DateTimeException e) {
-      throw SqlState.INVALID_TEXT_REPRESENTATION.createError(
-          "invalid input syntax for type %s: \"%s\"",
-          type.getEngineName(), Ascii.truncate(text, 100, "..."));
+          ? parseArray(type.scalar(), text.trim(), zone)
+          : parseScalar(type.scalar(), text, zone);
+    } catch (IllegalArgumentException | InvalidInputException e) {
+      boolean isTemporal = type.scalar().getCategory() == 'D' || type.scalar() == ScalarType.INTERVAL;
+      throw (isTemporal ? SqlState.INVALID_DATETIME_FORMAT : SqlState.INVALID_TEXT_REPRESENTATION)
+          .createError(
+              "invalid input syntax for type %s: \"%s\"; %s",
+              type.getSqlName(), Ascii.truncate(text, 100, "..."), e.getMessage());
+    } catch (ArithmeticException | DateTimeException e) {
+      throw (type.scalar().getCategory() == 'N'
+              ? SqlState.NUMERIC_VALUE_OUT_OF_RANGE
+              : SqlState.DATETIME_FIELD_OVERFLOW)
+          .createError(
+              "value \"%s\" is out of range for type %s",
+              Ascii.truncate(text, 100, "..."), type.getSqlName());
     }
   }
 
@@ -46,33 +68,59 @@ public final class TextDecoder {
     };
   }
 
-  private static Object parseScalar(ScalarType type, String text) {
+  private static Object parseScalar(ScalarType type, String text, ZoneId zone) {
     return switch (type) {
       case NAME, TEXT, BPCHAR, VARCHAR -> text;
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, JSON, JSONB -> text;
-      case BOOL -> TextValues.DEFAULT.parseValue(text, ColumnType.of(TypeKind.BOOLEAN));
+      case JSON, JSONB -> TextValues.DEFAULT.parseValue(text, ColumnType.of(TypeKind.JSON));
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parseTimestamp(type, text, zone);
+      case TIME -> DateTimeParser.parseTime(text);
+      case INTERVAL -> IntervalParser.parseInterval(text).toEngineText();
+      case BOOL -> parseBoolean(text.trim());
       case UUID -> TextValues.DEFAULT.parseValue(text, ColumnType.of(TypeKind.UUID));
-      case FLOAT4 -> TextValues.DEFAULT.parseValue(text, ColumnType.of(TypeKind.FLOAT));
-      case FLOAT8 -> TextValues.DEFAULT.parseValue(text, ColumnType.of(TypeKind.DOUBLE));
-      case INT2 -> Short.valueOf(text.strip());
-      case INT4 -> Integer.valueOf(text.strip());
-      case INT8, OID -> Long.valueOf(text.strip());
-      case NUMERIC -> parseNumeric(text.strip());
+      case FLOAT4 -> Float.valueOf((float) parseFloat(text.trim(), Float::parseFloat));
+      case FLOAT8 -> Double.valueOf(parseFloat(text.trim(), Double::parseDouble));
+      case INT2 -> Short.valueOf(parseNumber(text.trim(), INTEGER).shortValueExact());
+      case INT4 -> Integer.valueOf(parseNumber(text.trim(), INTEGER).intValueExact());
+      case INT8, OID -> Long.valueOf(parseNumber(text.trim(), INTEGER).longValueExact());
+      case NUMERIC -> parseNumber(text.trim(), DECIMAL);
       case BYTEA -> parseBytea(text);
     };
   }
 
-  private static BigDecimal parseNumeric(String text) {
-    if (text.length() > MAX_NUMBER_LENGTH) {
-      throw new NumberFormatException();
+  private static boolean parseBoolean(String text) {
+    return switch (Ascii.toLowerCase(text)) {
+      case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
+      case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
+      default -> throw new IllegalArgumentException("expected true or false");
+    };
+  }
+
+  private static BigDecimal parseNumber(String text, Pattern syntax) {
+    if (text.length() > MAX_NUMBER_LENGTH || !syntax.matcher(text).matches()) {
+      throw new NumberFormatException(
+          syntax.equals(INTEGER) ? "expected an integer" : "expected a finite decimal number");
     }
     return new BigDecimal(text);
   }
 
+  private static double parseFloat(String text, ToDoubleFunction<String> parser) {
+    if (NON_FINITE.matcher(text).matches()) {
+      double infinity = text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+      return Ascii.equalsIgnoreCase(text, "nan") ? Double.NaN : infinity;
+    }
+    boolean isZero = parseNumber(text, DECIMAL).signum() == 0;
+    double value = parser.applyAsDouble(text);
+    if (Double.isInfinite(value) || (value == 0 && !isZero)) {
+      throw new ArithmeticException("overflow or underflow");
+    }
+    return value;
+  }
+
   /** Parses the hex format, or the escape format in which a backslash starts three octal digits. */
-  public static byte[] parseBytea(String text) {
+  private static byte[] parseBytea(String text) {
     if (text.startsWith(HEX_PREFIX)) {
-      return HexFormat.of().parseHex(text, HEX_PREFIX.length(), text.length());
+      return HexFormat.of()
+          .parseHex(CharMatcher.anyOf(" \t\r\n").removeFrom(text.substring(HEX_PREFIX.length())));
     }
     byte[] source = text.getBytes(UTF_8);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -95,33 +143,41 @@ public final class TextDecoder {
     return bytes.toByteArray();
   }
 
-  private static List<@Nullable Object> parseArray(ScalarType type, String text) {
+  private static List<@Nullable Object> parseArray(ScalarType type, String text, ZoneId zone) {
     if (!text.startsWith("{") || !text.endsWith("}")) {
       throw new IllegalArgumentException("an array is not enclosed in braces");
     }
     List<@Nullable Object> elements = new ArrayList<>();
-    String body = text.substring(1, text.length() - 1).strip();
+    String body = text.substring(1, text.length() - 1);
     StringBuilder element = new StringBuilder();
+    // The length of the element without its trailing unquoted whitespace, or -1 before it starts.
+    int length = -1;
     boolean isInQuotes = false;
     boolean isQuoted = false;
-    for (int index = 0; !body.isEmpty() && index <= body.length(); index++) {
+    int lastIndex = body.trim().isEmpty() ? -1 : body.length();
+    for (int index = 0; index <= lastIndex; index++) {
       char current = index < body.length() ? body.charAt(index) : ',';
       if (current == '\\' && index + 1 < body.length()) {
-        element.append(body.charAt(++index));
+        length = element.append(body.charAt(++index)).length();
+        isQuoted = true;
       } else if (current == '"') {
+        length = element.length();
         isInQuotes = !isInQuotes;
         isQuoted = true;
       } else if (isInQuotes) {
         element.append(current);
-      } else if (current == ',') {
-        String value = isQuoted ? element.toString() : element.toString().strip();
+      } else if (current == ',' && length >= 0) {
+        String value = element.substring(0, length);
         elements.add(
-            !isQuoted && Ascii.equalsIgnoreCase(value, "NULL") ? null : parseScalar(type, value));
+            !isQuoted && Ascii.equalsIgnoreCase(value, "NULL") ? null : parseScalar(type, value, zone));
         element.setLength(0);
+        length = -1;
         isQuoted = false;
-      } else if (current == '{' || current == '}') {
-        throw new IllegalArgumentException("an array has more than one dimension");
-      } else if (!Character.isWhitespace(current) || !(isQuoted || element.isEmpty())) {
+      } else if (current == '{' || current == '}' || current == ',') {
+        throw new IllegalArgumentException("expected one dimension and no empty element");
+      } else if (current > ' ' || !Character.isWhitespace(current)) {
+        length = element.append(current).length();
+      } else if (length >= 0) {
         element.append(current);
       }
     }

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import java.time.ZoneId;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.server.json.JsonValues;
@@ -16,7 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 
-/** Formats result values as PostgreSQL does with DateStyle ISO and TimeZone UTC. */
+/** Formats result values as PostgreSQL does with DateStyle ISO. */
 public final class TextEncoder {
   private static final int MIN_PLAIN_EXPONENT = -4;
   private static final int FLOAT4_DIGITS = 6;
@@ -24,24 +25,24 @@ public final class TextEncoder {
   private static final int NANOS_PER_MICRO = 1000;
   private static final int TIMESTAMP_CAPACITY = 32;
   private static final CharMatcher ARRAY_SYNTAX =
-      CharMatcher.anyOf("{},\"\\").or(CharMatcher.whitespace());
+      CharMatcher.anyOf("{},\"\\ \t\n\r\f\013");
 
   private TextEncoder() {}
 
-  public static byte[] encode(PostgresType type, Object value) {
+  public static byte[] encode(PostgresType type, Object value, ZoneId zone) {
     return (type.isArray()
-            ? formatArray(type.scalar(), (List<?>) value)
-            : formatScalar(type.scalar(), value))
+            ? formatArray(type.scalar(), (List<?>) value, zone)
+            : formatScalar(type.scalar(), value, zone))
         .getBytes(UTF_8);
   }
 
-  static String formatScalar(ScalarType type, Object value) {
+  static String formatScalar(ScalarType type, Object value, ZoneId zone) {
     return switch (value) {
-      case String text -> type == ScalarType.INTERVAL ? text.replace("month", "mon") : text;
+      case String text -> type == ScalarType.INTERVAL ? IntervalParser.parseInterval(text).toPostgresText() : text;
       case Long number -> number.toString();
       case Integer number -> number.toString();
       case Double number -> formatFloat(number.toString(), FLOAT8_DIGITS);
-      case Instant instant -> formatTimestamp(toUtc(instant), "+00");
+      case Instant instant -> formatInstant(instant, zone);
       case BigDecimal number -> number.toPlainString();
       case Boolean flag -> flag ? "t" : "f";
       case Float number -> formatFloat(number.toString(), FLOAT4_DIGITS);
@@ -62,9 +63,20 @@ public final class TextEncoder {
     return LocalDateTime.ofEpochSecond(instant.getEpochSecond(), instant.getNano(), ZoneOffset.UTC);
   }
 
-  private static String formatArray(ScalarType type, List<?> elements) {
+  private static String formatInstant(Instant instant, ZoneId zone) {
+    if (instant.equals(Instant.MAX) || instant.equals(Instant.MIN)) {
+      return formatTimestamp(toUtc(instant), "");
+    }
+    ZoneOffset offset = zone.getRules().getOffset(instant);
+    String id = offset.equals(ZoneOffset.UTC) ? "+00" : offset.getId();
+    return formatTimestamp(
+        LocalDateTime.ofEpochSecond(instant.getEpochSecond(), instant.getNano(), offset),
+        id.endsWith(":00") ? id.substring(0, id.lastIndexOf(':')) : id);
+  }
+
+  private static String formatArray(ScalarType type, List<?> elements, ZoneId zone) {
     return elements.stream()
-        .map(element -> element == null ? "NULL" : quoteElement(formatScalar(type, element)))
+        .map(element -> element == null ? "NULL" : quoteElement(formatScalar(type, element, zone)))
         .collect(joining(",", "{", "}"));
   }
 

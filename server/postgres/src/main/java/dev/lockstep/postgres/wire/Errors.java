@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.wire;
 
+import java.util.regex.Matcher;
+import java.util.Optional;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.QueryCancelledException;
 import java.util.List;
@@ -21,8 +23,18 @@ public final class Errors {
   private static final List<Rule> STATEMENT_RULES =
       List.of(
           new Rule("Parser Error|Syntax Error|syntax error", SqlState.SYNTAX_ERROR),
+          new Rule("[\\w ]+ Error: (?i:division by zero)|Divide by Zero", SqlState.DIVISION_BY_ZERO),
+          new Rule("Conversion Error: \\w+ field value out of range", SqlState.DATETIME_FIELD_OVERFLOW),
+          new Rule("Conversion Error: invalid \\w+ field format", SqlState.INVALID_DATETIME_FORMAT),
+          new Rule("Conversion Error: Unimplemented type for cast", SqlState.CANNOT_COERCE),
+          new Rule("Conversion Error: (Type \\w+ with value|Casting value|Could not cast value|Failed to cast decimal)", SqlState.NUMERIC_VALUE_OUT_OF_RANGE),
+          new Rule("[\\w ]+ Error: cannot take logarithm", SqlState.INVALID_ARGUMENT_FOR_LOGARITHM),
+          new Rule("[\\w ]+ Error: cannot take square root", SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION),
+          new Rule("Invalid Input Error: More than one row returned", SqlState.CARDINALITY_VIOLATION),
+          new Rule("Binder Error: .*(must appear in the GROUP BY|cannot contain aggregates|aggregate function calls cannot be nested)", SqlState.GROUPING_ERROR),
+          new Rule("Binder Error: Ambiguous reference to column", SqlState.AMBIGUOUS_COLUMN),
           new Rule("Conversion Error", SqlState.INVALID_TEXT_REPRESENTATION),
-          new Rule("Out of Range Error", SqlState.NUMERIC_VALUE_OUT_OF_RANGE),
+          new Rule("Out of Range Error|the number \\S+ fits neither", SqlState.NUMERIC_VALUE_OUT_OF_RANGE),
           new Rule(
               "Binder Error: (Referenced column|.* does not have a column named)",
               SqlState.UNDEFINED_COLUMN),
@@ -35,6 +47,9 @@ public final class Errors {
           new Rule("dataset .* already exists", SqlState.DUPLICATE_SCHEMA),
           new Rule("the statement exceeded its timeout", SqlState.QUERY_CANCELED));
 
+  /** The message of a call such as {@code error('22012: division by zero')} in translated SQL. */
+  private static final Pattern RAISED_ERROR = Pattern.compile("Invalid Input Error: (\\w{5}): ");
+
   private Errors() {}
 
   /** Returns the error to show for {@code failure}. An unexpected one is logged and hidden. */
@@ -43,12 +58,21 @@ public final class Errors {
       case PostgresException error -> error;
       case QueryCancelledException _ ->
           SqlState.QUERY_CANCELED.createError("canceling statement due to user request");
-      case LockstepException error -> new PostgresException(chooseState(error), error.getMessage());
+      case LockstepException error -> translateEngineError(error);
       default -> {
         LOG.error("a PostgreSQL request failed", failure);
         yield SqlState.INTERNAL_ERROR.createError("internal error; the node's log has the cause");
       }
     };
+  }
+
+  private static PostgresException translateEngineError(LockstepException error) {
+    String message = error.getMessage();
+    Matcher raised = RAISED_ERROR.matcher(message);
+    return Optional.ofNullable(raised.lookingAt() ? raised.group(1) : null)
+        .flatMap(SqlState::findByCode)
+        .map(state -> new PostgresException(state, message.substring(raised.end())))
+        .orElseGet(() -> new PostgresException(chooseState(error), message));
   }
 
   private static SqlState chooseState(LockstepException error) {

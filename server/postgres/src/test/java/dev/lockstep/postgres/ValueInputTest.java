@@ -1,0 +1,90 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.math.BigDecimal;
+import java.sql.Date;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+
+/** Parameters and COPY fields. testing/postgresql compares many more with a PostgreSQL server. */
+final class ValueInputTest extends EndpointTestBase {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TIMESTAMP    | 2026-03-01 08:00:00+02  | 2026-03-01 08:00:00
+          TIMESTAMPTZ  | 2026-07-01 12:00        | 2026-07-01 12:00:00+02
+          TIMESTAMPTZ  | 2026-07-01 12:00:00 BST | 2026-07-01 13:00:00+02
+          TIMESTAMPTZ  | 2026-10-25 02:30        | 2026-10-25 02:30:00+01
+          DATE         | 01-02-26                | 2026-01-02
+          DECIMAL(4,2) | 1.005                   | 1.01
+          BYTEA        | \\xde adbeef            | \\xdeadbeef
+          """)
+  void copiesFieldsInTheSessionTimeZone(String type, String field, String expected)
+      throws Exception {
+    execute("SET TIME ZONE 'europe/berlin'");
+    copyField(type, field);
+    assertThat(query("SELECT v FROM t")).containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INTEGER, 1.0, 22P02",
+    "SMALLINT, 32768, 22003",
+    "'DECIMAL(4,2)', 99.995, 22003",
+    "DATE, 2026-02-30, 22008",
+    "TIMESTAMP, 1772345730, 22007"
+  })
+  void refusesInvalidFields(String type, String field, String expectedState) {
+    assertSqlState(expectedState, () -> copyField(type, field));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-7, <-07>+07, 05:00:00-07", "utc+2, UTC+2, 10:00:00-02", "5.5, <+05:30>-05:30, 17:30:00+05:30"})
+  void readsOffsetsAsTimeZones(String zone, String expectedName, String expectedTime)
+      throws SQLException {
+    execute("SET TIME ZONE '" + zone + "'");
+    assertThat(query("SHOW TIME ZONE")).containsExactly(expectedName);
+    assertThat(query("SELECT TIMESTAMPTZ '2026-07-01 12:00:00Z'"))
+        .containsExactly("2026-07-01 " + expectedTime);
+  }
+
+  @Test
+  void ignoresTheOffsetThatSetDateAppends() throws SQLException {
+    Date date = Date.valueOf("2026-07-01");
+    insertParameter("DATE", date);
+    assertThat(query("SELECT v FROM t WHERE v = ?", date)).containsExactly("2026-07-01");
+  }
+
+  @Test
+  void keepsEveryDigitOfADecimalParameterOrRefusesIt() throws SQLException {
+    BigDecimal value = new BigDecimal("1234567890123456789.12345678900000000000000");
+    insertParameter("DECIMAL(38,10)", value);
+    assertThat(query("SELECT v FROM t")).containsExactly("1234567890123456789.1234567890");
+    assertSqlState("22003", () -> query("SELECT ?", value.add(value.ulp())));
+  }
+
+  private void insertParameter(String type, Object value) throws SQLException {
+    execute("CREATE TABLE t (v " + type + ")");
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?)")) {
+      insert.setObject(1, value);
+      insert.execute();
+    }
+  }
+
+  private void copyField(String type, String field) throws SQLException, IOException {
+    execute("CREATE TABLE t (v " + type + ")");
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY t FROM STDIN (FORMAT csv)", new StringReader(field));
+  }
+}
