@@ -181,7 +181,7 @@ class FuzzTest extends EndpointTestBase {
                     directory.resolve("data"), mutate(samples.get(format).getBytes(UTF_8), random));
             try (RowReader reader =
                 new CopyRows(
-                        file, List.of("a", "b", "c"), CopyOptions.parse(Map.of("format", format)))
+                        file, List.of("a", "b", "c"), CopyOptions.parse(Map.of("format", format)), ZoneOffset.UTC)
                     .openReader(schema)) {
               for (Object[] row = reader.readRow(); row != null; row = reader.readRow()) {
                 assertThat(row).hasSize(3);

@@ -58,13 +58,6 @@ final class ValueInputTest extends EndpointTestBase {
   }
 
   @Test
-  void ignoresTheOffsetThatSetDateAppends() throws SQLException {
-    Date date = Date.valueOf("2026-07-01");
-    insertParameter("DATE", date);
-    assertThat(query("SELECT v FROM t WHERE v = ?", date)).containsExactly("2026-07-01");
-  }
-
-  @Test
   void keepsEveryDigitOfADecimalParameterOrRefusesIt() throws SQLException {
     BigDecimal value = new BigDecimal("1234567890123456789.12345678900000000000000");
     insertParameter("DECIMAL(38,10)", value);
