@@ -18,3 +18,9 @@ install_python_packages() {
   fi
   echo "${packages[*]}" >"$directory/installed"
 }
+
+# Creates the environment of test-python and test-postgresql in directory $1.
+install_test_tools() {
+  install_python_packages "$1" "python=3.12 postgresql" psycopg-binary \
+    "hatchling>=1.27" "mypy>=1.15" "pandas>=2" "psycopg>=3.2" "pyarrow>=16" "pytest>=8" "ruff>=0.12"
+}

@@ -6,7 +6,6 @@ import static dev.lockstep.postgres.RawClient.encodePacket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.ZoneOffset;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -35,6 +34,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -149,7 +149,11 @@ class FuzzTest extends EndpointTestBase {
                   : TextDecoder.decode(
                       type,
                       new String(
-                          mutate(TextEncoder.encode(type, samples.get(typeName), ZoneOffset.UTC), random), UTF_8), ZoneOffset.UTC));
+                          mutate(
+                              TextEncoder.encode(type, samples.get(typeName), ZoneOffset.UTC),
+                              random),
+                          UTF_8),
+                      ZoneOffset.UTC));
         });
   }
 
@@ -181,7 +185,10 @@ class FuzzTest extends EndpointTestBase {
                     directory.resolve("data"), mutate(samples.get(format).getBytes(UTF_8), random));
             try (RowReader reader =
                 new CopyRows(
-                        file, List.of("a", "b", "c"), CopyOptions.parse(Map.of("format", format)), ZoneOffset.UTC)
+                        file,
+                        List.of("a", "b", "c"),
+                        CopyOptions.parse(Map.of("format", format)),
+                        ZoneOffset.UTC)
                     .openReader(schema)) {
               for (Object[] row = reader.readRow(); row != null; row = reader.readRow()) {
                 assertThat(row).hasSize(3);

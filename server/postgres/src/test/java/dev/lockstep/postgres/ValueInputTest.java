@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.StringReader;
 import java.math.BigDecimal;
-import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -48,7 +47,11 @@ final class ValueInputTest extends EndpointTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"-7, <-07>+07, 05:00:00-07", "utc+2, UTC+2, 10:00:00-02", "5.5, <+05:30>-05:30, 17:30:00+05:30"})
+  @CsvSource({
+    "-7, <-07>+07, 05:00:00-07",
+    "utc+2, UTC+2, 10:00:00-02",
+    "5.5, <+05:30>-05:30, 17:30:00+05:30"
+  })
   void readsOffsetsAsTimeZones(String zone, String expectedName, String expectedTime)
       throws SQLException {
     execute("SET TIME ZONE '" + zone + "'");

@@ -2,13 +2,13 @@ package dev.lockstep.query.duckdb;
 
 import static java.util.stream.Collectors.joining;
 
-import java.math.MathContext;
 import com.google.common.base.Ascii;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.ColumnType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -92,13 +92,17 @@ public final class SqlLiterals {
     double approximation = value.doubleValue();
     if (Double.isFinite(approximation)
         && (BigDecimal.valueOf(approximation).compareTo(value) == 0
-            || new BigDecimal(approximation).round(new MathContext(stripped.precision())).compareTo(value) == 0)) {
+            || new BigDecimal(approximation)
+                    .round(new MathContext(stripped.precision()))
+                    .compareTo(value)
+                == 0)) {
       return castText(approximation, "DOUBLE");
     }
     throw new LockstepException(
         ErrorCode.INVALID_REQUEST,
         "the number %s fits neither a DECIMAL of %d digits nor a DOUBLE; round it"
-            .formatted(Ascii.truncate(value.toString(), 100, "..."), ColumnType.MAX_DECIMAL_PRECISION));
+            .formatted(
+                Ascii.truncate(value.toString(), 100, "..."), ColumnType.MAX_DECIMAL_PRECISION));
   }
 
   // Java writes a plus sign before years above 9999, which DuckDB does not read.

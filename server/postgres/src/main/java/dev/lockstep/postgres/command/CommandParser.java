@@ -127,7 +127,9 @@ public final class CommandParser {
       throw cursor.createSyntaxError("TO or =");
     }
     String value =
-        cursor.accept("DEFAULT") || (isPhrase && cursor.accept("LOCAL")) ? null : String.join(", ", cursor.readList(this::readValue));
+        cursor.accept("DEFAULT") || (isPhrase && cursor.accept("LOCAL"))
+            ? null
+            : String.join(", ", cursor.readList(this::readValue));
     return new Command.Assign(name, value, isLocal);
   }
 

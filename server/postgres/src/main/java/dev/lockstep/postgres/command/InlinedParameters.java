@@ -1,12 +1,12 @@
 package dev.lockstep.postgres.command;
 
-import java.time.ZoneOffset;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.ScalarType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -41,7 +41,9 @@ public final class InlinedParameters {
       }
       boolean isBytea = type.matches("bytea") && HEX_LITERAL.matcher(literal.text()).matches();
       if (isBytea || type.matches("numeric")) {
-        Object value = TextDecoder.decode(isBytea ? BYTEA : NUMERIC, literal.getUnquotedText(), ZoneOffset.UTC);
+        Object value =
+            TextDecoder.decode(
+                isBytea ? BYTEA : NUMERIC, literal.getUnquotedText(), ZoneOffset.UTC);
         result
             .append(sql, copiedLength, literal.offset())
             .append(' ')

@@ -2,29 +2,27 @@ package dev.lockstep.postgres.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lockstep.format.schema.ColumnType;
-import dev.lockstep.postgres.wire.SqlState;
-import dev.lockstep.postgres.type.PostgresType;
-import java.math.RoundingMode;
-import java.math.BigDecimal;
-import java.time.ZoneId;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.input.value.TextValues;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.wire.PostgresException;
+import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +76,10 @@ public final class CopyRows implements RowSource {
 
     Reader(TableSchema schema) throws IOException {
       columns = schema.columns();
-      types = columns.stream().map(column -> PostgresType.fromEngineName(column.type().toString())).toList();
+      types =
+          columns.stream()
+              .map(column -> PostgresType.fromEngineName(column.type().toString()))
+              .toList();
       columnIndexes = new ColumnMatcher(schema).matchColumns(columnNames);
       input = Files.newInputStream(file);
       records = new CopyRecords(input, options);

@@ -54,7 +54,9 @@ final class CommandRunner {
       case Command.Write write -> runWrite(write, parameters, cancellation);
       case Command.Copy copy -> {
         block.checkWritable();
-        yield "COPY " + copyReceiver.copyRows(copy, queries.openContext(cancellation), settings.getTimeZone());
+        yield "COPY "
+            + copyReceiver.copyRows(
+                copy, queries.openContext(cancellation), settings.getTimeZone());
       }
       case Command.Begin begin -> beginTransaction(begin.isReadOnly());
       case Command.Commit _ -> endTransaction(block.getState() != TransactionBlock.State.FAILED);

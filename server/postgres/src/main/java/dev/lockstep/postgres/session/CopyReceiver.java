@@ -2,7 +2,6 @@ package dev.lockstep.postgres.session;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.ZoneId;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
@@ -30,6 +29,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.List;
 
 /** Runs COPY FROM STDIN: spools the data to a file, then loads it as one operation. */

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import java.time.ZoneId;
 import com.google.common.primitives.Ints;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.command.CommandParser;
@@ -13,6 +12,7 @@ import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.SqlStatements;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

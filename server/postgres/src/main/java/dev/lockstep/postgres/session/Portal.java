@@ -1,11 +1,11 @@
 package dev.lockstep.postgres.session;
 
-import java.time.ZoneId;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.query.SqlStatement;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +43,9 @@ final class Portal {
 
   /** Starts the query if necessary, because only its result has the exact types. */
   void describeResult(Command.WithRows command, QueryRunner queries) {
-    sendDescription(new RowSender(writer, openRows(command, queries).columns(), resultFormats, queries.getTimeZone()));
+    sendDescription(
+        new RowSender(
+            writer, openRows(command, queries).columns(), resultFormats, queries.getTimeZone()));
   }
 
   /** Runs a query outside any transaction, and sends its whole result. Returns the row count. */
@@ -52,14 +54,17 @@ final class Portal {
     queries.runRouted(
         new SqlStatement(query.sql(), new ArrayList<>(parameters)),
         cancellation,
-        result -> rowCount.set(sendRows(result, Long.MAX_VALUE, sendsDescription, queries.getTimeZone())));
+        result ->
+            rowCount.set(
+                sendRows(result, Long.MAX_VALUE, sendsDescription, queries.getTimeZone())));
     return rowCount.get();
   }
 
   /** Sends the next rows of a query in the session's transaction. Returns their number. */
   long fetchRows(
       Command.WithRows command, QueryRunner queries, long maxRowCount, boolean sendsDescription) {
-    return sendRows(openRows(command, queries), maxRowCount, sendsDescription, queries.getTimeZone());
+    return sendRows(
+        openRows(command, queries), maxRowCount, sendsDescription, queries.getTimeZone());
   }
 
   /** Runs a command without a result, and returns its tag. */

@@ -104,7 +104,10 @@ final class QueryProtocol {
           length == -1
               ? null
               : statement.decodeParameter(
-                  index, message.readBytes(length), formats.isBinary(index), queries.getTimeZone()));
+                  index,
+                  message.readBytes(length),
+                  formats.isBinary(index),
+                  queries.getTimeZone()));
     }
     Formats resultFormats = Formats.read(message);
     message.expectEnd();
@@ -149,7 +152,8 @@ final class QueryProtocol {
           StatementDescription description =
               queries.describe(command, statement.getParameterCount(), cancellation);
           sendParameterDescription(statement, description.parameterTypes());
-          RowSender sender = new RowSender(writer, description.columns(), Formats.TEXT, queries.getTimeZone());
+          RowSender sender =
+              new RowSender(writer, description.columns(), Formats.TEXT, queries.getTimeZone());
           sender.sendDescription();
           statement.setDescribedTypes(sender.getTypes());
         });

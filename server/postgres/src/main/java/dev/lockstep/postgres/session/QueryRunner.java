@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import java.time.ZoneId;
 import com.google.common.collect.Lists;
 import dev.lockstep.postgres.catalog.CatalogEnvironment;
 import dev.lockstep.postgres.catalog.CatalogQuery;
@@ -16,6 +15,7 @@ import dev.lockstep.server.query.PageWriter;
 import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.RowCursor;
 import dev.lockstep.server.query.SqlStatement;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

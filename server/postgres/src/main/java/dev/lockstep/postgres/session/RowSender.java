@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import java.time.ZoneId;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextEncoder;
@@ -10,6 +9,7 @@ import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.duckdb.RowReader;
 import java.io.ByteArrayOutputStream;
+import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -2,8 +2,6 @@ package dev.lockstep.postgres.session;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.sql.postgres.TimeZones;
-import java.time.ZoneOffset;
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
@@ -11,6 +9,8 @@ import dev.lockstep.input.value.TextValues;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.service.Limits;
+import dev.lockstep.sql.postgres.TimeZones;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -1,13 +1,13 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.sql.postgres.TimeZones;
-import java.time.ZoneId;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.sql.postgres.TimeZones;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

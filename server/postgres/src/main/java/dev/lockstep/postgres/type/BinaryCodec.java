@@ -69,7 +69,9 @@ public final class BinaryCodec {
               value instanceof BigDecimal number ? number : new BigDecimal(value.toString()));
       case NAME, TEXT, BPCHAR, VARCHAR, JSON ->
           TextEncoder.formatScalar(type, value, ZoneOffset.UTC).getBytes(UTF_8);
-      case JSONB -> ((char) JSONB_VERSION + TextEncoder.formatScalar(type, value, ZoneOffset.UTC)).getBytes(UTF_8);
+      case JSONB ->
+          ((char) JSONB_VERSION + TextEncoder.formatScalar(type, value, ZoneOffset.UTC))
+              .getBytes(UTF_8);
       case DATE -> Ints.toByteArray(toDays((LocalDate) value));
       case TIME -> Longs.toByteArray(((LocalTime) value).toNanoOfDay() / NANOS_PER_MICRO);
       case TIMESTAMP -> Longs.toByteArray(toMicros((LocalDateTime) value));

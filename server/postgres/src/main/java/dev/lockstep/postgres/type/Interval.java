@@ -37,7 +37,8 @@ record Interval(int months, int days, long micros) {
 
   private String formatTime() {
     Duration time = Duration.of(micros, ChronoUnit.MICROS).abs();
-    String fraction = BigDecimal.valueOf(time.toNanosPart(), 9).stripTrailingZeros().toPlainString();
+    String fraction =
+        BigDecimal.valueOf(time.toNanosPart(), 9).stripTrailingZeros().toPlainString();
     return String.format(
         Locale.ROOT,
         "%02d:%02d:%02d%s",

@@ -41,7 +41,8 @@ final class IntervalParser {
   static Interval parseInterval(String text) {
     String fields = Ascii.toLowerCase(text.trim());
     boolean isNegated = fields.endsWith(" ago");
-    fields = fields.substring(fields.startsWith("@") ? 1 : 0, fields.length() - (isNegated ? 4 : 0));
+    fields =
+        fields.substring(fields.startsWith("@") ? 1 : 0, fields.length() - (isNegated ? 4 : 0));
     if (fields.isBlank() || fields.length() > MAX_TEXT_LENGTH) {
       throw createSyntaxError();
     }

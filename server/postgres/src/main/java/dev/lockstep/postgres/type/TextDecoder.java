@@ -2,24 +2,24 @@ package dev.lockstep.postgres.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lockstep.parquet.InvalidInputException;
-import com.google.common.base.CharMatcher;
-import java.util.function.ToDoubleFunction;
-import java.util.regex.Pattern;
-import java.time.ZoneId;
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.UnsignedBytes;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.value.TextValues;
+import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.postgres.wire.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the text of literals, parameters and COPY fields as PostgreSQL does, or refuses it. */
@@ -45,7 +45,8 @@ public final class TextDecoder {
           ? parseArray(type.scalar(), text.trim(), zone)
           : parseScalar(type.scalar(), text, zone);
     } catch (IllegalArgumentException | InvalidInputException e) {
-      boolean isTemporal = type.scalar().getCategory() == 'D' || type.scalar() == ScalarType.INTERVAL;
+      boolean isTemporal =
+          type.scalar().getCategory() == 'D' || type.scalar() == ScalarType.INTERVAL;
       throw (isTemporal ? SqlState.INVALID_DATETIME_FORMAT : SqlState.INVALID_TEXT_REPRESENTATION)
           .createError(
               "invalid input syntax for type %s: \"%s\"; %s",
@@ -169,7 +170,9 @@ public final class TextDecoder {
       } else if (current == ',' && length >= 0) {
         String value = element.substring(0, length);
         elements.add(
-            !isQuoted && Ascii.equalsIgnoreCase(value, "NULL") ? null : parseScalar(type, value, zone));
+            !isQuoted && Ascii.equalsIgnoreCase(value, "NULL")
+                ? null
+                : parseScalar(type, value, zone));
         element.setLength(0);
         length = -1;
         isQuoted = false;

@@ -3,7 +3,6 @@ package dev.lockstep.postgres.type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import java.time.ZoneId;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.server.json.JsonValues;
@@ -12,6 +11,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,8 +24,7 @@ public final class TextEncoder {
   private static final int FLOAT8_DIGITS = 15;
   private static final int NANOS_PER_MICRO = 1000;
   private static final int TIMESTAMP_CAPACITY = 32;
-  private static final CharMatcher ARRAY_SYNTAX =
-      CharMatcher.anyOf("{},\"\\ \t\n\r\f\013");
+  private static final CharMatcher ARRAY_SYNTAX = CharMatcher.anyOf("{},\"\\ \t\n\r\f\013");
 
   private TextEncoder() {}
 
@@ -38,7 +37,8 @@ public final class TextEncoder {
 
   static String formatScalar(ScalarType type, Object value, ZoneId zone) {
     return switch (value) {
-      case String text -> type == ScalarType.INTERVAL ? IntervalParser.parseInterval(text).toPostgresText() : text;
+      case String text ->
+          type == ScalarType.INTERVAL ? IntervalParser.parseInterval(text).toPostgresText() : text;
       case Long number -> number.toString();
       case Integer number -> number.toString();
       case Double number -> formatFloat(number.toString(), FLOAT8_DIGITS);

@@ -1,10 +1,10 @@
 package dev.lockstep.postgres.wire;
 
-import java.util.regex.Matcher;
-import java.util.Optional;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.QueryCancelledException;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,18 +23,29 @@ public final class Errors {
   private static final List<Rule> STATEMENT_RULES =
       List.of(
           new Rule("Parser Error|Syntax Error|syntax error", SqlState.SYNTAX_ERROR),
-          new Rule("[\\w ]+ Error: (?i:division by zero)|Divide by Zero", SqlState.DIVISION_BY_ZERO),
-          new Rule("Conversion Error: \\w+ field value out of range", SqlState.DATETIME_FIELD_OVERFLOW),
+          new Rule(
+              "[\\w ]+ Error: (?i:division by zero)|Divide by Zero", SqlState.DIVISION_BY_ZERO),
+          new Rule(
+              "Conversion Error: \\w+ field value out of range", SqlState.DATETIME_FIELD_OVERFLOW),
           new Rule("Conversion Error: invalid \\w+ field format", SqlState.INVALID_DATETIME_FORMAT),
           new Rule("Conversion Error: Unimplemented type for cast", SqlState.CANNOT_COERCE),
-          new Rule("Conversion Error: (Type \\w+ with value|Casting value|Could not cast value|Failed to cast decimal)", SqlState.NUMERIC_VALUE_OUT_OF_RANGE),
+          new Rule(
+              "Conversion Error: (Type \\w+ with value|Casting value|Could not cast value|Failed to cast decimal)",
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE),
           new Rule("[\\w ]+ Error: cannot take logarithm", SqlState.INVALID_ARGUMENT_FOR_LOGARITHM),
-          new Rule("[\\w ]+ Error: cannot take square root", SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION),
-          new Rule("Invalid Input Error: More than one row returned", SqlState.CARDINALITY_VIOLATION),
-          new Rule("Binder Error: .*(must appear in the GROUP BY|cannot contain aggregates|aggregate function calls cannot be nested)", SqlState.GROUPING_ERROR),
+          new Rule(
+              "[\\w ]+ Error: cannot take square root",
+              SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION),
+          new Rule(
+              "Invalid Input Error: More than one row returned", SqlState.CARDINALITY_VIOLATION),
+          new Rule(
+              "Binder Error: .*(must appear in the GROUP BY|cannot contain aggregates|aggregate function calls cannot be nested)",
+              SqlState.GROUPING_ERROR),
           new Rule("Binder Error: Ambiguous reference to column", SqlState.AMBIGUOUS_COLUMN),
           new Rule("Conversion Error", SqlState.INVALID_TEXT_REPRESENTATION),
-          new Rule("Out of Range Error|the number \\S+ fits neither", SqlState.NUMERIC_VALUE_OUT_OF_RANGE),
+          new Rule(
+              "Out of Range Error|the number \\S+ fits neither",
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE),
           new Rule(
               "Binder Error: (Referenced column|.* does not have a column named)",
               SqlState.UNDEFINED_COLUMN),

@@ -1,8 +1,8 @@
 package dev.lockstep.postgres.wire;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import com.google.errorprone.annotations.FormatMethod;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The SQLSTATE codes in use, named as in appendix A of the PostgreSQL manual. */

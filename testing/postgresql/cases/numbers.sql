@@ -1,0 +1,166 @@
+-- Literals
+1e3
+1e-3
+1.5e2 / 4
+.5 + 5.
+2147483648 / 3
+-2147483648 / 3
+9223372036854775808 / 3
+1e20 + 1
+0.1 + 0.2 = 0.3
+1e-1 + 2e-1 = 3e-1
+123456789012345678901234567890123456789012 + 1
+0.1234567890123456789012345678901234567891
+
+-- Precedence
+-2 ^ 2
+2 ^ 3 ^ 2
+2 * 3 ^ 2
+7 / 2 * 2.0
+1 + 2 << 3
+5 # 3
+5 | 3 & 1
+~5 + 1
+@ -5 + 1
+|/ 16 + 9
+||/ 27
+1 + 2 || 'a'
+NOT 1 = 2
+1 = 1 IS TRUE
+1 < 2 IS NULL
+- 5::text::int
+5 - -3
+5*-3
+2 BETWEEN 1 AND 3 AND true
+2 BETWEEN SYMMETRIC 3 AND 1
+
+-- Division and overflow
+-7 / 2
+-7 % 2
+7.5 % 2
+7 / 2::smallint
+7::real / 2
+1 / 3.0
+1 / 3.0 * 3 = 1
+0.3 / 0.1
+floor(0.3 / 0.1)
+0.3 / 0.1 = 3
+(0.7 / 0.1)::int
+trunc(4.35 / 0.01)
+ceil(1.1 / 0.1)
+round(2.01 / 2, 2)
+round(5 / 2.0)
+(5 / 2.0)::int
+div(7.5, 2)
+mod(-7, 2)
+9007199254740993 / 1.0
+2147483647 + 1
+32767::smallint + 1
+200::smallint * 200
+1 << 31
+1 << 32
+-8 >> 1
+1e308::float8 * 10
+1e-308::float8 * 1e-308::float8
+99999999999999999.9 * 99999999999999999.9
+0.00000000001 * 0.00000000001 * 0.00000000001 * 0.00000000001
+price * price * price * price FROM events
+floor(price / 0.1) FROM events
+price % 0.3 FROM events
+length(code) / 2 FROM events
+row_number() OVER (ORDER BY id) / 2 FROM events
+
+-- Casts
+2.5::int
+3.5::float8::int
+2.5::float8::int
+(-2.5)::int
+2.5::real::bigint
+0.1::real::float8
+0.1::real::numeric
+0.1::real = 0.1
+16777217 = 16777216::real
+ratio * 3, ratio + 0.1, ratio * ratio FROM events
+id FROM events WHERE ratio IN (0.1, 1.5)
+id FROM events WHERE ratio = '0.1'
+1.005::float8::numeric(5,2)
+1e-20::float8::numeric
+1e30::float8::numeric
+12.5::numeric(3)
+12.5::decimal
+1::float(24) / 3
+1::double precision / 3
+9007199254740993::numeric
+'9007199254740993'::text::numeric
+speed::numeric * 3 FROM events
+0.1::float8::numeric + 0.2::float8::numeric = 0.3
+'NaN'::numeric
+2::boolean
+true::int
+1e15::float8::text
+1e-5::float8::text
+100::float8::text
+1234567::real::text
+'inf'::float8::text
+0.5::text
+(-0.5)::numeric(2,2)::text
+(1.50 * 2)::text
+(10 / 4.0)::text
+round(speed::numeric, 2) || '%' FROM events
+float8 '1.5'
+int4(2.5)
+5::bit(4)
+B'101'::int
+x'ff'::int
+
+-- Functions
+round(2.5)
+round(2.5::float8)
+round(-2.5::float8)
+round(5) / 2
+round(1234.5, -2)
+round(1.5, 3)::text
+round(15, -1)
+round(price, id) FROM events
+trunc(-1.99, 1)
+trunc(7) / 2
+ceil(7) / 2
+floor(-0.5)
+sign(-2.5) / 2
+sign(7) / 2
+abs(-7) / 2
+log(100)
+log(2, 8)
+floor(log(1000.0))
+ln(10.0)
+exp(1)
+power(2, 0.5)
+power(2, 62)
+2.0 ^ 64
+power(0, -1)
+power(-8, 0.5)
+sqrt(2.0)
+cbrt(-8)
+gcd(12, -18)
+lcm(4, 6)
+factorial(20)
+factorial(3) / 4
+pi()
+degrees(1)
+acos(2)
+cot(0)
+sind(30)
+scale(1.50)
+width_bucket(10, 0, 10, 5)
+width_bucket(0.3, 0, 1, 10)
+greatest(1, NULL, 2.5)
+least('NaN'::float8, 1)
+nullif(1, 1.0)
+coalesce(NULL, 7) / 2
+coalesce(n, 0.5) / 2 FROM events
+CASE WHEN true THEN 7 ELSE 1.0 END / 2
+CASE WHEN n = 0 THEN NULL ELSE 10 / n END FROM events
+'7' / 2
+1.5 = '1.54'
+price = '1.104' FROM events
+coalesce(price, '1.005') FROM events

@@ -1,0 +1,1 @@
+"""Compares the PostgreSQL port of a Lockstep cluster with a PostgreSQL server."""
