@@ -14,6 +14,7 @@ from differential.values import (
     EDGE_VALUES,
     SPELLINGS,
     list_stored_values,
+    quote_csv_field,
     quote_text,
     split_values,
 )
@@ -117,11 +118,12 @@ class Generator:
                     yield self._create_store_case(name, value)
 
     def _create_store_case(self, type_name: str, value: str) -> Case:
-        csv_field = value.replace('"', '""')
         writes = [
             Statement(f"INSERT INTO scratch VALUES ({quote_text(value)})"),
             Statement("INSERT INTO scratch VALUES ($1)", (Parameter(value),)),
-            Statement("COPY scratch FROM STDIN (FORMAT csv)", copy_data=f'"{csv_field}"\n'),
+            Statement(
+                "COPY scratch FROM STDIN (FORMAT csv)", copy_data=quote_csv_field(value) + "\n"
+            ),
         ]
         return self._create_case(
             "stores",

@@ -38,9 +38,10 @@ class Runner:
                     f"DROP SCHEMA IF EXISTS {SCHEMA} CASCADE",
                     f"CREATE SCHEMA {SCHEMA}",
                     *read_lines(CASE_DIRECTORY.parent / "tables.sql"),
-                    *generate_table_definitions(),
                 ):
                     session.fetch_rows(Statement(sql))
+                for statement in generate_table_definitions():
+                    session.fetch_rows(statement)
 
     def run_cases(self, cases: list[Case]) -> list[Outcome]:
         batches = chain.from_iterable(

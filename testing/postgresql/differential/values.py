@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from differential.session import Statement
+
 
 def split_values(text: str) -> list[str]:
     return text.split("|")
@@ -110,9 +112,13 @@ def list_stored_values(type_name: str) -> list[str | None]:
     return [None, *(value for value in EDGE_VALUES[type_name] if "infinity" not in value)]
 
 
-def generate_table_definitions() -> Iterator[str]:
+def quote_csv_field(value: str | None) -> str:
+    return "" if value is None else '"' + value.replace('"', '""') + '"'
+
+
+def generate_table_definitions() -> Iterator[Statement]:
     for name, column_type in COLUMN_TYPES.items():
         values = enumerate(list_stored_values(name))
-        rows = ", ".join(f"({index}, {quote_text(value)})" for index, value in values)
-        yield f"CREATE TABLE edge_{name} (id integer, v {column_type})"
-        yield f"INSERT INTO edge_{name} VALUES {rows}"
+        rows = "".join(f"{index},{quote_csv_field(value)}\n" for index, value in values)
+        yield Statement(f"CREATE TABLE edge_{name} (id integer, v {column_type})")
+        yield Statement(f"COPY edge_{name} FROM STDIN (FORMAT csv)", copy_data=rows)

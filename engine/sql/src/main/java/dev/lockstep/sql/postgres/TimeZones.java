@@ -57,7 +57,7 @@ public final class TimeZones {
     int sign = "-".equals(posix.group(1)) ? 1 : -1;
     return Optional.of(
         ZoneOffset.ofHoursMinutes(
-            sign * Integer.parseInt(posix.group(2)),
+            sign * Integer.parseInt(Objects.requireNonNull(posix.group(2))),
             sign * Integer.parseInt(Objects.requireNonNullElse(posix.group(3), "0"))));
   }
 
