@@ -3,6 +3,7 @@ package dev.lockstep.postgres.wire;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.QueryCancelledException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -80,10 +81,13 @@ public final class Errors {
   private static PostgresException translateEngineError(LockstepException error) {
     String message = error.getMessage();
     Matcher raised = RAISED_ERROR.matcher(message);
-    return Optional.ofNullable(raised.lookingAt() ? raised.group(1) : null)
-        .flatMap(SqlState::findByCode)
-        .map(state -> new PostgresException(state, message.substring(raised.end())))
-        .orElseGet(() -> new PostgresException(chooseState(error), message));
+    Optional<SqlState> raisedState =
+        raised.lookingAt()
+            ? SqlState.findByCode(Objects.requireNonNull(raised.group(1)))
+            : Optional.empty();
+    return raisedState.isPresent()
+        ? new PostgresException(raisedState.get(), message.substring(raised.end()))
+        : new PostgresException(chooseState(error), message);
   }
 
   private static SqlState chooseState(LockstepException error) {
