@@ -133,6 +133,7 @@ final class CommitExecution {
     try {
       workspace = executeOperations(attempt);
     } catch (LockstepException e) {
+      request.verifyUploads();
       if (request.clientAttemptId() != null && e.getCode() == ErrorCode.CONFLICT) {
         // SQL found the client's files outdated. CONFLICT would claim an outcome that the key
         // lacks.
@@ -144,6 +145,7 @@ final class CommitExecution {
       cachedTables = Map.of();
       workspace = executeOperations(attempt);
     }
+    request.verifyUploads();
     executionTime = scheduler.getElapsedSince(startNanos);
     try {
       Outcome outcome =

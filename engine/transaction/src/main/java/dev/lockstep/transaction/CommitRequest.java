@@ -1,6 +1,9 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.transaction.workspace.DatasetRights;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the idempotency key
  * @param clientAttemptId the attempt under which the client staged files, if it opened one
+ * @param uploads the local files that {@code operations} read
  */
 public record CommitRequest(
     String key,
@@ -17,9 +21,38 @@ public record CommitRequest(
     List<Operation> operations,
     List<DeclaredRead> reads,
     DatasetRights rights,
-    @Nullable String clientAttemptId) {
+    @Nullable String clientAttemptId,
+    List<LocalFile> uploads) {
   public CommitRequest {
     operations = List.copyOf(operations);
     reads = List.copyOf(reads);
+    uploads = List.copyOf(uploads);
+  }
+
+  /** Creates a request without uploads. */
+  public CommitRequest(
+      String key,
+      BaseVersion base,
+      String message,
+      List<Operation> operations,
+      List<DeclaredRead> reads,
+      DatasetRights rights,
+      @Nullable String clientAttemptId) {
+    this(key, base, message, operations, reads, rights, clientAttemptId, List.of());
+  }
+
+  public CommitRequest withUploads(List<LocalFile> files) {
+    return new CommitRequest(key, base, message, operations, reads, rights, clientAttemptId, files);
+  }
+
+  /** Throws {@code UNAVAILABLE} if the local disk has damaged an upload. */
+  void verifyUploads() {
+    try {
+      for (LocalFile upload : uploads) {
+        upload.verifyContent();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -11,15 +11,20 @@ import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.RequestType;
 import dev.lockstep.transaction.workspace.DatasetRights;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -54,6 +59,18 @@ class CommitTest extends WarehouseTestBase {
     warehouse.assertRefused(
         ErrorCode.IDEMPOTENCY_KEY_REUSED,
         () -> warehouse.getManager().commit(createSqlRequest("key", "not even SQL")));
+  }
+
+  @Test
+  void commitsNothingIfTheDiskDamagedAnUpload(@TempDir Path uploads) throws IOException {
+    LocalFile upload = LocalFile.write(uploads.resolve("part"), new byte[] {1});
+    Files.write(upload.path(), new byte[] {2});
+    CommitRequest request = createSqlRequest("key", "CREATE TABLE fleet.daily (day DATE)");
+
+    warehouse.assertRefused(
+        ErrorCode.UNAVAILABLE,
+        () -> warehouse.getManager().commit(request.withUploads(List.of(upload))));
+    assertThat(warehouse.getManager().commit(request).replayed()).isFalse();
   }
 
   @Test

@@ -49,7 +49,10 @@ final class CommitApi {
     try (UploadedParts parts = new UploadedParts(services.uploadDirectory())) {
       CommitFields fields = readRequest(exchange, parts);
       CommitRequest request = fields.toRequest(key, principal, parts, services.snapshots());
-      result = services.transactions().commit(request, exchange.monitorConnection());
+      result =
+          services
+              .transactions()
+              .commit(request.withUploads(parts.getFiles()), exchange.monitorConnection());
     } catch (KeyReusedException e) {
       throw new ApiException(
           e,

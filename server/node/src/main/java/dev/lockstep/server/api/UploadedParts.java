@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.InputFormat;
 import dev.lockstep.input.InputOptions;
@@ -16,11 +17,15 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * The file parts of one request, spooled to disk: the fingerprint needs their content before the
@@ -34,6 +39,7 @@ final class UploadedParts implements AutoCloseable {
 
   private final Path directory;
   private final Map<String, Upload> uploadsByName = new LinkedHashMap<>();
+  private final List<LocalFile> files = new ArrayList<>();
   private final Set<String> openedNames = new HashSet<>();
 
   UploadedParts(Path directory) {
@@ -50,10 +56,18 @@ final class UploadedParts implements AutoCloseable {
     if (uploadsByName.putIfAbsent(part.name(), upload) != null) {
       throw createError("two parts are named '%s'".formatted(part.name()));
     }
+    CRC32C checksum = new CRC32C();
     try (OutputStream output =
-        new BufferedOutputStream(Files.newOutputStream(upload.file()), SPOOL_BUFFER_BYTES)) {
+        new BufferedOutputStream(
+            new CheckedOutputStream(Files.newOutputStream(upload.file()), checksum),
+            SPOOL_BUFFER_BYTES)) {
       content.transferTo(output);
     }
+    files.add(new LocalFile(upload.file(), (int) checksum.getValue()));
+  }
+
+  List<LocalFile> getFiles() {
+    return files;
   }
 
   RowSource openPart(String name, InputOptions options) {
