@@ -109,23 +109,40 @@ def test_reads_column_types_before_and_after_schema_changes(row_count):
     assert_same_rows(version, table, "c < 0 AND a IS NULL")
 
 
-def test_reads_imported_file_in_place():
-    table = create_dataset() + ".archive"
-    commit_sql(f"CREATE TABLE {table} (added DATE, note VARCHAR, id BIGINT)")
+def import_rows(table, rows):
     store = pyarrow.fs.S3FileSystem(
         access_key=STORE_CREDENTIALS["access_key_id"],
         secret_key=STORE_CREDENTIALS["secret_access_key"],
         endpoint_override=URLS_BY_ROLE["store"],
         region="us-east-1",
     )
-    rows = pa.table({"id": [1, 2], "note": ["a", "b"]})
     pyarrow.parquet.write_table(rows, f"archive/{table}", filesystem=store)
     uri = f"s3://archive/{table}"
     operation = {"op": "import", "table": table, "uris": [uri]}
-    version = post_json("/v1/commits", {"operations": [operation]})["version"]
+    return post_json("/v1/commits", {"operations": [operation]})["version"]
 
-    assert list_data_files(version, table) == [uri]
+
+def test_reads_imported_file_in_place():
+    table = create_dataset() + ".archive"
+    commit_sql(f"CREATE TABLE {table} (added DATE, note VARCHAR, id BIGINT)")
+    version = import_rows(table, pa.table({"id": [1, 2], "note": ["a", "b"]}))
+
+    assert list_data_files(version, table) == [f"s3://archive/{table}"]
     assert_same_rows(version, table, "id > 1")
+
+
+@pytest.mark.parametrize(
+    ("column_type", "arrow_type", "value"),
+    [("BLOB", pa.binary(2), b"ab"), ("JSON", pa.json_(), "[1]")],
+)
+def test_reads_imported_column_of_unusual_type(column_type, arrow_type, value):
+    table = create_dataset() + ".archive"
+    commit_sql(f"CREATE TABLE {table} (content {column_type})")
+    version = import_rows(table, pa.table({"content": pa.array([value], arrow_type)}))
+
+    rows = open_catalog(str(version)).load_table(table).scan().to_arrow()
+
+    assert rows.to_pylist() == [{"content": value}]
 
 
 def test_token_reads_only_its_dataset():

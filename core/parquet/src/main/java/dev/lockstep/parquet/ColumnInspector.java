@@ -74,7 +74,9 @@ public final class ColumnInspector {
       ColumnBounds actual = computeBounds(rowGroup);
       // Scans skip row groups by their statistics.
       ColumnBounds declared = footer.computeBounds(rowGroup, fileColumn, column.type());
-      if (!declared.union(actual).equals(declared) || mayBeRebased(actual)) {
+      if (!declared.union(actual).equals(declared)
+          || mayBeRebased(actual)
+          || hidesNan(chunk, actual)) {
         return Optional.empty();
       }
       if (actual.hasNulls() && !column.nullable()) {
@@ -120,5 +122,13 @@ public final class ColumnInspector {
     return fileColumn.hasLegacyCalendar()
         && !bounds.onlyNulls()
         && bounds.min().compareTo(Value.ofLong(limit)) < 0;
+  }
+
+  /** Iceberg readers trust a maximum that leaves out NaN, which in SQL is the greatest value. */
+  private boolean hidesNan(ColumnMetaData chunk, ColumnBounds bounds) {
+    return (chunk.getType() == Type.FLOAT || chunk.getType() == Type.DOUBLE)
+        && Value.ofDouble(Double.NaN).equals(bounds.max())
+        && chunk.isSetStatistics()
+        && (chunk.getStatistics().isSetMax_value() || chunk.getStatistics().isSetMax());
   }
 }

@@ -16,7 +16,8 @@ public enum InputFormat {
       "application/vnd.apache.arrow.file",
       "arrow",
       "arrows",
-      "feather");
+      "feather",
+      "ipc");
 
   private final String contentType;
   private final String otherContentType;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.nio.charset.Charset;
@@ -18,17 +19,29 @@ import org.jspecify.annotations.Nullable;
  * @param decimalSeparator '.' or ','; if set, the other one may group thousands
  * @param nullValue unquoted CSV text that stands for NULL, in addition to the empty field
  * @param encoding the character set of CSV input
+ * @param escape the character that precedes a quote or itself in a quoted CSV field
+ * @param columns the column names of a CSV file that has no header
  */
 public record InputOptions(
     @Nullable Character delimiter,
     @Nullable Character decimalSeparator,
     @Nullable DateOrder dateOrder,
     @Nullable String nullValue,
-    Charset encoding) {
-  public static final InputOptions DEFAULT = new InputOptions(null, null, null, null, UTF_8);
+    Charset encoding,
+    @Nullable Character escape,
+    @Nullable List<String> columns) {
+  public static final InputOptions DEFAULT =
+      new InputOptions(null, null, null, null, UTF_8, null, null);
 
   private static final List<String> NAMES =
-      List.of("delimiter", "decimal_separator", "date_order", "null_value", "encoding");
+      List.of(
+          "delimiter",
+          "decimal_separator",
+          "date_order",
+          "null_value",
+          "encoding",
+          "escape",
+          "columns");
 
   /** The order of day and month in a date that ends with the year. */
   public enum DateOrder {
@@ -37,6 +50,9 @@ public record InputOptions(
   }
 
   public InputOptions {
+    checkArgument(
+        escape == null || escape != '"', "omit escape for a file that doubles its quotes");
+    checkArgument(columns == null || !columns.contains(""), "columns must not have an empty name");
     checkArgument(
         delimiter == null || "\"\r\n".indexOf(delimiter) < 0,
         "delimiter must not be a quote or a line break");
@@ -54,7 +70,9 @@ public record InputOptions(
           parseCharacter(options, "decimal_separator"),
           parseDateOrder(options.get("date_order")),
           options.get("null_value"),
-          parseEncoding(options.getOrDefault("encoding", UTF_8.name())));
+          parseEncoding(options.getOrDefault("encoding", UTF_8.name())),
+          parseCharacter(options, "escape"),
+          parseNames(options.get("columns")));
     } catch (IllegalArgumentException e) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
@@ -80,12 +98,30 @@ public record InputOptions(
     return DateOrder.valueOf(Ascii.toUpperCase(text));
   }
 
+  private static @Nullable List<String> parseNames(@Nullable String text) {
+    return text == null ? null : Splitter.on(',').trimResults().splitToList(text);
+  }
+
   private static Charset parseEncoding(String name) {
     checkArgument(Charset.isSupported(name), "encoding '%s' is unknown", name);
     return Charset.forName(name);
   }
 
   public InputOptions withDelimiter(char newDelimiter) {
-    return new InputOptions(newDelimiter, decimalSeparator, dateOrder, nullValue, encoding);
+    return new InputOptions(
+        newDelimiter, decimalSeparator, dateOrder, nullValue, encoding, escape, columns);
+  }
+
+  /**
+   * Returns the text that idempotency fingerprints hash, which must never change for given options.
+   */
+  public String toFingerprintText() {
+    if (equals(DEFAULT)) {
+      return "";
+    }
+    return "InputOptions[delimiter=%s, decimalSeparator=%s, dateOrder=%s, nullValue=%s, encoding=%s]"
+            .formatted(delimiter, decimalSeparator, dateOrder, nullValue, encoding)
+        + (escape == null ? "" : "escape=" + escape)
+        + (columns == null ? "" : "columns=" + columns);
   }
 }

@@ -176,7 +176,7 @@ class ColumnarLoadTest {
   @Test
   void arrowFingerprintNamesRowOfUnsupportedValue() throws Exception {
     Path file =
-        writeFile("SELECT if(range = 53000, TIME '12:00', NULL) t FROM range(60000)", ARROW);
+        writeFile("SELECT if(range = 53000, INTERVAL 1 DAY, NULL) t FROM range(60000)", ARROW);
 
     assertThatThrownBy(() -> TestInput.computeFingerprint(InputFiles.open(file)))
         .hasMessageStartingWith("input.arrows, row 53001: column 't'");

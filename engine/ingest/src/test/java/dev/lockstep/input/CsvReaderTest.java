@@ -117,4 +117,17 @@ class CsvReaderTest {
                     "NA")))
         .isEqualTo(TestInput.ROWS);
   }
+
+  @Test
+  void readsCsvOfSparkWithTheOptionsThatErrorsName() throws IOException {
+    byte[] content = "1,c:\\temp\\\\x\n2,\"5\\\" disk, c:\\\\\"\n3,\"\"\n".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> readRows(content, TestInput.SCHEMA, Map.of()))
+        .hasMessageContaining("option columns");
+    assertThatThrownBy(() -> readRows(content, TestInput.SCHEMA, Map.of("columns", "id,name")))
+        .hasMessageContaining("option escape");
+    assertThat(readRows(content, TestInput.SCHEMA, Map.of("columns", "id,name", "escape", "\\")))
+        .map(row -> row.get(1))
+        .containsExactly("c:\\temp\\\\x", "5\" disk, c:\\", "");
+  }
 }

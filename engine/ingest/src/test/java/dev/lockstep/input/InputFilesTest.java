@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.HashCode;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.LocalParquet;
@@ -15,9 +16,11 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class InputFilesTest {
@@ -120,5 +123,41 @@ class InputFilesTest {
     assertThat(InputFormat.fromContentType("Text/CSV; charset=utf-8")).isEqualTo(InputFormat.CSV);
     assertThat(InputFormat.fromFileName("a.b.JSONL.gz")).isEqualTo(InputFormat.NDJSON);
     assertThatThrownBy(() -> InputFormat.fromFileName("a.xlsx")).hasMessageContaining("csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    '' | the file is empty
+    {"id": {"0": 1, "1": 2}} | orient='records'
+    [{"day": 1767312000000}] | date_format='iso'
+    """)
+  void namesCauseOfUnloadableJson(String text, String expectedMessage) throws IOException {
+    RowSource source = openContent(text.getBytes(UTF_8), InputFormat.NDJSON);
+
+    assertThatThrownBy(() -> TestInput.readRows(source, TestInput.SCHEMA))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fingerprintsOnlyPartitionDirectoriesOfPath(InputFormat format) throws Exception {
+    Path file = Files.write(directory.resolve("upload"), TestInput.encodeTable(format, directory));
+    Function<String, HashCode> fingerprint =
+        path ->
+            TestInput.computeFingerprint(InputFiles.open(file, format, path, InputOptions.DEFAULT));
+
+    assertThat(fingerprint.apply("a/shift=1/b"))
+        .isEqualTo(fingerprint.apply("shift=1/c"))
+        .isNotEqualTo(fingerprint.apply("shift=2/c"));
+  }
+
+  @Test
+  void keepsFingerprintOfOptionsStable() {
+    assertThat(InputOptions.parse(Map.of("date_order", "DMY")).toFingerprintText())
+        .isEqualTo(
+            "InputOptions[delimiter=null, decimalSeparator=null, dateOrder=DMY, nullValue=null, encoding=UTF-8]");
   }
 }

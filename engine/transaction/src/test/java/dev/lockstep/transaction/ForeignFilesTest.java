@@ -1,11 +1,14 @@
 package dev.lockstep.transaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.InputFormat;
 import dev.lockstep.input.InputOptions;
@@ -44,6 +47,8 @@ class ForeignFilesTest extends WarehouseTestBase {
       polars.parquet; id BIGINT, name TEXT; 10|a,20|b,30|c
       nanoseconds.parquet; time TIMESTAMP; 1969-12-31T23:59:59.999999,2025-12-31T23:59:59.999999
       brotli.parquet; id BIGINT; 1,5,9
+          spark-lz4.parquet; time TIMESTAMPTZ; 1969-12-31T23:59:59.999999Z
+          spark-legacy.parquet; day DATE, time TIMESTAMPTZ; 1582-10-04|1000-01-01T00:00:00Z
       byte-stream-split.parquet; price DECIMAL(20,2); -1.25
       unusual-types.parquet; count DECIMAL(20,0), ratio FLOAT, time TEXT; 18446744073709551615|1.5|12:30:00
       """)
@@ -62,6 +67,7 @@ class ForeignFilesTest extends WarehouseTestBase {
         "range-index.feather",
         "unnamed-index.feather",
         "unnamed-index.csv",
+        "polars.arrow",
         "polars.json"
       })
   void uploadsDefaultOutputOfDataFrames(String name) throws IOException {
@@ -183,13 +189,7 @@ class ForeignFilesTest extends WarehouseTestBase {
     createTables("id BIGINT");
     byte[] content = readFixture(name);
     importFile(name, content);
-    assertThat(
-            warehouse
-                .getSnapshot(warehouse.getLatestVersion())
-                .getTable(IMPORTED)
-                .listEntries(Filter.all()))
-        .extracting(entry -> entry.content().findFile().orElseThrow().location().isImported())
-        .containsExactly(isInPlace);
+    assertThat(isImportedInPlace()).isEqualTo(isInPlace);
     warehouse.execute("DELETE FROM fleet.imported WHERE id = 5");
 
     warehouse
@@ -231,6 +231,43 @@ class ForeignFilesTest extends WarehouseTestBase {
             ErrorCode.INVALID_DATA,
             () -> warehouse.commit(BaseVersion.OMITTED, createImport("missing/")))
         .contains("no data file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30_000})
+  void loadsExtremeValuesThatQueriesReturn(int rowCount) throws Exception {
+    createTables("a DATE, b DATE, c TIMESTAMP, d TIMESTAMPTZ, e TIMESTAMP");
+    String row =
+        "SELECT DATE 'infinity' a, DATE '5000000-01-01' b, TIMESTAMP '-infinity' c, TIMESTAMPTZ 'infinity' d, TIMESTAMP '294000-01-01' e";
+
+    uploadAndImport("a.parquet", writeParquet(row + " FROM range(" + rowCount + ")", ""));
+    uploadFile(
+        "a.csv",
+        "a,b,c,d,e\ninfinity,+5000000-01-01,-infinity,infinity,+294000-01-01T00:00:00"
+            .getBytes(UTF_8));
+
+    assertBothTables(
+        "SELECT DISTINCT * FROM %s WHERE d > '9999-01-01'", warehouse.query(row).getFirst());
+  }
+
+  @Test
+  void convertsFileWhoseStatisticsOmitNan() throws IOException {
+    createTables("ratio DOUBLE");
+
+    uploadAndImport("a.parquet", readFixture("nan.parquet"));
+
+    assertBothTables("FROM %s WHERE ratio > 5", "NaN");
+    assertThat(isImportedInPlace()).isFalse();
+  }
+
+  private boolean isImportedInPlace() {
+    Table table = warehouse.getSnapshot(warehouse.getLatestVersion()).getTable(IMPORTED);
+    return Iterables.getOnlyElement(table.listEntries(Filter.all()))
+        .content()
+        .findFile()
+        .orElseThrow()
+        .location()
+        .isImported();
   }
 
   private List<String> listProblems() {

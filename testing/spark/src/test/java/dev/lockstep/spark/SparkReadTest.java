@@ -252,9 +252,30 @@ final class SparkReadTest extends SparkTestBase {
   void readsImportedFileInPlace(@TempDir Path directory) throws Exception {
     String table = createDataset() + ".archive";
     commitSql("CREATE TABLE %s (added DATE, note VARCHAR, id BIGINT)".formatted(table));
+    long version = importRows(table, directory, "id", "'row ' || id AS note");
+
+    useWarehouse(version);
+
+    assertThat(listDataFiles(table)).containsExactly("s3://archive/" + table);
+    assertSameRows(
+        version, "SELECT * FROM %s WHERE id > 3 AND added IS NULL ORDER BY id".formatted(table));
+  }
+
+  @Test
+  void findsNanOfImportedFileInRange(@TempDir Path directory) throws Exception {
+    String table = createDataset() + ".archive";
+    commitSql("CREATE TABLE %s (speed DOUBLE)".formatted(table));
+
+    useWarehouse(importRows(table, directory, "if(id = 5, double('NaN'), id) AS speed"));
+
+    assertThat(spark.sql("SELECT * FROM %s WHERE speed > 100".formatted(table)).collectAsList())
+        .hasSize(1);
+  }
+
+  private long importRows(String table, Path directory, String... expressions) throws Exception {
     spark
         .range(10)
-        .selectExpr("id", "'row ' || id AS note")
+        .selectExpr(expressions)
         .coalesce(1)
         .write()
         .mode("overwrite")
@@ -269,16 +290,9 @@ final class SparkReadTest extends SparkTestBase {
           files.filter(file -> file.toString().endsWith(".parquet")).findFirst().orElseThrow());
     }
     String uri = "s3://archive/" + table;
-    long version =
-        client
-            .runTransaction(uri, transaction -> transaction.importFiles(table, List.of(uri)))
-            .version();
-
-    useWarehouse(version);
-
-    assertThat(listDataFiles(table)).containsExactly(uri);
-    assertSameRows(
-        version, "SELECT * FROM %s WHERE id > 3 AND added IS NULL ORDER BY id".formatted(table));
+    return client
+        .runTransaction(uri, transaction -> transaction.importFiles(table, List.of(uri)))
+        .version();
   }
 
   @Test

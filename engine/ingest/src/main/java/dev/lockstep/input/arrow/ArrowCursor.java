@@ -7,15 +7,21 @@ import dev.lockstep.parquet.Utf8;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.DateDayVector;
 import org.apache.arrow.vector.DateMilliVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float2Vector;
+import org.apache.arrow.vector.TimeMicroVector;
+import org.apache.arrow.vector.TimeMilliVector;
+import org.apache.arrow.vector.TimeNanoVector;
+import org.apache.arrow.vector.TimeSecVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.UInt8Vector;
 import org.apache.arrow.vector.ValueVector;
@@ -139,6 +145,11 @@ public final class ArrowCursor {
           case BaseIntVector integers -> integers::getValueAsLong;
           case Float2Vector halves -> halves::getValueAsFloat;
           case DateDayVector dates -> index -> LocalDate.ofEpochDay(dates.get(index));
+          case TimeSecVector times -> index -> LocalTime.ofSecondOfDay(times.get(index));
+          case TimeMilliVector times -> index -> times.getObject(index).toLocalTime();
+          case TimeMicroVector times ->
+              index -> LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(times.get(index)));
+          case TimeNanoVector times -> index -> LocalTime.ofNanoOfDay(times.get(index));
           case DateMilliVector dates -> dates::getObject;
           case TimeStampVector timestamps -> createTimestampDecoder(timestamps);
           default ->

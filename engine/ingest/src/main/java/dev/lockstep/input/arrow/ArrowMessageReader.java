@@ -28,11 +28,13 @@ import org.jspecify.annotations.Nullable;
  * one damaged upload could otherwise exhaust the heap.
  */
 final class ArrowMessageReader extends MessageChannelReader {
-  /** An Arrow file is this prefix, then a stream, then a footer that only repeats its offsets. */
+  /**
+   * Gzip allows no access to the footer of an Arrow file, so the stream after this prefix is read.
+   */
   private static final byte[] FILE_PREFIX = "ARROW1\0\0".getBytes(UTF_8);
 
   private static final int CONTINUATION_MARKER = -1;
-  private static final int MAX_METADATA_BYTES = 16 << 20;
+  static final int MAX_METADATA_BYTES = 16 << 20;
   private static final int MAX_DECOMPRESSED_BUFFER_BYTES = 64 << 20;
 
   private final InputStream input;
@@ -93,7 +95,7 @@ final class ArrowMessageReader extends MessageChannelReader {
     }
   }
 
-  private static void checkFlat(Schema schema) {
+  static void checkFlat(Schema schema) {
     for (int i = 0; i < schema.fieldsLength(); i++) {
       Field field = schema.fields(i);
       if (field.childrenLength() != 0 || field.typeType() == Type.Union) {

@@ -54,7 +54,7 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
           if (reader == null) {
             reader =
                 new ArrowStreamReader(
-                    new ArrowMessageReader(file.openStream(), allocator),
+                    new ArrowMessageReader(ArrowFiles.openStream(file), allocator),
                     allocator,
                     CommonsCompressionFactory.INSTANCE);
           }

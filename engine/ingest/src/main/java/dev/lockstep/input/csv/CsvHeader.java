@@ -1,12 +1,13 @@
 package dev.lockstep.input.csv;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.CharMatcher;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.ColumnMatcher;
 import java.io.IOException;
-import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The header of a CSV file, which also reveals its dialect.
  *
  * @param isPadded whether the writer puts spaces around delimiters
- * @param recordIndex the number of title and blank records above the header
+ * @param recordIndex the number of title and blank records above the header, or -1 if the names are
+ *     not in the file
  * @param names the trimmed fields; an unnamed column has an empty one
  */
 record CsvHeader(
@@ -29,11 +31,19 @@ record CsvHeader(
    */
   static CsvHeader find(InputFile file, InputOptions options, ColumnMatcher matcher)
       throws IOException {
+    if (options.columns() != null) {
+      return new CsvHeader(
+          requireNonNullElse(options.delimiter(), ','),
+          /* isPadded= */ false,
+          /* recordIndex= */ -1,
+          /* lineNumber= */ 1,
+          options.columns());
+    }
     CsvHeader best = null;
     InvalidInputException firstFailure = null;
     for (char delimiter : options.delimiter() == null ? DELIMITERS : List.of(options.delimiter())) {
       try {
-        CsvHeader header = findCandidate(file, options.encoding(), delimiter, matcher);
+        CsvHeader header = findCandidate(file, options, delimiter, matcher);
         if (header != null
             && (best == null || header.countMatches(matcher) > best.countMatches(matcher))) {
           best = header;
@@ -55,8 +65,9 @@ record CsvHeader(
   }
 
   private static @Nullable CsvHeader findCandidate(
-      InputFile file, Charset encoding, char delimiter, ColumnMatcher matcher) throws IOException {
-    try (CsvRecords records = new CsvRecords(file, encoding, delimiter, /* trimsFields= */ false)) {
+      InputFile file, InputOptions options, char delimiter, ColumnMatcher matcher)
+      throws IOException {
+    try (CsvRecords records = new CsvRecords(file, options, delimiter, /* trimsFields= */ false)) {
       CsvHeader first = null;
       for (int index = 0; index <= MAX_TITLE_RECORD_COUNT; index++) {
         @Nullable String[] fields = records.readRecord();

@@ -60,10 +60,19 @@ final class CsvReader extends ConvertingReader {
     CsvHeader header = CsvHeader.find(file, options, getMatcher());
     lineNumber = header.lineNumber();
     names = header.names();
-    matchHeader();
+    try {
+      matchHeader();
+    } catch (InvalidInputException e) {
+      throw names.stream().anyMatch(getMatcher()::hasColumn)
+          ? e
+          : new InvalidInputException(
+              e.getMessage()
+                  + "; if the file has no header, name its columns with the option columns",
+              e);
+    }
     setOptions(options.withDelimiter(header.delimiter()));
     CsvRecords opened =
-        register(new CsvRecords(file, options.encoding(), header.delimiter(), header.isPadded()));
+        register(new CsvRecords(file, options, header.delimiter(), header.isPadded()));
     for (int i = 0; i <= header.recordIndex(); i++) {
       opened.readRecord();
     }

@@ -2,6 +2,7 @@ package dev.lockstep.input.csv;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.parquet.InvalidInputException;
 import java.io.BufferedReader;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
 import java.util.Iterator;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
@@ -33,10 +33,11 @@ final class CsvRecords implements Closeable {
   private long lineNumber = 1;
 
   /** With {@code trimsFields}, spaces around a field or its quotes are not part of it. */
-  CsvRecords(InputFile file, Charset encoding, char delimiter, boolean trimsFields)
+  CsvRecords(InputFile file, InputOptions options, char delimiter, boolean trimsFields)
       throws IOException {
     BufferedReader text =
-        new BufferedReader(new InputStreamReader(file.openStream(), encoding.newDecoder()));
+        new BufferedReader(
+            new InputStreamReader(file.openStream(), options.encoding().newDecoder()));
     try {
       text.mark(1);
       if (text.read() != BYTE_ORDER_MARK) {
@@ -53,7 +54,9 @@ final class CsvRecords implements Closeable {
             .setIgnoreSurroundingSpaces(trimsFields)
             .setQuoteMode(QuoteMode.ALL_NON_NULL)
             .get()
-            .parse(new RecordLimit(text));
+            .parse(
+                new RecordLimit(
+                    options.escape() == null ? text : new QuoteUnescaper(text, options.escape())));
     records = parser.iterator();
   }
 
@@ -66,7 +69,7 @@ final class CsvRecords implements Closeable {
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException cause) {
         throw new InvalidInputException(
-            "malformed CSV; close each quoted field and double the quotes inside it: "
+            "malformed CSV; close each quoted field and double the quotes inside it, or for Spark's CSV set the option escape to '\\': "
                 + cause.getMessage(),
             cause);
       }

@@ -10,6 +10,7 @@ import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.NamedRowReader;
+import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
@@ -42,11 +43,16 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
 
     @Override
     protected @Nullable NamedRow readNamedRow() throws IOException {
+      boolean isFirstToken = parser == null;
       if (parser == null || rowParser == null) {
         parser = register(FACTORY.createParser(register(file.openStream())));
         rowParser = new JsonRowParser(parser);
       }
       JsonToken token = parser.nextToken();
+      // A failed export leaves an empty file, with which an overwrite would empty the table.
+      if (token == null && isFirstToken) {
+        throw new InvalidInputException("the file is empty; write [] to load no rows");
+      }
       while (token == JsonToken.END_ARRAY
           || (token == JsonToken.START_ARRAY
               && parser.getParsingContext().getNestingDepth() == 1)) {

@@ -101,9 +101,7 @@ public record InputFile(Path path, String displayName) {
         hasher.putBytes(buffer, 0, length);
         byteCount += length;
       }
-      hasher
-          .putLong(byteCount)
-          .putString(options.equals(InputOptions.DEFAULT) ? "" : options.toString(), UTF_8);
+      hasher.putLong(byteCount).putString(options.toFingerprintText(), UTF_8);
       hashPartitionValues(hasher);
     } catch (IOException e) {
       throw InputFailures.describeFailure(e).withPosition(displayName);

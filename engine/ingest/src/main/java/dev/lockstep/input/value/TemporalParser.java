@@ -38,7 +38,7 @@ final class TemporalParser {
           Pattern.CASE_INSENSITIVE);
   private static final List<Pattern> UNAMBIGUOUS_DATES =
       Stream.of(
-              "(?<year>\\d{4}|[+-]\\d{4,6}|[1-9]\\d{4,5})[-/.](?<month>\\d\\d?)[-/.](?<day>\\d\\d?)",
+              "(?<year>\\d{4}|[+-]\\d{4,7}|[1-9]\\d{4,5})[-/.](?<month>\\d\\d?)[-/.](?<day>\\d\\d?)",
               "(?<year>(?:19|2[01])\\d\\d)(?<month>\\d\\d)(?<day>\\d\\d)",
               "(?<day>\\d\\d?)(?:st|nd|rd|th|\\.)?[ -](?<month>[a-z]{3,9})[.,]?[ -](?<year>\\d{4})",
               "(?<month>[a-z]{3,9})\\.? (?<day>\\d\\d?)(?:st|nd|rd|th)?,? (?<year>\\d{4})")
@@ -124,6 +124,9 @@ final class TemporalParser {
   }
 
   private Object parseAnyForm(String text, TypeKind kind) {
+    if (text.equalsIgnoreCase("infinity") || text.equalsIgnoreCase("-infinity")) {
+      return Temporals.getInfinity(text.startsWith("-"), kind);
+    }
     Matcher matcher = DATE_AND_TIME.matcher(text);
     if (text.length() > MAX_LENGTH || !matcher.matches()) {
       throw createFormatError();

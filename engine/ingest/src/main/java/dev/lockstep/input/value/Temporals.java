@@ -11,21 +11,46 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Conversions between dates and timestamps. A timestamp without an offset is in UTC. */
 public final class Temporals {
-  private static final Instant MIN_INSTANT = Instant.parse("-290000-01-01T00:00:00Z");
-  private static final Instant MAX_INSTANT = Instant.parse("+290000-01-01T00:00:00Z");
+  /** DuckDB stores 'infinity' as the greatest value, and '-infinity' as its negation. */
+  private static final long INFINITE_MICROS = Long.MAX_VALUE;
 
-  private static final long MIN_MICROS = Timestamps.toMicros(MIN_INSTANT);
-  private static final long MAX_MICROS = Timestamps.toMicros(MAX_INSTANT);
+  private static final long INFINITE_DAYS = Integer.MAX_VALUE;
+
+  /** DuckDB's earliest finite timestamp. */
+  private static final long MIN_MICROS =
+      Timestamps.toMicros(Instant.parse("-290308-12-22T00:00:00Z"));
+
+  private static final List<Object> MIN_VALUES =
+      List.of(LocalDate.MIN, LocalDateTime.MIN, Instant.MIN);
+  private static final List<Object> MAX_VALUES =
+      List.of(LocalDate.MAX, LocalDateTime.MAX, Instant.MAX);
 
   private Temporals() {}
 
+  /** Returns the value of {@code kind} that is stored as '-infinity' or 'infinity'. */
+  static Object getInfinity(boolean isNegative, TypeKind kind) {
+    int sign = isNegative ? -1 : 1;
+    return switch (kind) {
+      case DATE -> LocalDate.ofEpochDay(sign * INFINITE_DAYS);
+      case TIMESTAMPTZ -> Timestamps.toInstant(sign * INFINITE_MICROS);
+      default -> Timestamps.toLocalDateTime(sign * INFINITE_MICROS);
+    };
+  }
+
   /** Returns {@code value} as the Java class of {@code kind}, or null if it is not temporal. */
   static @Nullable Object convertValue(Object value, TypeKind kind) {
+    // Query results represent the infinities in this way.
+    if (MIN_VALUES.contains(value) || MAX_VALUES.contains(value)) {
+      return getInfinity(MIN_VALUES.contains(value), kind);
+    }
     return switch (value) {
+      case LocalDate date when Math.abs(date.toEpochDay()) == INFINITE_DAYS ->
+          getInfinity(date.getYear() < 0, kind);
       case LocalDate date -> convertDateTime(date.atStartOfDay(), ZoneOffset.UTC, kind);
       case LocalDateTime timestamp -> convertDateTime(timestamp, ZoneOffset.UTC, kind);
       case Instant instant ->
@@ -41,13 +66,16 @@ public final class Temporals {
 
   /** Drops fractions of a microsecond, which is the precision of the timestamp types. */
   static Object convertDateTime(LocalDateTime timestamp, ZoneOffset offset, TypeKind kind) {
-    Instant instant = checkRange(timestamp.toInstant(offset)).truncatedTo(ChronoUnit.MICROS);
     if (kind == TypeKind.DATE) {
       if (!timestamp.toLocalTime().equals(LocalTime.MIDNIGHT)) {
         throw new InvalidInputException("it has a time of day");
       }
+      if (Math.abs(timestamp.toLocalDate().toEpochDay()) >= INFINITE_DAYS) {
+        throw new InvalidInputException("it is out of range");
+      }
       return timestamp.toLocalDate();
     }
+    Instant instant = checkRange(timestamp.toInstant(offset)).truncatedTo(ChronoUnit.MICROS);
     return kind == TypeKind.TIMESTAMPTZ
         ? instant
         : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
@@ -55,15 +83,17 @@ public final class Temporals {
 
   /** Returns {@code micros}, a time since the epoch, if the timestamp types can hold it. */
   public static long checkMicros(long micros) {
-    if (micros < MIN_MICROS || micros > MAX_MICROS) {
+    if (micros < MIN_MICROS && micros != -INFINITE_MICROS) {
       throw new InvalidInputException("it is out of range");
     }
     return micros;
   }
 
   private static Instant checkRange(Instant instant) {
-    if (instant.isBefore(MIN_INSTANT) || instant.isAfter(MAX_INSTANT)) {
-      throw new InvalidInputException("it is out of range");
+    try {
+      checkMicros(Timestamps.toMicros(instant));
+    } catch (ArithmeticException e) {
+      throw new InvalidInputException("it is out of range", e);
     }
     return instant;
   }

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.Temporal;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -68,9 +69,19 @@ public final class ValueConverter {
           case DATE, TIMESTAMP, TIMESTAMPTZ -> Temporals.convertValue(value, kind);
         };
     if (converted == null) {
-      throw new InvalidInputException("it is " + describeKind(value));
+      throw new InvalidInputException("it is " + describeKind(value) + suggestFix(value, kind));
     }
     return converted;
+  }
+
+  /** Names the default of pandas' {@code to_json} that produces such a value. */
+  private static String suggestFix(Object value, TypeKind kind) {
+    if (value instanceof JsonText json && json.text().startsWith("{")) {
+      return "; if it holds a whole column, write one object per row, in pandas with orient='records'";
+    }
+    return value instanceof Long && Temporal.class.isAssignableFrom(kind.getJavaClass())
+        ? ", whose unit is unknown; write ISO 8601 text, in pandas with date_format='iso'"
+        : "";
   }
 
   private static String describeKind(Object value) {

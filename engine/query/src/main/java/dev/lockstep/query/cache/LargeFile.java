@@ -130,6 +130,10 @@ final class LargeFile {
       ParquetColumn column = getColumn(file, columnId);
       String name = Column.getPhysicalName(columnId);
       ColumnMetaData chunk = getChunk(group, column).deepCopy().setPath_in_schema(List.of(name));
+      if (file.location().isImported()) {
+        // DuckDB would also trust statistics of undefined order, which an import does not verify.
+        chunk.unsetStatistics();
+      }
       long start = ParquetFooter.getChunkOffset(chunk);
       moveChunk(chunk, position - start);
       schema.add(column.getElement().deepCopy().setName(name));

@@ -2,8 +2,10 @@ package dev.lockstep.cli.client;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.InputFormat;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.OptionSpec;
@@ -24,7 +27,8 @@ import picocli.CommandLine.Option;
     name = "commit",
     description = {
       "Load files into tables as one atomic commit. Operations apply in the order given.",
-      "Files are .csv, .tsv, .ndjson, .jsonl, .parquet or .arrow, optionally with .gz."
+      "Files are .csv, .tsv, .ndjson, .jsonl, .parquet or .arrow, optionally with .gz.",
+      "--append and --upsert also take a directory, such as the output of a Spark job."
     })
 public final class CommitCommand extends ClientCommand {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
@@ -81,15 +85,13 @@ public final class CommitCommand extends ClientCommand {
     // Each list merges all occurrences of its option; only the parser knows their order.
     for (OptionSpec option : getCommandLine().getParseResult().matchedOptions()) {
       switch (option.longestName()) {
-        case "--append" ->
-            attachFile(addOperation(operations, "append", appendValues), appendValues);
-        case "--upsert" ->
-            attachFile(addOperation(operations, "upsert", upsertValues), upsertValues);
+        case "--append" -> addLoads(operations, "append", appendValues);
+        case "--upsert" -> addLoads(operations, "upsert", upsertValues);
         case "--overwrite" ->
             attachFile(
                 addOperation(operations, "overwrite", overwriteValues)
                     .put("where", overwriteValues.removeFirst()),
-                overwriteValues);
+                Path.of(overwriteValues.removeFirst()));
         case "--delete" ->
             addOperation(operations, "delete", deleteValues)
                 .put("where", deleteValues.removeFirst());
@@ -116,8 +118,35 @@ public final class CommitCommand extends ClientCommand {
     return operations.addObject().put("op", name).put("table", values.removeFirst());
   }
 
-  private void attachFile(ObjectNode operation, List<String> values) throws IOException {
-    Path file = Path.of(values.removeFirst());
+  /** Adds one operation for a file, or one for each data file of a directory. */
+  private void addLoads(ArrayNode operations, String name, List<String> values) throws IOException {
+    String table = values.removeFirst();
+    Path path = Path.of(values.removeFirst());
+    for (Path file : Files.isDirectory(path) ? listDataFiles(path) : List.of(path)) {
+      attachFile(operations.addObject().put("op", name).put("table", table), file);
+    }
+  }
+
+  private List<Path> listDataFiles(Path directory) throws IOException {
+    // Spark writes an empty file for a task without rows.
+    try (Stream<Path> paths =
+        Files.find(
+            directory,
+            Integer.MAX_VALUE,
+            (file, attributes) ->
+                !attributes.isDirectory()
+                    && InputFiles.isDataFile(directory.relativize(file).toString())
+                    && attributes.size() > 0,
+            FileVisitOption.FOLLOW_LINKS)) {
+      List<Path> files = paths.sorted().toList();
+      if (files.isEmpty()) {
+        throw createUsageError("Directory %s has no data file.".formatted(directory));
+      }
+      return files;
+    }
+  }
+
+  private void attachFile(ObjectNode operation, Path file) throws IOException {
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
       throw createUsageError("%s is not a readable file.".formatted(file));
     }

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 
 /** A {@code multipart/form-data} body that streams its files from disk on each attempt. */
 final class MultipartBody {
-  private static final Pattern UNSAFE_CHARACTER = Pattern.compile("[\"\\\\\\p{Cntrl}]");
+  private static final Pattern UNSAFE_CHARACTER = Pattern.compile("[\"\\\\[^ -~]]");
 
   private final String boundary = UUID.randomUUID().toString();
   private final List<BodyPublisher> segments = new ArrayList<>();

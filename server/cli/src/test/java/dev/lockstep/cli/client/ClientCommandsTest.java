@@ -119,6 +119,19 @@ class ClientCommandsTest {
   }
 
   @Test
+  void commitsPartitionedDirectory(@TempDir Path outputDirectory) throws IOException {
+    runSuccessfully("sql", "CREATE TABLE fleet.stops (id BIGINT, depot VARCHAR)");
+    Path partition = Files.createDirectory(outputDirectory.resolve("depot=\"a\"%2Fb"));
+    Files.writeString(partition.resolve("part-0.json"), "");
+    Files.writeString(partition.resolve("part-1.json"), "{\"id\": 1}");
+    Files.writeString(partition.resolve(".part-1.json.crc"), "crc");
+
+    runSuccessfully("commit", "--append", "fleet.stops", outputDirectory.toString());
+
+    assertThat(queryCsv("SELECT id FROM fleet.stops WHERE depot = '\"a\"/b'")).isEqualTo("id\n1\n");
+  }
+
+  @Test
   void namesTheFileLineAndColumnOfABadValueAndCommitsNothing() throws IOException {
     runSuccessfully("sql", "CREATE TABLE fleet.fuel (liters BIGINT)");
 
