@@ -96,6 +96,31 @@ final class DmlGenerator {
                     choices.drawInt(125_000, 190_000))));
   }
 
+  /**
+   * Inserts one row, and deletes it with a disjunction whose first term is true for it. The bounds
+   * of its file then decide a predicate whose second term may fail.
+   */
+  List<Step> generateInsertAndDelete(Table table) {
+    List<Value> row =
+        table.columns().stream().map(column -> column.type().drawValue(choices, 0)).toList();
+    int index = choices.drawInt(0, row.size() - 1);
+    ExpressionGenerator expressions =
+        new ExpressionGenerator(choices, schema, features.withoutParameters());
+    String delete =
+        "DELETE FROM %s WHERE %s %s %s OR %s"
+            .formatted(
+                table.getQualifiedName(),
+                table.columns().get(index).name(),
+                choices.pickOne("=", "<=", ">="),
+                row.get(index).toLiteral(),
+                expressions.generateFalliblePredicate(table.toRelation().fields()));
+    return List.of(
+        Step.Write.of(
+            Statement.of(
+                "INSERT INTO " + table.getQualifiedName() + " " + formatValues(List.of(row)))),
+        Step.Write.of(expressions.buildStatement(delete)));
+  }
+
   private Step.Write generateDeleteOperation(Table table) {
     ExpressionGenerator expressions =
         new ExpressionGenerator(choices, schema, features.withoutParameters());

@@ -129,7 +129,7 @@ final class ExpressionGenerator {
     return conditions.isEmpty() ? "true" : choices.pickOne(conditions);
   }
 
-  private String generateFalliblePredicate(List<Field> scope) {
+  String generateFalliblePredicate(List<Field> scope) {
     Field guardField = choices.pickOne(scope);
     String guard = generateComparison(guardField.sql(), guardField.family());
     List<Field> candidates =

@@ -47,6 +47,9 @@ public final class HistoryGenerator {
     for (Table table : schema.listTables()) {
       if (table.isLarge()) {
         steps.add(dml.generateBulkInsert(table));
+      } else if (features.falliblePercent() > 0) {
+        steps.addAll(dml.generateInsertAndDelete(table));
+        steps.add(new Step.Read(createContentQuery(table)));
       }
       steps.addAll(choices.generateList(1, 3, () -> dml.generateInsert(table)));
     }

@@ -75,7 +75,8 @@ final class Templates {
     return SPLITTER.splitToList(
         switch (family) {
           case TEXT -> "#::INTEGER";
-          case INTEGER -> "#::TINYINT; # + 1; # * #; abs(#)";
+          // Not # + 1 or a bare cast: DuckDB moves those to the constant side of a comparison.
+          case INTEGER -> "#::TINYINT % 10; # + #; # * #; abs(#)";
           case FLOAT, DECIMAL -> "#::SMALLINT";
           case JSON -> "(# ->> 'a')::INTEGER";
           default -> "";
