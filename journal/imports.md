@@ -22,7 +22,7 @@ Only the chosen ones were built. The sizes are computed, not measured.
 | Parquet page CRCs | Optional, and pyarrow omits them by default. A rewritten file has valid ones. |
 | Checksums of 64 KiB blocks in a second object | One more GET per cold file, and an object for cleanup to track |
 | The same in the manifest entry | 64 KiB of metadata per GiB |
-| **At most 128 checksums in the entry, with blocks of 64 KiB to 4 MiB** | 512 bytes up to 512 MiB, then 1 KiB per GiB. A cold read fetches up to one extra block at each end of a column chunk. The checksums are part of the cache key. |
+| **About 128 checksums in the entry, with blocks of 64 KiB to 4 MiB** | 512 bytes up to 512 MiB, then 1 KiB per GiB. A cold read fetches up to one extra block at each end of a column chunk. The checksums are part of the cache key. |
 
 | Unusual files | Verdict |
 |---|---|
@@ -36,6 +36,9 @@ the values. A large Parquet upload to a keyed table passes the same check before
 because DuckDB does not verify page checksums.
 
 INT96 stays in place, because it is Spark's default and both decoders truncate it.
+
+A file whose maximum leaves out a NaN is converted, because Iceberg readers skip row groups by that
+maximum. Lockstep's encoder and DuckDB write no maximum for such a column chunk.
 
 ## Importing a URI twice
 
