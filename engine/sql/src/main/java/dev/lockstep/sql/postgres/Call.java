@@ -95,6 +95,7 @@ public record Call(Context context, String name, List<Expression> arguments, Cla
   public Expression render(String function, List<Expression> newArguments) {
     StringBuilder sql = new StringBuilder(function).append('(');
     sql.append(clauses.isDistinct() ? "DISTINCT " : "");
+    sql.append(function.equals("count") && newArguments.isEmpty() ? "*" : "");
     sql.append(newArguments.stream().map(Expression::getSql).collect(joining(", ")));
     if (!clauses.orderBy().isEmpty()) {
       sql.append(' ').append(renderOrder(clauses.orderBy()));
@@ -125,7 +126,7 @@ public record Call(Context context, String name, List<Expression> arguments, Cla
     return context.inferType(probe, clauses.window() == null ? sql : sql + " OVER ()");
   }
 
-  private static String renderOrder(List<SortKey> keys) {
+  static String renderOrder(List<SortKey> keys) {
     return keys.stream().map(SortKey::getSql).collect(joining(", ", "ORDER BY ", ""));
   }
 

@@ -1,17 +1,31 @@
 package dev.lockstep.sql.postgres;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.google.common.primitives.Ints;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The state of one translation, and the operations from which rules build expressions. */
 public final class Context {
+  /** The first operand of a recursive table is read twice, so nesting doubles the work. */
+  private static final int MAX_RECURSIVE_TABLE_COUNT = 1_000;
+
   private final Environment environment;
   private final Cache<String, SqlType> probedTypes;
+  private final List<Expression> parameters;
+  private final Map<Integer, SqlType> parameterTypes = new HashMap<>();
+  private List<String> defaultQualifier = List.of();
+  private int recursiveTableCount;
 
-  Context(Environment environment, Cache<String, SqlType> probedTypes) {
+  Context(
+      Environment environment, Cache<String, SqlType> probedTypes, List<Expression> parameters) {
+    this.parameters = parameters;
     this.environment = environment;
     this.probedTypes = probedTypes;
   }
@@ -50,9 +64,36 @@ public final class Context {
    * Returns PostgreSQL's {@code CAST(value AS type)}, which is {@code value} if it has the type.
    */
   public Expression cast(Expression value, SqlType type) {
-    return value.getType().equals(type)
-        ? value
-        : format(type, "CAST(%s AS " + type.engineName() + ")", value);
+    return Casts.castValue(this, value, type);
+  }
+
+  /** Returns PostgreSQL's cast to a numeric without a precision. */
+  public Expression castToNumeric(Expression value) {
+    return Numbers.castToNumeric(this, value);
+  }
+
+  /** Returns the translation of PostgreSQL's binary {@code operator}. */
+  public Expression applyOperator(String operator, Expression left, Expression right) {
+    return Operators.applyBinary(this, operator, left, right);
+  }
+
+  /** Returns the translation of a call of PostgreSQL's function {@code name}. */
+  public Expression callFunction(String name, Expression... arguments) {
+    return Calls.translateCall(new Call(this, name, List.of(arguments), Call.Clauses.NONE));
+  }
+
+  /** Converts {@code values} to their common type, as for the branches of a CASE. */
+  public List<Expression> unifyTypes(List<Expression> values) {
+    SqlType type = Coercions.findCommonType(values);
+    return values.stream().map(value -> Coercions.coerceValue(this, value, type)).toList();
+  }
+
+  /** Returns the fields of {@code value} if it is an interval constant. */
+  public Optional<IntervalValue> findInterval(Expression value) {
+    return value
+        .findConstant()
+        .filter(_ -> value.getKind() == SqlType.Kind.INTERVAL)
+        .map(environment::parseInterval);
   }
 
   /** Gives {@code type} to a literal or a parameter of unknown type. Other values are unchanged. */
@@ -91,7 +132,68 @@ public final class Context {
     return format(SqlType.UNKNOWN, "error(%s)", Expression.ofString(sqlState + ": " + message));
   }
 
+  Expression parseLiteral(String text, SqlType type) {
+    if (type.isDecimal()) {
+      return cast(castToNumeric(Expression.ofString(text)), type);
+    }
+    return type.kind() == SqlType.Kind.TEXT
+        ? Casts.renderConstantCast(Expression.ofString(text), type)
+        : environment.parseLiteral(text, type);
+  }
+
+  Expression getParameter(String token) {
+    Integer number = Ints.tryParse(token.substring(1));
+    if (number == null || number < 1 || number > parameters.size()) {
+      throw new DialectException("42P02", "there is no parameter " + token);
+    }
+    return parameters.get(number - 1);
+  }
+
+  /** Records the first type that the context of an unbound parameter gives it. */
+  void recordParameterType(Expression value, SqlType type) {
+    if (value.getSql().startsWith("$")) {
+      parameterTypes.putIfAbsent(Integer.parseInt(value.getSql().substring(1)), type);
+    }
+  }
+
+  Map<Integer, SqlType> getParameterTypes() {
+    return parameterTypes;
+  }
+
+  /** Resolves unqualified tables in the dataset {@code qualifier}, as the query of a view does. */
+  void setDefaultQualifier(List<String> qualifier) {
+    defaultQualifier = qualifier;
+  }
+
+  Scope.Relation createRelation(List<String> name) {
+    List<String> path =
+        name.size() > 1 ? name : Stream.concat(defaultQualifier.stream(), name.stream()).toList();
+    return new Scope.Relation(
+        name.getLast(), () -> convertColumns(environment.describeRelation(path)));
+  }
+
+  Scope.Relation createTarget(List<String> name) {
+    return new Scope.Relation(
+        name.getLast(), () -> convertColumns(environment.describeTarget(name)));
+  }
+
+  private static List<Expression> convertColumns(List<Column> columns) {
+    return columns.stream()
+        .map(column -> Expression.of("", column.type()).withLabel(column.name()))
+        .toList();
+  }
+
+  void countRecursiveTable() {
+    if (++recursiveTableCount > MAX_RECURSIVE_TABLE_COUNT) {
+      throw new DialectException(
+          "54001", "WITH RECURSIVE is nested too deep or has too many tables");
+    }
+  }
+
   SqlType inferType(TypeProbe probe, String operation) {
+    if (probe.hasOpaqueOperand()) {
+      return SqlType.OPAQUE;
+    }
     String key = probe.renderKey(operation);
     SqlType type = probedTypes.getIfPresent(key);
     if (type == null) {

@@ -10,9 +10,14 @@ public interface Environment {
   /** Returns the columns of the table or view with the qualified {@code name}, or throws. */
   List<Column> describeRelation(List<String> name);
 
+  /** Like {@link #describeRelation}, for a table that the session needs only the right to write. */
+  List<Column> describeTarget(List<String> name);
+
   /** Binds a query in DuckDB's dialect and returns its columns, or throws. */
   List<Column> describeQuery(String sql);
 
   /** Reads {@code text} as PostgreSQL's input for {@code type}, and returns a DuckDB constant. */
-  String renderLiteral(String text, SqlType type);
+  Expression parseLiteral(String text, SqlType type);
+
+  IntervalValue parseInterval(String text);
 }

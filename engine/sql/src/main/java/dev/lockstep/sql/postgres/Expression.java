@@ -1,7 +1,10 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Suppliers;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,37 +13,109 @@ import org.jspecify.annotations.Nullable;
 public final class Expression {
   public static final Expression NULL = of("NULL", SqlType.UNKNOWN);
 
+  /** Rules repeat operands, so the output of a nested expression can grow exponentially. */
+  private static final int MAX_LENGTH = 16 << 20;
+
+  /** The syntactic class of the SQL. */
+  private enum Form {
+    OPERAND,
+    PREDICATE,
+    OPERATION,
+    ROW,
+    NAMED_ARGUMENT
+  }
+
+  /** The name of a result column. A default one, such as a type's name, yields to an outer cast. */
+  private record Label(String name, boolean isDefault) {
+    static final Label NONE = new Label("?column?", true);
+  }
+
   private final String sql;
   private final Supplier<SqlType> type;
   private final @Nullable String constant;
-  private final boolean needsParentheses;
+  private final Form form;
+  private final Label label;
+  private final List<Expression> elements;
+
+  private Expression(String sql, Supplier<SqlType> type, @Nullable String constant, Form form) {
+    this(sql, type, constant, form, Label.NONE, List.of());
+  }
 
   private Expression(
-      String sql, Supplier<SqlType> type, @Nullable String constant, boolean needsParentheses) {
+      String sql,
+      Supplier<SqlType> type,
+      @Nullable String constant,
+      Form form,
+      Label label,
+      List<Expression> elements) {
+    if (constant == null && sql.length() > MAX_LENGTH) {
+      throw new DialectException(
+          "54001",
+          "an expression translates to more than "
+              + MAX_LENGTH
+              + " characters; compute its parts in a subquery");
+    }
     this.sql = sql;
     this.type = type;
     this.constant = constant;
-    this.needsParentheses = needsParentheses;
+    this.form = form;
+    this.label = label;
+    this.elements = elements;
   }
 
   /** {@code sql} must be valid as an operand: a name, a call, a CASE or in parentheses. */
   public static Expression of(String sql, SqlType type) {
-    return new Expression(sql, () -> type, null, false);
+    return new Expression(sql, () -> type, null, Form.OPERAND);
   }
 
   /** Like {@link #of(String, SqlType)}, with a type that is computed at most once. */
   public static Expression of(String sql, Supplier<SqlType> type) {
-    return new Expression(sql, Suppliers.memoize(type::get), null, false);
+    return new Expression(sql, Suppliers.memoize(type::get), null, Form.OPERAND);
   }
 
   /** Returns an expression that gets parentheses where it is an operand. */
   static Expression ofOperation(String sql, Supplier<SqlType> type) {
-    return new Expression(sql, Suppliers.memoize(type::get), null, true);
+    return new Expression(sql, Suppliers.memoize(type::get), null, Form.OPERATION);
+  }
+
+  /** Returns a condition that binds tighter than AND. */
+  static Expression ofPredicate(String sql) {
+    return new Expression(sql, () -> SqlType.BOOLEAN, null, Form.PREDICATE);
+  }
+
+  static Expression ofRow(List<Expression> fields) {
+    return new Expression(
+        "row(" + joinSql(fields) + ")",
+        () -> SqlType.OPAQUE,
+        null,
+        Form.ROW,
+        new Label("row", false),
+        fields);
+  }
+
+  /** Returns {@code name => value}, whose label is the name and whose only element is the value. */
+  static Expression ofNamedArgument(String name, Expression value) {
+    return new Expression(
+        Cursor.quoteName(name) + " := " + value,
+        () -> SqlType.OPAQUE,
+        null,
+        Form.NAMED_ARGUMENT,
+        new Label(name, false),
+        List.of(value));
+  }
+
+  /**
+   * Returns the parameter with the 1-based {@code number} in a statement that is only described.
+   */
+  public static Expression ofUnboundParameter(int number, SqlType type) {
+    Expression parameter = of("$" + number, SqlType.UNKNOWN);
+    return type.equals(SqlType.UNKNOWN) ? parameter : Casts.renderCast(parameter, type);
   }
 
   /** Returns a constant whose value PostgreSQL would read from {@code text}. */
   public static Expression ofConstant(String sql, SqlType type, String text) {
-    return new Expression(sql, () -> type, text, sql.startsWith("-"));
+    return new Expression(
+        sql, () -> type, text, sql.startsWith("-") ? Form.OPERATION : Form.OPERAND);
   }
 
   /** Returns a string literal, whose type is unknown. */
@@ -55,7 +130,7 @@ public final class Expression {
 
   /** Returns DuckDB SQL that is valid as an operand of any operator. */
   public String getSql() {
-    return needsParentheses ? "(" + sql + ")" : sql;
+    return form == Form.OPERATION || form == Form.PREDICATE ? "(" + sql + ")" : sql;
   }
 
   /** Returns the SQL for a position that delimits it, such as a clause. */
@@ -90,17 +165,67 @@ public final class Expression {
   }
 
   public boolean isNull() {
-    return sql.equals("NULL") || (!needsParentheses && sql.startsWith("CAST(NULL AS "));
+    return sql.equals("NULL") || (form == Form.OPERAND && sql.startsWith("CAST(NULL AS "));
   }
 
   /** Returns whether this is a parameter of a statement that is described and not executed. */
   public boolean isUnboundParameter() {
-    return !needsParentheses && (sql.startsWith("$") || sql.startsWith("CAST($"));
+    return form == Form.OPERAND && (sql.startsWith("$") || sql.startsWith("CAST($"));
   }
 
   /** Returns the same SQL as a value of {@code newType}, without a cast. */
   public Expression withType(SqlType newType) {
-    return new Expression(sql, () -> newType, constant, needsParentheses);
+    return new Expression(sql, () -> newType, constant, form, label, elements);
+  }
+
+  /** Returns the SQL as an operand of AND or OR. */
+  String getConjunctSql() {
+    return form == Form.PREDICATE ? sql : getSql();
+  }
+
+  static String joinSql(List<Expression> values) {
+    return values.stream().map(Expression::getBareSql).collect(joining(", "));
+  }
+
+  public boolean isRow() {
+    return form == Form.ROW;
+  }
+
+  public boolean isNamedArgument() {
+    return form == Form.NAMED_ARGUMENT;
+  }
+
+  /** Returns the operands of a row or an array constructor, and none for another expression. */
+  public List<Expression> getElements() {
+    return elements;
+  }
+
+  public Expression withElements(List<Expression> newElements) {
+    return new Expression(sql, type, constant, form, label, newElements);
+  }
+
+  /** Returns the name that PostgreSQL gives to a result column with this expression. */
+  public String getLabel() {
+    return label.name();
+  }
+
+  Expression withLabel(String name) {
+    return new Expression(sql, type, constant, form, new Label(name, false), elements);
+  }
+
+  /** Takes the label of {@code operand}, or {@code name} if that is only a default. */
+  Expression withDefaultLabel(Expression operand, String name) {
+    return new Expression(
+        sql,
+        type,
+        constant,
+        form,
+        operand.label.isDefault() ? new Label(name, true) : operand.label,
+        elements);
+  }
+
+  Expression withoutLabel() {
+    return new Expression(sql, type, constant, form, Label.NONE, elements);
   }
 
   @Override

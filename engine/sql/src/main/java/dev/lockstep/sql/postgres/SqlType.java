@@ -14,6 +14,9 @@ public record SqlType(Kind kind, String engineName) {
   /** The type of a string literal, a NULL or a parameter, until its context gives it one. */
   public static final SqlType UNKNOWN = new SqlType(Kind.UNKNOWN, "VARCHAR");
 
+  /** The type of a value that only DuckDB can bind, such as the parameter of a lambda. */
+  public static final SqlType OPAQUE = new SqlType(Kind.OTHER, "ANY");
+
   public static final SqlType BOOLEAN = new SqlType(Kind.BOOLEAN, "BOOLEAN");
   public static final SqlType SMALLINT = new SqlType(Kind.SMALLINT, "SMALLINT");
   public static final SqlType INTEGER = new SqlType(Kind.INTEGER, "INTEGER");
@@ -92,12 +95,14 @@ public record SqlType(Kind kind, String engineName) {
   }
 
   public SqlType toArrayType() {
-    return new SqlType(Kind.ARRAY, engineName + "[]");
+    return equals(OPAQUE) ? OPAQUE : new SqlType(Kind.ARRAY, engineName + "[]");
   }
 
   /** Returns the type of the elements of this array type. */
   public SqlType getElementType() {
-    return fromEngineName(engineName.substring(0, engineName.lastIndexOf('[')));
+    return kind == Kind.ARRAY
+        ? fromEngineName(engineName.substring(0, engineName.lastIndexOf('[')))
+        : OPAQUE;
   }
 
   public boolean isInteger() {
@@ -122,6 +127,25 @@ public record SqlType(Kind kind, String engineName) {
 
   public boolean isDateOrTimestamp() {
     return kind == Kind.DATE || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+  }
+
+  /** Returns whether DuckDB holds the values in binary floating point. */
+  public boolean isInexact() {
+    return isFloat() || equals(INEXACT_NUMERIC);
+  }
+
+  /** Returns the number of decimal digits that an exact number type can have. */
+  public int getPrecision() {
+    return switch (kind) {
+      case SMALLINT -> 5;
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      default ->
+          isDecimal()
+              ? Integer.parseInt(
+                  engineName.substring(engineName.indexOf('(') + 1, engineName.indexOf(',')))
+              : MAX_PRECISION;
+    };
   }
 
   /** Returns the scale of a DECIMAL, and 0 for any other type. */

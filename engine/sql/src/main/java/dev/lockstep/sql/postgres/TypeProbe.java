@@ -17,6 +17,7 @@ final class TypeProbe {
   private final boolean dependsOnValues;
   private final List<String> columns = new ArrayList<>();
   private final List<String> constants = new ArrayList<>();
+  private boolean hasOpaqueOperand;
 
   TypeProbe(boolean dependsOnValues) {
     this.dependsOnValues = dependsOnValues;
@@ -25,6 +26,7 @@ final class TypeProbe {
   /** Returns the SQL that substitutes for {@code operand} in the operation. */
   String addOperand(Expression operand) {
     SqlType type = operand.getType();
+    hasOpaqueOperand |= type.equals(SqlType.OPAQUE);
     if (operand.findConstant().isPresent()) {
       constants.add(operand.getSql());
       return dependsOnValues ? operand.getSql() : "\0" + (constants.size() - 1) + type + "\0";
@@ -51,5 +53,9 @@ final class TypeProbe {
             match ->
                 Matcher.quoteReplacement(
                     constants.get(Integer.parseInt(requireNonNull(match.group(1))))));
+  }
+
+  boolean hasOpaqueOperand() {
+    return hasOpaqueOperand;
   }
 }

@@ -1,0 +1,119 @@
+package dev.lockstep.sql.postgres;
+
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Translates array constructors, subscripts, casts and operators to DuckDB's lists. */
+final class ArrayOperators {
+  private ArrayOperators() {}
+
+  /** The result keeps the original elements, since a cast of a constructor applies to each. */
+  static Expression createArray(Context context, List<Expression> elements) {
+    List<Expression> values = context.unifyTypes(elements);
+    return Expression.of(
+            "[" + Expression.joinSql(values) + "]", Coercions.findCommonType(values).toArrayType())
+        .withElements(elements);
+  }
+
+  static Expression castArray(Context context, Expression array, SqlType target) {
+    if (target.kind() != Kind.ARRAY || array.getSql().equals("[]")) {
+      return Casts.renderCast(array, target);
+    }
+    SqlType source = array.getType().getElementType();
+    // An array type of PostgreSQL has any number of dimensions.
+    SqlType elementType =
+        source.kind() == Kind.ARRAY && target.getElementType().kind() != Kind.ARRAY
+            ? target
+            : target.getElementType();
+    UnaryOperator<Expression> cast =
+        element ->
+            elementType.equals(SqlType.INEXACT_NUMERIC)
+                ? context.castToNumeric(element)
+                : context.cast(element, elementType);
+    if (!array.getElements().isEmpty()) {
+      return createArray(context, array.getElements().stream().map(cast).toList());
+    }
+    Expression element = cast.apply(Expression.of("array_element", source));
+    return context.format(
+        element.getType().toArrayType(),
+        "list_transform(%s, lambda array_element: %s)",
+        array,
+        element);
+  }
+
+  static Expression selectElement(Context context, Expression value, Expression index) {
+    if (value.getType().isJson()) {
+      return context.callFunction("->", value, index);
+    }
+    return value.getKind() == Kind.ARRAY
+        ? context.format(
+            value.getType().getElementType(), "(%s)[%s]", value, clampIndex(context, index, 0))
+        : context.format("(%s)[%s]", value, index);
+  }
+
+  static Expression selectSlice(
+      Context context, Expression value, Expression lower, Expression upper) {
+    if (value.getKind() != Kind.ARRAY) {
+      return context.format("(%s)[%s:%s]", value, lower, upper);
+    }
+    if (value.getType().getElementType().kind() == Kind.ARRAY) {
+      throw DialectException.createUnsupported(
+          "a slice of a multidimensional array", "use list_slice");
+    }
+    return context.format(
+        value.getType(),
+        "list_slice(%s, %s, %s)",
+        value,
+        clampIndex(context, lower, 1),
+        clampIndex(context, upper, 0));
+  }
+
+  /** DuckDB counts a negative index from the end, where PostgreSQL finds no element. */
+  private static Expression clampIndex(Context context, Expression index, int minimum) {
+    Expression value = context.cast(index, SqlType.INTEGER);
+    return value.findNumber().filter(number -> number.signum() > 0).isPresent()
+        ? value
+        : context.format(
+            SqlType.INTEGER,
+            "CASE WHEN %1$s < %2$s THEN %2$s ELSE %1$s END",
+            value,
+            Expression.ofInteger(minimum));
+  }
+
+  static Expression concatenateArrays(Context context, Expression left, Expression right) {
+    List<Expression> arrays =
+        context.unifyTypes(
+            List.of(wrapElement(context, left, right), wrapElement(context, right, left)));
+    return context.format(
+        Coercions.findCommonType(arrays),
+        "CASE WHEN %1$s IS NOT NULL OR %2$s IS NOT NULL THEN list_concat(%1$s, %2$s) END",
+        arrays.getFirst(),
+        arrays.getLast());
+  }
+
+  private static Expression wrapElement(Context context, Expression value, Expression other) {
+    return value.getKind() != Kind.UNKNOWN
+            && countDimensions(value.getType()) < countDimensions(other.getType())
+        ? createArray(context, List.of(value))
+        : value;
+  }
+
+  private static int countDimensions(SqlType type) {
+    return type.kind() == Kind.ARRAY ? 1 + countDimensions(type.getElementType()) : 0;
+  }
+
+  /** In PostgreSQL no array contains a NULL element, whereas DuckDB ignores it. */
+  static Expression testContainment(
+      Context context, String operator, Expression left, Expression right) {
+    List<Expression> arrays =
+        context.unifyTypes(operator.equals("<@") ? List.of(right, left) : List.of(left, right));
+    return context.format(
+        SqlType.BOOLEAN,
+        operator.equals("&&")
+            ? "list_has_any(%s, %s)"
+            : "CASE WHEN %1$s IS NOT NULL THEN list_has_all(%1$s, %2$s) AND list_count(%2$s) = len(%2$s) END",
+        arrays.getFirst(),
+        arrays.getLast());
+  }
+}

@@ -1,0 +1,160 @@
+package dev.lockstep.sql.postgres;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the arguments and clauses of a call, including the keyword forms of standard SQL. */
+final class CallParser {
+  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+
+  private final Cursor cursor;
+  private final Context context;
+  private final Scope scope;
+  private final ExpressionParser expressions;
+
+  CallParser(Cursor cursor, Context context, Scope scope) {
+    this.cursor = cursor;
+    this.context = context;
+    this.scope = scope;
+    this.expressions = new ExpressionParser(cursor, context, scope);
+  }
+
+  /** Translates a call. {@code receiver} has the operand of DuckDB's form {@code x.f()}, if any. */
+  Expression readFunction(String name, List<Expression> receiver) {
+    Call call = readCall(name, receiver);
+    return Calls.translateCall(call).withLabel(name.equals("trim") ? call.name() : name);
+  }
+
+  Call readCall(String name, List<Expression> receiver) {
+    if (!PLAIN_NAME.matcher(name).matches()) {
+      throw new DialectException(
+          "42883", "function %s does not exist".formatted(Cursor.quoteName(name)));
+    }
+    cursor.expect("(");
+    List<Expression> arguments = new ArrayList<>(receiver);
+    String function = receiver.isEmpty() ? readKeywordArguments(name, arguments) : null;
+    if (function != null) {
+      cursor.expect(")");
+      return new Call(context, function, arguments, Call.Clauses.NONE);
+    }
+    boolean isDistinct = !cursor.accept("all") && cursor.accept("distinct");
+    if (cursor.isAt("*", ")") && name.equals("count")) {
+      cursor.skipItem();
+    } else if (!cursor.isAt(")") && !cursor.isAt("order")) {
+      arguments.addAll(cursor.readList(this::readArgument));
+    }
+    return new Call(context, name, arguments, readClauses(isDistinct));
+  }
+
+  private Call.Clauses readClauses(boolean isDistinct) {
+    List<SortKey> order = expressions.readOptionalOrder();
+    String nullTreatment =
+        cursor.copyOptional("ignore", "nulls") + cursor.copyOptional("respect", "nulls");
+    cursor.expect(")");
+    List<SortKey> withinGroup = List.of();
+    if (cursor.accept("within", "group", "(")) {
+      withinGroup = expressions.readOptionalOrder();
+      cursor.expect(")");
+    }
+    Expression filter = null;
+    if (cursor.accept("filter", "(")) {
+      cursor.accept("where");
+      filter = expressions.readCondition();
+      cursor.expect(")");
+    }
+    return new Call.Clauses(
+        isDistinct,
+        order,
+        nullTreatment,
+        withinGroup,
+        filter,
+        cursor.accept("over") ? expressions.readWindow() : null);
+  }
+
+  private Expression readArgument() {
+    if (cursor.accept("lambda")) {
+      List<String> names = cursor.readList(cursor::readName);
+      cursor.expect(":");
+      Scope body = new Scope(scope);
+      body.addRelation(
+          new Scope.Relation(
+              "",
+              () ->
+                  Lists.transform(
+                      names, name -> Expression.of("", SqlType.OPAQUE).withLabel(name))));
+      return Expression.of(
+          "lambda "
+              + String.join(", ", Lists.transform(names, Cursor::quoteName))
+              + ": "
+              + new ExpressionParser(cursor, context, body).readExpression(),
+          SqlType.OPAQUE);
+    }
+    if (cursor.isAt("variadic")) {
+      throw DialectException.createUnsupported("VARIADIC", "list the arguments");
+    }
+    if (cursor.peekToken(0).isIdentifier()
+        && (cursor.peekKeyword(1).equals("=>") || cursor.peekKeyword(1).equals(":"))) {
+      String name = cursor.readName();
+      if (!cursor.accept("=>")) {
+        cursor.expect(":", "=");
+      }
+      return Expression.ofNamedArgument(name, expressions.readExpression());
+    }
+    return expressions.readExpression();
+  }
+
+  /** Reads the arguments of a keyword form and returns its function, or null for another name. */
+  private @Nullable String readKeywordArguments(String name, List<Expression> arguments) {
+    switch (name) {
+      case "extract" -> {
+        arguments.add(Expression.ofString(Ascii.toLowerCase(cursor.readToken().getUnquotedText())));
+        cursor.expect("from");
+        arguments.add(expressions.readExpression());
+      }
+      case "position" -> {
+        arguments.add(expressions.readOperand());
+        cursor.expect("in");
+        arguments.addFirst(expressions.readExpression());
+        return "strpos";
+      }
+      case "substring", "overlay" -> readSubstringArguments(arguments);
+      case "trim" -> {
+        return readTrimArguments(arguments);
+      }
+      default -> {
+        return null;
+      }
+    }
+    return name;
+  }
+
+  private void readSubstringArguments(List<Expression> arguments) {
+    arguments.add(expressions.readOperand());
+    if (cursor.accept("for")) {
+      arguments.add(expressions.readExpression());
+      arguments.add(
+          1, cursor.accept("from") ? expressions.readExpression() : Expression.ofInteger(1));
+    }
+    while (Stream.of(",", "placing", "from", "for", "similar", "escape").anyMatch(cursor::accept)) {
+      arguments.add(expressions.readExpression());
+    }
+  }
+
+  private String readTrimArguments(List<Expression> arguments) {
+    String function =
+        cursor.accept("leading") ? "ltrim" : cursor.accept("trailing") ? "rtrim" : "btrim";
+    cursor.accept("both");
+    if (!cursor.isAt("from")) {
+      arguments.addAll(cursor.readList(expressions::readExpression));
+    }
+    if (cursor.accept("from")) {
+      arguments.addAll(0, cursor.readList(expressions::readExpression));
+    }
+    return function;
+  }
+}

@@ -1,0 +1,187 @@
+package dev.lockstep.sql.postgres;
+
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Optional;
+
+/** PostgreSQL's casts. */
+final class Casts {
+  private static final String ISO_DATE = "\\d{4}-\\d\\d?-\\d\\d?";
+  private static final String ISO_TIME = "\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6}0*)?)?";
+  private static final String ISO_OFFSET = "(Z| UTC|[-+]\\d\\d(:?\\d\\d)?)";
+  private static final String ISO_TIMESTAMP =
+      "-?infinity|" + ISO_DATE + "([ T]" + ISO_TIME + ISO_OFFSET + "?)?";
+
+  private Casts() {}
+
+  static Expression castValue(Context context, Expression value, SqlType target) {
+    SqlType source = value.getType();
+    if (source.equals(target) || target.equals(SqlType.OPAQUE) || target.kind() == Kind.UNKNOWN) {
+      return value;
+    }
+    if (value.isNull()) {
+      return renderCast(Expression.NULL, target);
+    }
+    if (source.kind() == Kind.OTHER || target.kind() == Kind.OTHER) {
+      if (value.isRow() && target.kind() == Kind.TEXT) {
+        throw DialectException.createUnsupported("a row as text", "concatenate its fields");
+      }
+      return renderCast(value, target);
+    }
+    Optional<String> text = value.findConstant();
+    if (text.isPresent()
+        && (source.kind() == Kind.UNKNOWN
+            || source.kind() == Kind.TEXT
+            || (source.isJson() && target.kind() == Kind.JSONB))) {
+      return context.parseLiteral(text.get(), target);
+    }
+    if (source.kind() == Kind.UNKNOWN) {
+      context.recordParameterType(value, target);
+      return renderCast(value, target);
+    }
+    if (target.kind() == Kind.TEXT) {
+      return TextOutput.formatValue(context, value);
+    }
+    if (source.isNumber() && target.isNumber()) {
+      return castNumber(context, value, target);
+    }
+    return switch (source.kind()) {
+      case TEXT -> parseText(context, value, target);
+      case JSON, JSONB ->
+          target.isJson() ? value.withType(target) : castJson(context, value, target);
+      case TIMESTAMPTZ -> context.cast(context.toLocal(value, context.getTimeZone()), target);
+      case DATE, TIMESTAMP ->
+          target.kind() == Kind.TIMESTAMPTZ && !context.isUtc()
+              ? context.toInstant(context.cast(value, SqlType.TIMESTAMP), context.getTimeZone())
+              : renderCast(value, target);
+      case TIME ->
+          target.kind() == Kind.INTERVAL
+              ? context.format(target, "to_microseconds(epoch_us(%s))", value)
+              : renderCast(value, target);
+      case INTERVAL ->
+          target.kind() == Kind.TIME
+              ? context.format(target, "(TIME '00:00:00' + %s)", value)
+              : renderCast(value, target);
+      case ARRAY -> ArrayOperators.castArray(context, value, target);
+      default -> renderCast(value, target);
+    };
+  }
+
+  /** Returns DuckDB's own cast. */
+  static Expression renderCast(Expression value, SqlType target) {
+    return Expression.of("CAST(" + value + " AS " + target.engineName() + ")", target);
+  }
+
+  /** Like {@link #renderCast}, for a constant whose value the cast keeps. */
+  static Expression renderConstantCast(Expression value, SqlType target) {
+    return Expression.ofConstant(
+        renderCast(value, target).getSql(), target, value.findConstant().orElseThrow());
+  }
+
+  private static Expression castNumber(Context context, Expression value, SqlType target) {
+    SqlType source = value.getType();
+    Optional<BigDecimal> number = value.findNumber().filter(_ -> !source.isFloat());
+    if (number.isPresent()) {
+      if (target.kind() == Kind.REAL) {
+        return context.parseLiteral(number.get().toString(), target);
+      }
+      BigDecimal rounded =
+          target.isInexact()
+              ? number.get()
+              : number.get().setScale(target.getScale(), RoundingMode.HALF_UP);
+      return renderConstantCast(
+          target.isInteger()
+              ? Numbers.parseLiteral(rounded.toPlainString())
+              : Expression.ofString(rounded.toPlainString()),
+          target);
+    }
+    if (source.isFloat() && target.kind() == Kind.NUMERIC) {
+      return renderCast(Numbers.formatSignificantDigits(context, value), target);
+    }
+    if (source.equals(SqlType.INEXACT_NUMERIC) && !target.isFloat()) {
+      // A numeric rounds its decimal digits half away from zero, and a DOUBLE half to even.
+      return renderCast(
+          target.isInteger()
+              ? context.format(source, "round(%s)", value)
+              : renderCast(value, SqlType.TEXT),
+          target);
+    }
+    return source.engineName().equals(target.engineName())
+        ? value.withType(target)
+        : renderCast(value, target);
+  }
+
+  private static Expression castJson(Context context, Expression value, SqlType target) {
+    Expression text = renderCast(value, SqlType.TEXT);
+    return renderCast(
+        target.isInteger() ? renderCast(text, SqlType.ofDecimal(SqlType.MAX_PRECISION, 0)) : text,
+        target);
+  }
+
+  /** Casts computed text. A value in a format that DuckDB could read differently is an error. */
+  private static Expression parseText(Context context, Expression value, SqlType target) {
+    String invalid = "22P02: invalid input syntax for type " + target.getDisplayName();
+    String notIso =
+        "0A000: a cast of computed text to "
+            + target.getDisplayName()
+            + " needs ISO 8601 format; use to_date or to_timestamp for others";
+    return switch (target.kind()) {
+      case SMALLINT, INTEGER, BIGINT ->
+          renderCast(checkFormat(context, value, "[-+]?\\d+", invalid), target);
+      case BOOLEAN ->
+          context.format(
+              target,
+              "regexp_matches(%s, '(?i)^\\s*([ty1]|on)')",
+              checkFormat(
+                  context,
+                  value,
+                  "(?i)t|tr|tru|true|y|ye|yes|on|1|f|fa|fal|fals|false|n|no|of|off|0",
+                  invalid));
+      case DATE -> renderCast(checkFormat(context, value, ISO_TIMESTAMP, notIso), target);
+      case TIME -> renderCast(checkFormat(context, value, ISO_TIME, notIso), target);
+      case TIMESTAMP ->
+          renderCast(
+              context.format(
+                  SqlType.TEXT,
+                  "regexp_replace(%s, '(:[\\d.]+)" + ISO_OFFSET + "\\s*$', '\\1')",
+                  checkFormat(context, value, ISO_TIMESTAMP, notIso)),
+              target);
+      case TIMESTAMPTZ -> {
+        Expression checked = checkFormat(context, value, ISO_TIMESTAMP, notIso);
+        yield context.isUtc()
+            ? renderCast(checked, target)
+            : context.format(
+                target,
+                "CASE WHEN regexp_matches(%s, ':[\\d.]+" + ISO_OFFSET + "') THEN %s ELSE %s END",
+                value,
+                renderCast(checked, target),
+                context.cast(renderCast(checked, SqlType.TIMESTAMP), target));
+      }
+      case BYTEA ->
+          context.format(
+              target,
+              "CASE WHEN starts_with(%1$s, '\\x') THEN unhex(substr(%2$s, 3)) ELSE encode(%2$s) END",
+              value,
+              checkFormat(
+                  context,
+                  value,
+                  "\\\\x([[:xdigit:]]{2})*|[^\\\\]*",
+                  "0A000: a cast of computed text with octal escapes to bytea is not supported; use the hex format"));
+      case ARRAY ->
+          throw DialectException.createUnsupported(
+              "a cast of computed text to an array", "use string_to_array");
+      default -> renderCast(value, target);
+    };
+  }
+
+  private static Expression checkFormat(
+      Context context, Expression text, String pattern, String message) {
+    return context.format(
+        SqlType.TEXT,
+        "CASE WHEN NOT regexp_full_match(%1$s, %2$s) THEN error(%3$s) ELSE %1$s END",
+        text,
+        Expression.ofString("\\s*(" + pattern + ")\\s*"),
+        Expression.ofString(message));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.lockstep.sql.postgres;
+
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.util.List;
+
+/** PostgreSQL's implicit and assignment casts. Those that DuckDB applies alike stay implicit. */
+final class Coercions {
+  private Coercions() {}
+
+  /** Returns the type of a CASE, a UNION column or an array that has {@code values}. */
+  static SqlType findCommonType(List<Expression> values) {
+    return values.stream()
+        .map(Expression::getType)
+        .filter(type -> type.kind() != Kind.UNKNOWN)
+        .reduce(Coercions::widenType)
+        .orElse(SqlType.TEXT);
+  }
+
+  private static SqlType widenType(SqlType left, SqlType right) {
+    if (left.equals(right)) {
+      return left;
+    }
+    SqlType wider = left.kind().compareTo(right.kind()) >= 0 ? left : right;
+    if (left.isNumber() && right.isNumber()) {
+      if (wider.kind() != Kind.NUMERIC) {
+        return wider;
+      }
+      if (left.isInexact() || right.isInexact()) {
+        return SqlType.INEXACT_NUMERIC;
+      }
+      int scale = Math.max(left.getScale(), right.getScale());
+      int integerDigits =
+          Math.max(left.getPrecision() - left.getScale(), right.getPrecision() - right.getScale());
+      return left.isDecimal() || right.isDecimal()
+          ? SqlType.ofDecimal(Math.min(SqlType.MAX_PRECISION, integerDigits + scale), scale)
+          : wider;
+    }
+    if (left.kind() == Kind.ARRAY && right.kind() == Kind.ARRAY) {
+      return widenType(left.getElementType(), right.getElementType()).toArrayType();
+    }
+    return (left.isDateOrTimestamp() && right.isDateOrTimestamp())
+            || (left.isJson() && right.isJson())
+        ? wider
+        : SqlType.OPAQUE;
+  }
+
+  /** Gives an untyped literal the type of its context, without that type's scale. */
+  static Expression resolveUnknown(Context context, Expression value, SqlType type) {
+    if (value.getKind() != Kind.UNKNOWN || type.kind() == Kind.OTHER) {
+      return value;
+    }
+    if (type.kind() == Kind.TEXT && value.findConstant().isPresent()) {
+      return value.withType(type);
+    }
+    return type.kind() == Kind.NUMERIC && !value.isNull()
+        ? context.castToNumeric(value)
+        : context.cast(value, type);
+  }
+
+  /** Converts {@code value} to the result of {@link #findCommonType}. */
+  static Expression coerceValue(Context context, Expression value, SqlType type) {
+    return type.kind() == Kind.TIMESTAMPTZ && !context.isUtc()
+        ? context.cast(value, type)
+        : resolveUnknown(context, value, type);
+  }
+
+  /** Converts {@code value} for a column of {@code type}. */
+  static Expression assignValue(Context context, Expression value, SqlType type) {
+    boolean isSame = value.isNull() || (value.getType().isInteger() && type.isNumber());
+    Expression converted = isSame ? value : context.cast(value, type);
+    boolean isImplicit =
+        converted.getSql().equals(Casts.renderCast(value, type).getSql())
+            && value.getKind() == Kind.UNKNOWN
+            && type.kind() == Kind.TEXT;
+    return isImplicit ? value : converted;
+  }
+}

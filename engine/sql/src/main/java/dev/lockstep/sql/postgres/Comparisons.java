@@ -1,0 +1,189 @@
+package dev.lockstep.sql.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Translates comparisons. A column stays bare wherever possible, so that scans can be pruned. */
+final class Comparisons {
+  private Comparisons() {}
+
+  /** Converts values that are compared with each other. */
+  static List<Expression> coerceOperands(Context context, List<Expression> values) {
+    SqlType type = Coercions.findCommonType(values);
+    if (type.isJson()) {
+      throw DialectException.createUnsupported(
+          "a comparison of JSON values", "compare the text that ->> extracts");
+    }
+    // PostgreSQL compares a real with any other number in double precision.
+    return values.stream()
+        .map(
+            value ->
+                type.kind() == Kind.REAL
+                        && value.getType().isNumber()
+                        && value.getKind() != Kind.REAL
+                    ? context.cast(value, SqlType.DOUBLE)
+                    : Coercions.coerceValue(context, value, type))
+        .toList();
+  }
+
+  static Expression compareValues(
+      Context context, String operator, Expression left, Expression right) {
+    if (left.isRow() && right.isRow()) {
+      return compareRows(context, operator, left.getElements(), right.getElements());
+    }
+    List<Expression> operands = coerceOperands(context, List.of(left, right));
+    return Expression.ofPredicate(operands.getFirst() + " " + operator + " " + operands.getLast());
+  }
+
+  /** DuckDB treats NULL fields as equal values, so rows are compared field by field. */
+  private static Expression compareRows(
+      Context context, String operator, List<Expression> left, List<Expression> right) {
+    if (left.size() != right.size() || left.isEmpty()) {
+      throw new DialectException("42601", "unequal number of entries in row expressions");
+    }
+    if (!Set.of("<", "<=", ">", ">=").contains(operator)) {
+      return joinConditions(
+          operator.equals("=") || operator.contains("NOT") ? "AND" : "OR",
+          IntStream.range(0, left.size())
+              .mapToObj(
+                  index -> compareValues(context, operator, left.get(index), right.get(index)))
+              .toList());
+    }
+    Expression result = compareValues(context, operator, left.getLast(), right.getLast());
+    for (int index = left.size() - 2; index >= 0; index--) {
+      Expression tie =
+          joinConditions(
+              "AND",
+              List.of(compareValues(context, "=", left.get(index), right.get(index)), result));
+      result =
+          joinConditions(
+              "OR",
+              List.of(
+                  compareValues(
+                      context, operator.substring(0, 1), left.get(index), right.get(index)),
+                  tie));
+    }
+    return result;
+  }
+
+  static Expression joinConditions(String keyword, List<Expression> conditions) {
+    return conditions.isEmpty()
+        ? Expression.of(Boolean.toString(keyword.equals("AND")), SqlType.BOOLEAN)
+        : Expression.ofOperation(
+            conditions.stream()
+                .map(Expression::getConjunctSql)
+                .collect(joining(" " + keyword + " ")),
+            () -> SqlType.BOOLEAN);
+  }
+
+  static Expression negateCondition(Expression condition) {
+    return Expression.ofPredicate("NOT " + condition);
+  }
+
+  static Expression testNull(Expression value, String test) {
+    return value.isRow()
+        ? joinConditions(
+            "AND",
+            Lists.transform(value.getElements(), field -> Expression.ofPredicate(field + test)))
+        : Expression.ofPredicate(value + test);
+  }
+
+  static Expression testRange(
+      Context context, Expression value, Expression lower, Expression upper) {
+    List<Expression> first = coerceOperands(context, List.of(value, lower));
+    List<Expression> second = coerceOperands(context, List.of(value, upper));
+    return value.isRow() || !first.getFirst().getSql().equals(second.getFirst().getSql())
+        ? joinConditions(
+            "AND",
+            List.of(
+                compareValues(context, ">=", value, lower),
+                compareValues(context, "<=", value, upper)))
+        : Expression.ofPredicate(
+            first.getFirst() + " BETWEEN " + first.getLast() + " AND " + second.getLast());
+  }
+
+  static Expression testMembership(Context context, Expression value, List<Expression> candidates) {
+    if (value.isRow() || candidates.size() == 1) {
+      return joinConditions(
+          "OR",
+          Lists.transform(candidates, candidate -> compareValues(context, "=", value, candidate)));
+    }
+    List<Expression> values = Stream.concat(Stream.of(value), candidates.stream()).toList();
+    // A list takes the common type, even if that is real.
+    List<Expression> operands =
+        value.getKind() == Kind.REAL ? context.unifyTypes(values) : coerceOperands(context, values);
+    return Expression.ofPredicate(
+        operands.getFirst()
+            + " IN ("
+            + Expression.joinSql(operands.subList(1, operands.size()))
+            + ")");
+  }
+
+  /** {@code operator} is IN, or a comparison with ANY or ALL. */
+  static Expression compareWithQuery(
+      Context context, Expression value, String operator, Query query) {
+    List<Expression> fields = value.isRow() ? value.getElements() : List.of(value);
+    List<Expression> columns = query.listColumns();
+    if (fields.size() != columns.size()) {
+      return Expression.ofPredicate(value + " " + operator + " (" + query.render() + ")");
+    }
+    List<Expression> operands =
+        IntStream.range(0, fields.size())
+            .mapToObj(
+                index ->
+                    coerceOperands(context, List.of(fields.get(index), columns.get(index)))
+                        .getFirst())
+            .toList();
+    String sql =
+        query.render(
+            (index, output) ->
+                coerceOperands(context, List.of(fields.get(index), output)).getLast());
+    return Expression.ofPredicate(
+        "(" + Expression.joinSql(operands) + ") " + operator + " (" + sql + ")");
+  }
+
+  static Expression compareWithArray(
+      Context context, Expression value, String operator, boolean isAll, Expression operand) {
+    SqlType valueType = value.getKind() == Kind.NUMERIC ? SqlType.INEXACT_NUMERIC : value.getType();
+    Expression array = context.resolveUnknown(operand, valueType.toArrayType());
+    List<Expression> elements = array.getElements();
+    if (array.getKind() == Kind.ARRAY && array.getType().getElementType().kind() == Kind.ARRAY) {
+      return compareWithArray(
+          context, value, operator, isAll, context.format("flatten(%s)", array));
+    }
+    if (!elements.isEmpty()) {
+      return operator.equals("=") && !isAll && value.getKind() != Kind.REAL
+          ? testMembership(context, value, elements)
+          : joinConditions(
+              isAll ? "AND" : "OR",
+              Lists.transform(
+                  elements, element -> context.applyOperator(operator, value, element)));
+    }
+    Expression element = Expression.of("unnest(" + array + ")", array.getType().getElementType());
+    if (!Operators.COMPARISONS.contains(operator)) {
+      Expression test =
+          context.applyOperator(operator, value, Expression.of("array_element", element.getType()));
+      return context.format(
+          SqlType.BOOLEAN,
+          "list_reduce(list_transform(%s, lambda array_element: %s), lambda first_test, next_test: first_test "
+              + (isAll ? "AND next_test, true)" : "OR next_test, false)"),
+          array,
+          test);
+    }
+    Expression result =
+        compareWithQuery(
+            context,
+            value,
+            operator + (isAll ? " ALL" : " ANY"),
+            new Query(_ -> "SELECT " + element, () -> List.of(element), false));
+    return array.findConstant().isPresent()
+        ? result
+        : context.format(SqlType.BOOLEAN, "CASE WHEN %s IS NOT NULL THEN %s END", array, result);
+  }
+}

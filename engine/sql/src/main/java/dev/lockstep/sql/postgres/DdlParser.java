@@ -1,0 +1,99 @@
+package dev.lockstep.sql.postgres;
+
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.util.List;
+import java.util.Set;
+
+/** Translates the column types and the queries in DDL. The engine validates the rest. */
+final class DdlParser {
+  private static final Set<String> CONSTRAINT_KEYWORDS =
+      Set.of("primary", "constraint", "unique", "check", "foreign", "like");
+
+  private final Cursor cursor;
+  private final Context context;
+
+  DdlParser(Cursor cursor, Context context) {
+    this.cursor = cursor;
+    this.context = context;
+  }
+
+  String readStatement() {
+    int start = cursor.getPosition();
+    boolean isCreate = cursor.readName().equals("create");
+    cursor.accept("or", "replace");
+    if (!cursor.accept("table") && !cursor.accept("view")) {
+      return cursor.copyFrom(start) + cursor.copyUntil(Set.of());
+    }
+    if (!cursor.accept("if", "not", "exists")) {
+      cursor.accept("if", "exists");
+    }
+    boolean isView = cursor.copyFrom(start).contains("view");
+    List<String> name = cursor.readQualifiedName();
+    String header = cursor.copyFrom(start);
+    if (!isCreate) {
+      return header + String.join(",", cursor.readList(this::readAlteration));
+    }
+    if (isView) {
+      context.setDefaultQualifier(name.subList(0, name.size() - 1));
+    }
+    String columns =
+        cursor.accept("(")
+            ? " (" + String.join(",", cursor.readListUntil(")", this::readColumn)).strip() + ")"
+            : "";
+    String options = cursor.copyUntil(Set.of("as"));
+    String query =
+        cursor.accept("as")
+            ? " AS " + new QueryParser(cursor, context).readQuery(new Scope(null)).render()
+            : "";
+    return header + columns + options + query + cursor.copyUntil(Set.of());
+  }
+
+  private String readAlteration() {
+    int start = cursor.getPosition();
+    if (cursor.accept("add")) {
+      cursor.accept("column");
+      cursor.accept("if", "not", "exists");
+      return cursor.copyFrom(start) + readColumn();
+    }
+    if (cursor.accept("alter") || (!cursor.isAt("rename", "to") && cursor.accept("rename"))) {
+      cursor.accept("column");
+      cursor.readName();
+      if (cursor.accept("type") || cursor.accept("set", "data", "type")) {
+        return cursor.copyFrom(start) + readColumnType();
+      }
+      if (cursor.accept("to")) {
+        SessionKeywords.checkColumnName(cursor);
+      }
+    }
+    return cursor.copyFrom(start) + cursor.copyUntil(Set.of(","));
+  }
+
+  private String readColumn() {
+    if (cursor.isAtAny(CONSTRAINT_KEYWORDS)) {
+      return cursor.copyUntil(Set.of(","));
+    }
+    SessionKeywords.checkColumnName(cursor);
+    String name = cursor.copyItem();
+    return cursor.isAt(",") || cursor.isAt(")") ? name : name + readColumnType();
+  }
+
+  /** Reads a type and the constraints after it. */
+  private String readColumnType() {
+    TypeName name = TypeName.read(cursor);
+    SqlType type = name.type();
+    if (type.equals(SqlType.INEXACT_NUMERIC)) {
+      throw DialectException.createUnsupported(
+          "a numeric column without a precision",
+          "write numeric(p,s) with p up to 38, or double precision");
+    }
+    if (type.kind() == Kind.JSONB) {
+      throw DialectException.createUnsupported(
+          "a jsonb column", "use json, which has the operators of jsonb here");
+    }
+    String precision =
+        type.isDateOrTimestamp() && !name.modifiers().isEmpty()
+            ? "(" + name.modifiers().getFirst() + ")"
+            : "";
+    return " " + type.engineName() + precision + cursor.copyUntil(Set.of(","));
+  }
+}

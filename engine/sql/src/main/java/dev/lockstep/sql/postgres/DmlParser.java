@@ -1,0 +1,183 @@
+package dev.lockstep.sql.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Translates INSERT, UPDATE, DELETE and MERGE, with PostgreSQL's assignment casts. */
+final class DmlParser {
+  static final Set<String> KEYWORDS = Set.of("insert", "update", "delete", "merge");
+
+  private final Cursor cursor;
+  private final Context context;
+  private final Scope outerScope;
+  private final Scope scope;
+  private final ExpressionParser expressions;
+  private final QueryParser queries;
+  private final String keyword;
+  private final String header;
+  private final Scope.Relation target;
+
+  /** Reads a statement up to the alias of its target. */
+  DmlParser(Cursor cursor, Context context, Scope outerScope) {
+    this.cursor = cursor;
+    this.context = context;
+    this.outerScope = outerScope;
+    scope = new Scope(outerScope);
+    expressions = new ExpressionParser(cursor, context, scope);
+    queries = new QueryParser(cursor, context);
+    keyword = cursor.readName();
+    String prefix =
+        Ascii.toUpperCase(keyword)
+            + cursor.copyOptional("or", "replace")
+            + cursor.copyOptional("or", "ignore")
+            + cursor.copyOptional("into")
+            + cursor.copyOptional("from");
+    cursor.accept("only");
+    int start = cursor.getPosition();
+    Scope.Relation table = context.createTarget(cursor.readQualifiedName());
+    boolean hasAlias =
+        cursor.accept("as")
+            || (!keyword.equals("insert") && cursor.isAtName() && !cursor.isAt("set"));
+    target = hasAlias ? table.withAlias(cursor.readName(), List.of()) : table;
+    header = prefix + cursor.copyFrom(start);
+    scope.addRelation(target);
+  }
+
+  String readStatement() {
+    String body =
+        switch (keyword) {
+          case "insert" -> readInsertedRows(outerScope) + readConflictClause();
+          case "update" -> readUpdate();
+          case "delete" -> readSources("using") + expressions.readOptionalCondition("where");
+          default -> readMerge();
+        };
+    return header + body + (cursor.isAt("returning") ? cursor.copyUntil(Set.of()) : "");
+  }
+
+  private String readSources(String clause) {
+    return cursor.isAt(clause)
+        ? cursor.copyOptional(clause)
+            + " "
+            + new FromParser(cursor, context, scope).readSources().sql()
+        : "";
+  }
+
+  private String readInsertedRows(Scope sourceScope) {
+    cursor.accept("by", "position");
+    List<String> names = queries.isAtQuery() ? List.of() : cursor.readOptionalNames();
+    String byName = cursor.copyOptional("by", "name");
+    String prefix = Cursor.quoteNames(names) + byName;
+    if (!queries.isAtQuery()) {
+      return prefix + cursor.copyUntil(Set.of("when", "on"));
+    }
+    int start = cursor.getPosition();
+    Query query = cursor.isAt("values") ? queries.readValues(sourceScope) : null;
+    if (query == null
+        || (cursor.isAtAny(QueryParser.CLAUSE_KEYWORDS)
+            && !cursor.isAt("on")
+            && !cursor.isAt("returning"))) {
+      cursor.setPosition(start);
+      query = queries.readQuery(sourceScope);
+    }
+    List<String> columnNames =
+        names.isEmpty()
+            ? Lists.transform(
+                (byName.isEmpty() ? target.columns() : query.outputs()).get(), Expression::getLabel)
+            : names;
+    List<SqlType> types = columnNames.stream().map(this::getColumnType).toList();
+    return prefix
+        + " "
+        + query.render(
+            (index, value) ->
+                index < types.size()
+                    ? Coercions.assignValue(context, value, types.get(index))
+                    : value);
+  }
+
+  /** The engine reports a column that does not exist. */
+  private SqlType getColumnType(String name) {
+    return Scope.findColumn(target.columns().get(), name)
+        .map(Expression::getType)
+        .orElse(SqlType.OPAQUE);
+  }
+
+  private String readConflictClause() {
+    if (!cursor.isAt("on", "conflict")) {
+      return "";
+    }
+    scope.addRelation(target.withAlias("excluded", List.of()));
+    return cursor.copyUntil(Set.of("set"))
+        + (cursor.isAt("set")
+            ? readAssignments() + expressions.readOptionalCondition("where")
+            : "");
+  }
+
+  private String readUpdate() {
+    int start = cursor.getPosition();
+    do {
+      cursor.copyUntil(Set.of("from", "distinct", "where", "returning"));
+    } while (cursor.accept("distinct", "from"));
+    int assignmentsEnd = cursor.getPosition();
+    String from = readSources("from");
+    int fromEnd = cursor.getPosition();
+    cursor.setPosition(start);
+    String assignments = readAssignments();
+    if (cursor.getPosition() != assignmentsEnd) {
+      throw cursor.createSyntaxError();
+    }
+    cursor.setPosition(fromEnd);
+    return assignments + from + expressions.readOptionalCondition("where");
+  }
+
+  private String readAssignments() {
+    cursor.expect("set");
+    return " SET "
+        + (cursor.accept("*") ? "*" : String.join(", ", cursor.readList(this::readAssignment)));
+  }
+
+  private String readAssignment() {
+    List<String> names = cursor.isAt("(") ? cursor.readOptionalNames() : List.of(cursor.readName());
+    cursor.expect("=");
+    Expression value = expressions.readAssignedValue();
+    List<Expression> values = value.isRow() ? value.getElements() : List.of(value);
+    if (names.size() != values.size()) {
+      throw DialectException.createUnsupported(
+          "an assignment without one expression for each column", "assign the columns separately");
+    }
+    return IntStream.range(0, names.size())
+        .mapToObj(
+            index ->
+                Cursor.quoteName(names.get(index))
+                    + " = "
+                    + Coercions.assignValue(
+                        context, values.get(index), getColumnType(names.get(index))))
+        .collect(joining(", "));
+  }
+
+  private String readMerge() {
+    cursor.expect("using");
+    Scope sourceScope = new Scope(outerScope);
+    StringBuilder sql =
+        new StringBuilder(" USING ")
+            .append(new FromParser(cursor, context, sourceScope).readSources().sql());
+    scope.addRelations(sourceScope);
+    sql.append(expressions.readOptionalCondition("on")).append(cursor.copyUntil(Set.of("when")));
+    while (cursor.isAt("when")) {
+      sql.append(cursor.copyUntil(Set.of("and", "then")));
+      sql.append(expressions.readOptionalCondition("and")).append(cursor.copyOptional("then"));
+      if (cursor.accept("insert")) {
+        sql.append(" INSERT").append(readInsertedRows(sourceScope));
+      } else if (cursor.isAt("update", "set")) {
+        sql.append(cursor.copyItem()).append(readAssignments());
+      } else {
+        sql.append(cursor.copyUntil(Set.of("when")));
+      }
+    }
+    return sql.toString();
+  }
+}

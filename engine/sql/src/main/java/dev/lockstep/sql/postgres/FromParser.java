@@ -1,0 +1,199 @@
+package dev.lockstep.sql.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Translates a FROM clause, and adds its relations to a scope. */
+final class FromParser {
+  private static final Set<String> JOIN_KEYWORDS =
+      Set.of(
+          "natural",
+          "cross",
+          "inner",
+          "left",
+          "right",
+          "full",
+          "asof",
+          "positional",
+          "semi",
+          "anti",
+          "join");
+  private static final Set<String> ENGINE_TABLE_FUNCTIONS = Set.of("range", "json_tree");
+
+  /** A FROM item or a join, and the columns that a star expands to. */
+  record Source(String sql, Supplier<List<Expression>> columns) {}
+
+  private final Cursor cursor;
+  private final Context context;
+  private final Scope scope;
+
+  FromParser(Cursor cursor, Context context, Scope scope) {
+    this.cursor = cursor;
+    this.context = context;
+    this.scope = scope;
+  }
+
+  Source readSources() {
+    List<Source> sources = cursor.readList(this::readJoins);
+    return new Source(
+        sources.stream().map(Source::sql).collect(joining(", ")),
+        () -> sources.stream().flatMap(source -> source.columns().get().stream()).toList());
+  }
+
+  private Source readJoins() {
+    Source source = cursor.readNested(this::readSource);
+    while (cursor.isAtAny(JOIN_KEYWORDS)) {
+      source = readJoin(source);
+    }
+    return source;
+  }
+
+  private Source readJoin(Source left) {
+    String kind = cursor.copyUntil(Set.of("join"));
+    cursor.expect("join");
+    boolean isNatural = kind.contains("natural");
+    Source right =
+        isNatural || kind.contains("cross") || kind.contains("positional")
+            ? readSource()
+            : cursor.readNested(this::readJoins);
+    List<String> names = cursor.accept("using") ? cursor.readOptionalNames() : List.of();
+    String condition =
+        names.isEmpty()
+            ? new ExpressionParser(cursor, context, scope).readOptionalCondition("on")
+            : " USING" + Cursor.quoteNames(names);
+    String sql = left.sql() + Ascii.toUpperCase(kind) + " JOIN " + right.sql() + condition;
+    if (kind.contains("semi") || kind.contains("anti")) {
+      return new Source(sql, left.columns());
+    }
+    if (isNatural || !names.isEmpty()) {
+      scope.markMergedColumns();
+    }
+    return new Source(
+        sql,
+        () -> {
+          List<Expression> first = left.columns().get();
+          List<Expression> second = right.columns().get();
+          return mergeColumns(
+              first,
+              second,
+              isNatural
+                  ? first.stream()
+                      .map(Expression::getLabel)
+                      .filter(name -> Scope.findColumn(second, name).isPresent())
+                      .toList()
+                  : names);
+        });
+  }
+
+  /** PostgreSQL lists the columns of USING first, whereas DuckDB keeps their positions. */
+  private static List<Expression> mergeColumns(
+      List<Expression> left, List<Expression> right, List<String> names) {
+    List<Expression> columns = new ArrayList<>();
+    for (String name : names) {
+      List<Expression> pair =
+          Stream.of(left, right).flatMap(side -> Scope.findColumn(side, name).stream()).toList();
+      columns.add(
+          Expression.of(Cursor.quoteName(name), () -> Coercions.findCommonType(pair))
+              .withLabel(name));
+    }
+    Stream.concat(left.stream(), right.stream())
+        .filter(
+            column ->
+                names.stream().noneMatch(name -> Ascii.equalsIgnoreCase(name, column.getLabel())))
+        .forEach(columns::add);
+    return columns;
+  }
+
+  /** Reads a table, a function, a subquery or a join in parentheses, with its alias. */
+  Source readSource() {
+    String lateral = cursor.accept("lateral") ? "LATERAL " : "";
+    cursor.accept("only");
+    if (cursor.accept("(")) {
+      QueryParser queries = new QueryParser(cursor, context);
+      if (queries.isAtQuery()) {
+        Query query = queries.readQuery(scope.copyScope());
+        cursor.expect(")");
+        return readAlias(
+            lateral + "(" + query.render() + ")",
+            new Scope.Relation("unnamed_subquery", query::listColumns));
+      }
+      Source join = readJoins();
+      cursor.expect(")");
+      String sql = "(" + join.sql() + ")";
+      return cursor.isAt("as") || cursor.isAtName()
+          ? readAlias(sql, new Scope.Relation("", join.columns()))
+          : new Source(sql, join.columns());
+    }
+    int start = cursor.getPosition();
+    List<String> path = cursor.readQualifiedName();
+    if (!cursor.isAt("(")) {
+      Optional<Scope.Relation> commonTable =
+          path.size() == 1 ? scope.findCommonTable(path.getFirst()) : Optional.empty();
+      return readAlias(
+          cursor.copyFrom(start).strip(),
+          commonTable.orElseGet(() -> context.createRelation(path)));
+    }
+    cursor.setPosition(start);
+    return readFunction(path.getLast());
+  }
+
+  private Source readFunction(String name) {
+    Call call = new ExpressionParser(cursor, context, scope.copyScope()).readCall();
+    boolean hasOrdinality = cursor.accept("with", "ordinality");
+    if (ENGINE_TABLE_FUNCTIONS.contains(name)) {
+      Expression list = call.render();
+      Expression column =
+          name.equals("range") && !hasOrdinality
+              ? Expression.of("", () -> list.getType().getElementType()).withLabel(name)
+              : Scope.OPAQUE_COLUMNS;
+      return readAlias(
+          list + (hasOrdinality ? " WITH ORDINALITY" : ""),
+          new Scope.Relation(name, () -> List.of(column)));
+    }
+    // The alias of a function with one column also names that column.
+    int aliasStart = cursor.getPosition();
+    boolean hasAlias = cursor.accept("as") || cursor.isAtName();
+    String columnName = hasAlias ? cursor.readName() : name;
+    cursor.setPosition(aliasStart);
+    Query query = SetFunctions.translateSource(call, columnName, hasOrdinality);
+    return readAlias(
+        "(" + query.render() + ")" + (hasAlias ? "" : " AS " + Cursor.quoteName(name)),
+        new Scope.Relation(name, query::listColumns));
+  }
+
+  private Source readAlias(String source, Scope.Relation original) {
+    String sql = source;
+    Scope.Relation relation = original;
+    if (cursor.accept("as") || cursor.isAtName()) {
+      String alias = cursor.readName();
+      List<String> columnNames = cursor.readOptionalNames();
+      sql += " AS " + Cursor.quoteName(alias) + Cursor.quoteNames(columnNames);
+      relation = original.withAlias(alias, columnNames);
+    }
+    if (cursor.isAt("pivot") || cursor.isAt("unpivot")) {
+      String pivot = sql + cursor.copyUntil(Set.of("(")) + cursor.copyItem();
+      return cursor.readNested(
+          () -> readAlias(pivot, new Scope.Relation("", () -> List.of(Scope.OPAQUE_COLUMNS))));
+    }
+    if (cursor.isAt("tablesample")) {
+      sql +=
+          cursor.copyUntil(
+              ImmutableSet.<String>builder()
+                  .addAll(JOIN_KEYWORDS)
+                  .addAll(QueryParser.CLAUSE_KEYWORDS)
+                  .add(",", "using")
+                  .build());
+    }
+    Scope.Relation qualified = relation.qualifyColumns();
+    scope.addRelation(qualified);
+    return new Source(sql, qualified.columns());
+  }
+}

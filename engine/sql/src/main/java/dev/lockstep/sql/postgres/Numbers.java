@@ -1,0 +1,97 @@
+package dev.lockstep.sql.postgres;
+
+import com.google.common.base.CharMatcher;
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.math.BigDecimal;
+import java.util.Optional;
+
+/** Number literals, and PostgreSQL's numeric type in DuckDB's DECIMAL and DOUBLE. */
+final class Numbers {
+  private static final int MAX_LITERAL_LENGTH = 1_000;
+
+  private Numbers() {}
+
+  static Expression parseLiteral(String text) {
+    BigDecimal value = parseDecimal(text.replace("_", ""));
+    boolean isInteger =
+        CharMatcher.anyOf(".eE").matchesNoneOf(text)
+            && value.toBigInteger().bitLength() < Long.SIZE;
+    return isInteger ? Expression.ofInteger(value.longValue()) : createNumeric(value);
+  }
+
+  private static BigDecimal parseDecimal(String text) {
+    try {
+      if (text.length() <= MAX_LITERAL_LENGTH) {
+        return new BigDecimal(text.strip());
+      }
+    } catch (NumberFormatException _) {
+      throw new DialectException(
+          "22P02", "invalid input syntax for type numeric: \"" + text + "\"");
+    }
+    throw createRangeError();
+  }
+
+  private static DialectException createRangeError() {
+    return DialectException.createUnsupported(
+        "a numeric with more than 38 digits",
+        "round it, or write it as a string and cast that to double precision");
+  }
+
+  /** Returns a constant with the smallest DECIMAL type that holds {@code number}. */
+  static Expression createNumeric(BigDecimal number) {
+    BigDecimal value =
+        countDigits(number) > SqlType.MAX_PRECISION ? number.stripTrailingZeros() : number;
+    if (countDigits(value) > SqlType.MAX_PRECISION) {
+      if (Double.isInfinite(value.doubleValue()) || value.doubleValue() == 0) {
+        throw createRangeError();
+      }
+      return Casts.renderConstantCast(
+          Expression.ofString(value.toString()), SqlType.INEXACT_NUMERIC);
+    }
+    String text = value.toPlainString();
+    int scale = Math.max(0, value.scale());
+    // DuckDB counts the zero before the point.
+    int precision = Math.max((int) countDigits(value), scale + 1);
+    return scale > 0 && precision <= SqlType.MAX_PRECISION
+        ? Expression.ofConstant(text, SqlType.ofDecimal(precision, scale), text)
+        : Casts.renderConstantCast(
+            Expression.ofString(text),
+            SqlType.ofDecimal(Math.min(precision, SqlType.MAX_PRECISION), scale));
+  }
+
+  private static long countDigits(BigDecimal value) {
+    return Math.max(0, (long) value.precision() - value.scale()) + Math.max(0, value.scale());
+  }
+
+  /** Returns the cast to a numeric without a precision, which loses no digit. */
+  static Expression castToNumeric(Context context, Expression value) {
+    SqlType type = value.getType();
+    if (type.kind() == Kind.NUMERIC) {
+      return value;
+    }
+    Optional<String> text =
+        value
+            .findConstant()
+            .filter(constant -> !constant.matches("(?i)\\s*([-+]?inf(inity)?|nan)\\s*"));
+    if (text.isPresent()
+        && (type.kind() == Kind.UNKNOWN || type.kind() == Kind.TEXT || type.isInteger())) {
+      return createNumeric(parseDecimal(text.get()));
+    }
+    return context.cast(
+        value,
+        type.isInteger() ? SqlType.ofDecimal(type.getPrecision(), 0) : SqlType.INEXACT_NUMERIC);
+  }
+
+  /** Returns the digits of a float that PostgreSQL keeps when it casts to numeric, as text. */
+  static Expression formatSignificantDigits(Context context, Expression value) {
+    return context.format(
+        SqlType.TEXT,
+        value.getKind() == Kind.REAL ? "printf('%%.6g', %s)" : "printf('%%.15g', %s)",
+        value);
+  }
+
+  /** Removes the binary rounding error of a DOUBLE that holds a numeric, so 0.29 * 100 is 29. */
+  static Expression roundInexact(Context context, Expression value) {
+    return Casts.renderCast(formatSignificantDigits(context, value), SqlType.INEXACT_NUMERIC);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.lockstep.sql.postgres;
+
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.FunctionRules;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Dispatches an operator by its name and the types of its operands. */
+final class Operators {
+  static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+
+  private Operators() {}
+
+  static Expression applyPrefix(Context context, String operator, Expression operand) {
+    Optional<String> literal = operand.findConstant().filter(_ -> operand.findNumber().isPresent());
+    if (operator.equals("-") && literal.isPresent()) {
+      BigDecimal negated = operand.findNumber().orElseThrow().negate();
+      if (operand.getKind() == Kind.NUMERIC) {
+        return negated.equals(BigDecimal.valueOf(Long.MIN_VALUE))
+            ? Expression.ofInteger(Long.MIN_VALUE)
+            : Numbers.createNumeric(negated);
+      }
+      if (literal.get().equals(operand.getBareSql())) {
+        return Numbers.parseLiteral(negated.toPlainString());
+      }
+    }
+    return switch (operator) {
+      case "+" -> operand;
+      case "@" -> context.callFunction("abs", operand);
+      case "|/" -> context.callFunction("sqrt", context.cast(operand, SqlType.DOUBLE));
+      case "||/" -> context.callFunction("cbrt", context.cast(operand, SqlType.DOUBLE));
+      default -> Expression.ofOperation(operator + " " + operand, operand::getType);
+    };
+  }
+
+  static Expression applyBinary(
+      Context context, String operator, Expression left, Expression right) {
+    if (COMPARISONS.contains(operator)) {
+      return Comparisons.compareValues(context, operator, left, right);
+    }
+    if (left.getType().isJson() || (right.getType().isJson() && left.getKind() != Kind.TEXT)) {
+      if (FunctionRules.findRule(operator).isEmpty()) {
+        throw DialectException.createUnsupported(
+            "the JSON operator " + operator,
+            "extract values with -> and ->>, and combine them with json_build_object");
+      }
+      return context.callFunction(operator, left, right);
+    }
+    return switch (operator) {
+      case "+", "-", "*", "/", "%" -> Arithmetic.applyOperator(context, operator, left, right);
+      case "^" -> context.callFunction("power", left, right);
+      case "&", "|", "#", "<<", ">>" -> applyBitwise(context, operator, left, right);
+      case "||" -> concatenateValues(context, left, right);
+      case "~~", "~~*" ->
+          Patterns.matchLike(
+              context,
+              operator.equals("~~") ? "LIKE" : "ILIKE",
+              left,
+              right,
+              Patterns.DEFAULT_ESCAPE);
+      case "!~~", "!~~*", "!~", "!~*" ->
+          Comparisons.negateCondition(applyBinary(context, operator.substring(1), left, right));
+      case "~" -> context.callFunction("regexp_like", left, right);
+      case "~*" -> context.callFunction("regexp_like", left, right, Expression.ofString("i"));
+      case "overlaps" ->
+          throw DialectException.createUnsupported(
+              "OVERLAPS", "write start1 < end2 AND start2 < end1");
+      default -> {
+        if (Set.of("@>", "<@", "&&").contains(operator)
+            && (left.getKind() == Kind.ARRAY || right.getKind() == Kind.ARRAY)) {
+          yield ArrayOperators.testContainment(context, operator, left, right);
+        }
+        yield FunctionRules.findRule(operator).isPresent()
+            ? context.callFunction(operator, left, right)
+            : renderOperator(context, operator, left, right);
+      }
+    };
+  }
+
+  /** Returns DuckDB's own operator. */
+  static Expression renderOperator(
+      Context context, String operator, Expression left, Expression right) {
+    return context.format("(%s " + operator.replace("%", "%%") + " %s)", left, right);
+  }
+
+  private static Expression concatenateValues(Context context, Expression left, Expression right) {
+    if (left.getKind() == Kind.ARRAY || right.getKind() == Kind.ARRAY) {
+      return ArrayOperators.concatenateArrays(context, left, right);
+    }
+    if (left.getKind() == Kind.OTHER || right.getKind() == Kind.OTHER) {
+      return renderOperator(context, "||", left, right);
+    }
+    SqlType type =
+        Coercions.findCommonType(List.of(left, right)).equals(SqlType.BYTEA)
+            ? SqlType.BYTEA
+            : SqlType.TEXT;
+    return renderOperator(
+            context,
+            "||",
+            context.cast(Coercions.resolveUnknown(context, left, type), type),
+            context.cast(Coercions.resolveUnknown(context, right, type), type))
+        .withType(type);
+  }
+
+  private static Expression applyBitwise(
+      Context context, String operator, Expression first, Expression second) {
+    Expression left =
+        context.resolveUnknown(
+            first, second.getType().isInteger() ? second.getType() : SqlType.INTEGER);
+    Expression right = context.resolveUnknown(second, left.getType());
+    if (!left.getType().isInteger() || !right.getType().isInteger()) {
+      return renderOperator(context, operator, left, right);
+    }
+    if (operator.length() == 1) {
+      SqlType type = Coercions.findCommonType(List.of(left, right));
+      return context.format(
+          type,
+          operator.equals("#") ? "xor(%s, %s)" : "(%s " + operator + " %s)",
+          context.cast(left, type),
+          context.cast(right, type));
+    }
+    // PostgreSQL masks the shift count and discards the bits that overflow.
+    Expression count =
+        context.format(
+            SqlType.INTEGER, left.getKind() == Kind.BIGINT ? "(%s & 63)" : "(%s & 31)", right);
+    if (operator.equals(">>")) {
+      return Casts.renderCast(renderOperator(context, operator, left, count), left.getType());
+    }
+    int bitCount =
+        left.getKind() == Kind.BIGINT
+            ? Long.SIZE
+            : left.getKind() == Kind.INTEGER ? Integer.SIZE : Short.SIZE;
+    BigDecimal half = BigDecimal.TWO.pow(bitCount - 1);
+    BigDecimal mask = BigDecimal.TWO.pow(bitCount).subtract(BigDecimal.ONE);
+    return Casts.renderCast(
+        context.format(
+            "(((%s * (CAST(1 AS HUGEINT) << %s) + " + half + ") & " + mask + ") - " + half + ")",
+            left,
+            count),
+        left.getType());
+  }
+}

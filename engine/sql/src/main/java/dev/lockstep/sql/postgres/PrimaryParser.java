@@ -1,0 +1,307 @@
+package dev.lockstep.sql.postgres;
+
+import com.google.common.base.Ascii;
+import dev.lockstep.sql.lexer.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Translates an operand: a literal, a name, a constructor or a subquery, with its suffixes. */
+final class PrimaryParser {
+  private static final Pattern INTERVAL_UNIT =
+      Pattern.compile("(year|quarter|month|week|day|hour|minute|(milli|micro)?second|decade)s?");
+
+  private final Cursor cursor;
+  private final Context context;
+  private final Scope scope;
+  private final ExpressionParser expressions;
+
+  PrimaryParser(Cursor cursor, Context context, Scope scope) {
+    this.cursor = cursor;
+    this.context = context;
+    this.scope = scope;
+    this.expressions = new ExpressionParser(cursor, context, scope);
+  }
+
+  Expression readPrimary() {
+    return readSuffixes(readAtom());
+  }
+
+  private Expression readSuffixes(Expression value) {
+    Expression result;
+    if (cursor.accept("::")) {
+      result = TypeName.read(cursor).castValue(context, value);
+    } else if (cursor.accept("[")) {
+      result = readSubscript(value).withLabel(value.getLabel());
+    } else if (cursor.accept(".", "*")) {
+      scope.countExpansion();
+      result = Expression.of(value + ".*", SqlType.OPAQUE);
+    } else if (cursor.accept(".")) {
+      String name = cursor.readName();
+      result =
+          cursor.isAt("(")
+              ? new CallParser(cursor, context, scope).readFunction(name, List.of(value))
+              : selectField(value, name);
+    } else {
+      return value;
+    }
+    return cursor.readNested(() -> readSuffixes(result));
+  }
+
+  private Expression selectField(Expression value, String name) {
+    return context
+        .callFunction(
+            value.getType().isJson() ? "json_extract" : "struct_extract",
+            value,
+            Expression.ofString(name))
+        .withLabel(name);
+  }
+
+  private Expression readAtom() {
+    return switch (cursor.peekToken(0).kind()) {
+      case STRING, OPAQUE_LITERAL -> Expression.ofString(cursor.readToken().getUnquotedText());
+      case NUMBER -> Numbers.parseLiteral(cursor.readToken().text());
+      case PARAMETER -> context.getParameter(cursor.readToken().text());
+      case SYMBOL -> readBracketed();
+      case WORD -> readKeywordForm();
+      case QUOTED_IDENTIFIER -> readReference();
+    };
+  }
+
+  private Expression readBracketed() {
+    if (cursor.isAt("[")) {
+      return readArray();
+    } else if (cursor.isAt("{")) {
+      return readStruct("");
+    } else if (cursor.accept("#")) {
+      return Expression.of("#" + cursor.readToken().text(), SqlType.OPAQUE);
+    } else if (cursor.isAt("*")) {
+      return Expression.of(cursor.copyUntil(Set.of(",")), SqlType.OPAQUE);
+    }
+    cursor.expect("(");
+    if (new QueryParser(cursor, context).isAtQuery()) {
+      Query query = readSubquery();
+      Expression column = query.listColumns().getFirst();
+      return Expression.of("(" + query.render() + ")", column::getType)
+          .withLabel(column.getLabel());
+    }
+    List<Expression> fields = cursor.readList(expressions::readExpression);
+    cursor.expect(")");
+    return fields.size() == 1 ? fields.getFirst() : Expression.ofRow(fields);
+  }
+
+  private Query readSubquery() {
+    Query query = new QueryParser(cursor, context).readQuery(scope);
+    cursor.expect(")");
+    return query;
+  }
+
+  private Expression readKeywordForm() {
+    String keyword = cursor.peekKeyword(0);
+    if (cursor.accept("null")) {
+      return Expression.NULL;
+    } else if (cursor.accept("true") || cursor.accept("false")) {
+      return Expression.ofConstant(keyword, SqlType.BOOLEAN, keyword);
+    } else if (cursor.accept("case")) {
+      return readCase();
+    } else if (cursor.accept("cast", "(") || cursor.accept("try_cast", "(")) {
+      Expression value = expressions.readExpression();
+      cursor.expect("as");
+      TypeName name = TypeName.read(cursor);
+      cursor.expect(")");
+      return keyword.equals("cast")
+          ? name.castValue(context, value)
+          : Expression.of(
+                  "TRY_CAST(" + value + " AS " + name.type().engineName() + ")", name.type())
+              .withLabel(value.getLabel());
+    } else if (cursor.accept("exists", "(")) {
+      return Expression.ofPredicate("EXISTS (" + readSubquery().render() + ")").withLabel(keyword);
+    } else if (cursor.accept("array", "(")) {
+      Query query = readSubquery();
+      return Expression.of(
+              "ARRAY(" + query.render() + ")",
+              () -> query.listColumns().getFirst().getType().toArrayType())
+          .withLabel(keyword);
+    } else if (cursor.accept("array")) {
+      return readArray();
+    } else if (cursor.accept("row", "(")) {
+      return Expression.ofRow(cursor.readListUntil(")", expressions::readExpression));
+    } else if (cursor.isAt("map", "{")) {
+      return readStruct(cursor.copyItem());
+    } else if (cursor.isAt("columns", "(")) {
+      scope.countExpansion();
+      return Expression.of(cursor.copyItem() + cursor.copyItem(), SqlType.OPAQUE);
+    } else if (SessionKeywords.NAMES.contains(keyword) && !cursor.peekKeyword(1).equals("(")) {
+      return SessionKeywords.translateKeyword(context, scope, cursor.readName());
+    }
+    return acceptIntervalWithUnit().or(this::acceptTypedLiteral).orElseGet(this::readReference);
+  }
+
+  /** Reads {@code INTERVAL '5' MINUTE}, where DuckDB also allows a number or an expression. */
+  private Optional<Expression> acceptIntervalWithUnit() {
+    int start = cursor.getPosition();
+    if (!cursor.isAt("interval")
+        || (cursor.peekToken(1).kind() == Token.Kind.SYMBOL && !cursor.isAt("interval", "("))
+        || cursor.peekToken(1).isIdentifier()) {
+      return Optional.empty();
+    }
+    cursor.skipItem();
+    cursor.skipItem();
+    String unit = cursor.peekKeyword(0);
+    cursor.setPosition(start);
+    if (!INTERVAL_UNIT.matcher(unit).matches()) {
+      return Optional.empty();
+    }
+    cursor.skipItem();
+    Expression count = readAtom();
+    cursor.skipItem();
+    Optional<String> text = count.findConstant();
+    if (cursor.isAt("to")
+        || text.filter(digits -> !digits.matches("[-+]?\\d+") && !unit.startsWith("second"))
+            .isPresent()) {
+      throw TypeName.createIntervalFieldsError();
+    }
+    return Optional.of(
+        text.map(digits -> context.cast(Expression.ofString(digits + " " + unit), SqlType.INTERVAL))
+            .orElseGet(
+                () -> context.format(SqlType.INTERVAL, "(INTERVAL (%s) " + unit + ")", count))
+            .withDefaultLabel(Expression.NULL, "interval"));
+  }
+
+  private Optional<Expression> acceptTypedLiteral() {
+    Token next = cursor.peekToken(1);
+    boolean precedesString = next.kind() == Token.Kind.STRING;
+    if (next.separator().isEmpty()
+        && ((precedesString && (cursor.isAt("b") || cursor.isAt("x")))
+            || (cursor.isAt("u", "&")
+                && cursor.peekToken(2).separator().isEmpty()
+                && cursor.peekToken(2).text().matches("(?s)['\"].*")))) {
+      throw DialectException.createUnsupported(
+          "a literal with the prefix B, X or U&", "write an integer, a bytea or an E'' string");
+    }
+    if (!TypeName.isAtKnownType(cursor) && !(precedesString && cursor.isAtName())) {
+      return Optional.empty();
+    }
+    int start = cursor.getPosition();
+    if (!next.matches("(")
+        || (cursor.peekToken(2).kind() == Token.Kind.NUMBER
+            && (cursor.peekKeyword(3).equals(")") || cursor.peekKeyword(3).equals(",")))) {
+      TypeName name = TypeName.readScalar(cursor);
+      if (cursor.peekToken(0).kind() == Token.Kind.STRING) {
+        return Optional.of(name.castValue(context, readAtom()));
+      }
+    }
+    cursor.setPosition(start);
+    return Optional.empty();
+  }
+
+  private Expression readReference() {
+    cursor.accept("pg_catalog", ".");
+    if (cursor.peekKeyword(1).equals("(")) {
+      return new CallParser(cursor, context, scope)
+          .readFunction(Ascii.toLowerCase(cursor.readName()), List.of());
+    }
+    if (!cursor.isAtName()) {
+      throw cursor.createSyntaxError();
+    }
+    List<String> path = new ArrayList<>(List.of(cursor.readName()));
+    // What follows a column is a field, and what follows a dataset or a table is part of the name.
+    while (cursor.isAt(".")
+        && cursor.peekToken(1).isIdentifier()
+        && !cursor.peekKeyword(2).equals("(")
+        && isQualifier(path)) {
+      cursor.expect(".");
+      path.add(cursor.readName());
+    }
+    return scope.createReference(path);
+  }
+
+  private boolean isQualifier(List<String> path) {
+    if (path.size() > 1 && scope.findRelation(path.get(path.size() - 2)).isPresent()) {
+      return path.getLast().equals(path.get(path.size() - 2)) && path.size() == 2;
+    }
+    return scope.findRelation(path.getLast()).isPresent()
+        || scope.findValue(path.getFirst()).isEmpty();
+  }
+
+  private Expression readCase() {
+    Expression subject = cursor.isAt("when") ? null : expressions.readExpression();
+    List<Expression> conditions = new ArrayList<>();
+    List<Expression> results = new ArrayList<>();
+    do {
+      cursor.expect("when");
+      conditions.add(
+          subject == null
+              ? expressions.readCondition()
+              : context.applyOperator("=", subject, expressions.readExpression()));
+      cursor.expect("then");
+      results.add(expressions.readExpression());
+    } while (cursor.isAt("when"));
+    Expression fallback = cursor.accept("else") ? expressions.readExpression() : Expression.NULL;
+    cursor.expect("end");
+    results.add(fallback);
+    List<Expression> values = context.unifyTypes(results);
+    StringBuilder sql = new StringBuilder("CASE");
+    for (int index = 0; index < conditions.size(); index++) {
+      sql.append(" WHEN ")
+          .append(conditions.get(index).getBareSql())
+          .append(" THEN ")
+          .append(values.get(index));
+    }
+    return Expression.of(
+            sql + " ELSE " + values.getLast() + " END", Coercions.findCommonType(values))
+        .withDefaultLabel(fallback, "case");
+  }
+
+  private Expression readArray() {
+    int start = cursor.getPosition();
+    cursor.expect("[");
+    cursor.copyUntil(Set.of("for", ","));
+    boolean isComprehension = cursor.isAt("for");
+    cursor.setPosition(start);
+    if (isComprehension) {
+      return Expression.of(cursor.copyItem(), SqlType.OPAQUE);
+    }
+    cursor.expect("[");
+    return ArrayOperators.createArray(
+            context, cursor.readListUntil("]", expressions::readExpression))
+        .withLabel("array");
+  }
+
+  private Expression readStruct(String prefix) {
+    cursor.expect("{");
+    List<Expression> values = new ArrayList<>();
+    List<String> entries =
+        cursor.readListUntil(
+            "}",
+            () -> {
+              String key = cursor.copyUntil(Set.of(":"));
+              cursor.expect(":");
+              values.add(expressions.readExpression());
+              return key.replace("%", "%%") + ": %s";
+            });
+    return context.format(
+        prefix + "{" + String.join(",", entries) + "}", values.toArray(Expression[]::new));
+  }
+
+  private Expression readSubscript(Expression value) {
+    Expression lower = cursor.isAt(":") ? Expression.ofInteger(1) : expressions.readExpression();
+    if (cursor.accept("]")) {
+      return ArrayOperators.selectElement(context, value, lower);
+    }
+    cursor.expect(":");
+    Expression upper =
+        cursor.isAt("]") || cursor.isAt(":")
+            ? Expression.ofInteger(Integer.MAX_VALUE)
+            : expressions.readExpression();
+    Expression slice =
+        cursor.accept(":")
+            ? context.format(
+                "list_slice(%s, %s, %s, %s)", value, lower, upper, expressions.readExpression())
+            : ArrayOperators.selectSlice(context, value, lower, upper);
+    cursor.expect("]");
+    return slice;
+  }
+}

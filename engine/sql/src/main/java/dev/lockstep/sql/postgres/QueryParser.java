@@ -1,0 +1,296 @@
+package dev.lockstep.sql.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import dev.lockstep.sql.lexer.Token;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Translates queries: WITH, set operations, SELECT and VALUES. */
+final class QueryParser {
+  /** The keywords that end a select list or a FROM clause. */
+  static final Set<String> CLAUSE_KEYWORDS =
+      Set.of(
+          "from",
+          "where",
+          "group",
+          "having",
+          "window",
+          "qualify",
+          "order",
+          "limit",
+          "offset",
+          "fetch",
+          "for",
+          "union",
+          "intersect",
+          "except",
+          "into",
+          "on",
+          "returning",
+          "select");
+
+  private static final Set<String> QUERY_KEYWORDS =
+      Set.of("select", "with", "values", "table", "from");
+  private static final Set<String> ENGINE_QUERY_KEYWORDS =
+      Set.of(
+          "pivot",
+          "unpivot",
+          "pivot_wider",
+          "pivot_longer",
+          "describe",
+          "desc",
+          "summarize",
+          "show");
+
+  private final Cursor cursor;
+  private final Context context;
+
+  QueryParser(Cursor cursor, Context context) {
+    this.cursor = cursor;
+    this.context = context;
+  }
+
+  /** Returns whether a query starts here, and not an expression or a join that starts with one. */
+  boolean isAtQuery() {
+    if (!cursor.isAt("(")) {
+      return cursor.isAt("values")
+          ? cursor.isAt("values", "(")
+          : cursor.isAtAny(QUERY_KEYWORDS) || cursor.isAtAny(ENGINE_QUERY_KEYWORDS);
+    }
+    int start = cursor.getPosition();
+    cursor.expect("(");
+    boolean isQuery = cursor.readNested(this::isAtQuery);
+    cursor.setPosition(start);
+    if (isQuery) {
+      cursor.skipItem();
+      isQuery = cursor.isAtEnd() || cursor.isAt(")") || cursor.isAtAny(CLAUSE_KEYWORDS);
+      cursor.setPosition(start);
+    }
+    return isQuery;
+  }
+
+  Query readQuery(Scope outer) {
+    return cursor.readNested(
+        () -> {
+          Scope commonScope = new Scope(outer);
+          String prefix = readCommonTables(commonScope);
+          Scope scope = new Scope(commonScope);
+          Query query = readIntersection(commonScope, scope);
+          while (cursor.isAt("union") || cursor.isAt("except")) {
+            query =
+                combineQueries(
+                    query,
+                    readSetOperator(),
+                    readIntersection(commonScope, new Scope(commonScope)));
+          }
+          return query.addText(prefix, readModifiers(new ExpressionParser(cursor, context, scope)));
+        });
+  }
+
+  /** Reads an optional WITH clause, and adds its tables to {@code scope}. */
+  String readCommonTables(Scope scope) {
+    if (!cursor.accept("with")) {
+      return "";
+    }
+    boolean isRecursive = cursor.accept("recursive");
+    return (isRecursive ? "WITH RECURSIVE " : "WITH ")
+        + String.join(", ", cursor.readList(() -> readCommonTable(scope, isRecursive)))
+        + " ";
+  }
+
+  private String readCommonTable(Scope scope, boolean isRecursive) {
+    String name = cursor.readName();
+    List<String> columnNames = cursor.readOptionalNames();
+    String options = cursor.copyUntil(Set.of("as")) + cursor.copyUntil(Set.of("("));
+    cursor.expect("(");
+    if (cursor.isAtAny(DmlParser.KEYWORDS)) {
+      throw DialectException.createUnsupported(
+          "a write in WITH", "use separate statements in a transaction");
+    }
+    if (isRecursive && !cursor.isAt("with")) {
+      // The first operand of the union gives the types that the recursive one reads.
+      int start = cursor.getPosition();
+      context.countRecursiveTable();
+      Query anchor = readOperand(new Scope(scope));
+      scope.addCommonTable(
+          new Scope.Relation(name, anchor::listColumns).withAlias(name, columnNames));
+      cursor.setPosition(start);
+    }
+    Query query = readQuery(scope);
+    cursor.expect(")");
+    scope.addCommonTable(new Scope.Relation(name, query::listColumns).withAlias(name, columnNames));
+    return Cursor.quoteName(name)
+        + Cursor.quoteNames(columnNames)
+        + options
+        + " ("
+        + query.render()
+        + ")";
+  }
+
+  private Query readIntersection(Scope commonScope, Scope firstScope) {
+    Query query = readOperand(firstScope);
+    while (cursor.isAt("intersect")) {
+      query = combineQueries(query, readSetOperator(), readOperand(new Scope(commonScope)));
+    }
+    return query;
+  }
+
+  private String readSetOperator() {
+    return Ascii.toUpperCase(cursor.copyItem())
+        + cursor.copyOptional("all")
+        + cursor.copyOptional("distinct")
+        + cursor.copyOptional("by", "name")
+        + " ";
+  }
+
+  private Query combineQueries(Query left, String operator, Query right) {
+    List<Expression> first = left.outputs().get();
+    List<Expression> second = right.outputs().get();
+    if (operator.contains("NAME")
+        || first.size() != second.size()
+        || first.contains(Scope.OPAQUE_COLUMNS)
+        || second.contains(Scope.OPAQUE_COLUMNS)) {
+      String sql = left.render() + operator + right.render();
+      return new Query(_ -> sql, () -> List.of(Scope.OPAQUE_COLUMNS), false);
+    }
+    List<Expression> outputs =
+        IntStream.range(0, first.size())
+            .mapToObj(
+                index ->
+                    Expression.of(
+                            "",
+                            Coercions.findCommonType(List.of(first.get(index), second.get(index))))
+                        .withLabel(first.get(index).getLabel()))
+            .toList();
+    Query.Conversion conversion =
+        (index, value) -> Coercions.coerceValue(context, value, outputs.get(index).getType());
+    String sql = left.render(conversion) + operator + right.render(conversion);
+    return new Query(_ -> sql, () -> outputs, false);
+  }
+
+  private Query readOperand(Scope scope) {
+    if (cursor.accept("(")) {
+      Query query = readQuery(scope);
+      cursor.expect(")");
+      scope.addOutputs(query::listColumns);
+      return query.addText("(", ")");
+    }
+    if (cursor.isAt("values")) {
+      Query values = readValues(scope);
+      return values.addText(
+          "SELECT * FROM (",
+          ") AS value_list"
+              + Cursor.quoteNames(Lists.transform(values.outputs().get(), Expression::getLabel)));
+    }
+    if (cursor.accept("table")) {
+      FromParser.Source source = new FromParser(cursor, context, scope).readSources();
+      return new Query(_ -> "SELECT * FROM " + source.sql(), source.columns(), false);
+    }
+    if (cursor.isAtAny(ENGINE_QUERY_KEYWORDS)) {
+      String keyword = cursor.copyItem().strip();
+      String sql =
+          keyword
+              + (!keyword.contains("pivot") && isAtQuery() && !cursor.isAt("table")
+                  ? " " + readQuery(scope).render()
+                  : cursor.copyUntil(Set.of()));
+      return new Query(_ -> sql, () -> List.of(Scope.OPAQUE_COLUMNS), false);
+    }
+    return new SelectParser(cursor, context, scope).readSelect();
+  }
+
+  /** Reads VALUES. Without a conversion, the values of each column get their common type. */
+  Query readValues(Scope scope) {
+    cursor.expect("values");
+    ExpressionParser expressions = new ExpressionParser(cursor, context, scope);
+    List<List<Expression>> rows =
+        cursor.readList(
+            () -> {
+              cursor.expect("(");
+              return cursor.readListUntil(")", expressions::readAssignedValue);
+            });
+    int columnCount = rows.getFirst().size();
+    if (rows.stream().anyMatch(row -> row.size() != columnCount)) {
+      throw new DialectException("42601", "VALUES lists must all be the same length");
+    }
+    List<Expression> outputs =
+        IntStream.range(0, columnCount)
+            .mapToObj(
+                index ->
+                    Expression.of(
+                            "",
+                            () ->
+                                Coercions.findCommonType(
+                                    Lists.transform(rows, row -> row.get(index))))
+                        .withLabel("column" + (index + 1)))
+            .toList();
+    Query.Conversion unification =
+        (index, value) -> Coercions.coerceValue(context, value, outputs.get(index).getType());
+    return new Query(
+        conversion ->
+            renderRows(rows, conversion.equals(Query.Conversion.NONE) ? unification : conversion),
+        () -> outputs,
+        true);
+  }
+
+  private static String renderRows(List<List<Expression>> rows, Query.Conversion conversion) {
+    return rows.stream()
+        .map(
+            row ->
+                IntStream.range(0, row.size())
+                    .mapToObj(index -> conversion.convertValue(index, row.get(index)).getBareSql())
+                    .collect(joining(", ", "(", ")")))
+        .collect(joining(", ", "VALUES ", ""));
+  }
+
+  private String readModifiers(ExpressionParser expressions) {
+    String order = "";
+    if (cursor.isAt("order", "by", "all")) {
+      order = cursor.copyItem() + cursor.copyUntil(CLAUSE_KEYWORDS);
+    } else if (cursor.isAt("order", "by")) {
+      order = " " + Call.renderOrder(expressions.readOptionalOrder());
+    }
+    String limit = "";
+    String offset = "";
+    while (true) {
+      if (limit.isEmpty() && cursor.accept("limit")) {
+        boolean isPercentage =
+            cursor.peekKeyword(1).equals("percent")
+                || (cursor.peekKeyword(1).equals("%")
+                    && cursor.peekToken(2).kind() != Token.Kind.NUMBER);
+        limit =
+            " LIMIT"
+                + (isPercentage || cursor.isAt("all")
+                    ? cursor.copyUntil(CLAUSE_KEYWORDS)
+                    : " " + readRowCount(expressions));
+      } else if (offset.isEmpty() && cursor.accept("offset")) {
+        offset = " OFFSET " + readRowCount(expressions);
+        acceptRowsKeyword();
+      } else if (limit.isEmpty()
+          && (cursor.accept("fetch", "first") || cursor.accept("fetch", "next"))) {
+        limit = " LIMIT " + (acceptRowsKeyword() ? "1" : readRowCount(expressions));
+        acceptRowsKeyword();
+        if (cursor.isAt("with", "ties")) {
+          throw DialectException.createUnsupported("WITH TIES", "filter on rank() instead");
+        }
+        cursor.expect("only");
+      } else if (cursor.isAt("for")) {
+        throw DialectException.createUnsupported(
+            "a locking clause", "omit it, since every transaction is serializable");
+      } else {
+        return order + limit + offset;
+      }
+    }
+  }
+
+  private boolean acceptRowsKeyword() {
+    return cursor.accept("rows") || cursor.accept("row");
+  }
+
+  private String readRowCount(ExpressionParser expressions) {
+    return Coercions.assignValue(context, expressions.readExpression(), SqlType.BIGINT).getSql();
+  }
+}

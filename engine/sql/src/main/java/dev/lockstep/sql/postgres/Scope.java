@@ -1,0 +1,190 @@
+package dev.lockstep.sql.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The relations that one query level can name. It serves only to find types: the output keeps every
+ * name, and DuckDB resolves it.
+ */
+final class Scope {
+  /** Substitutes for the columns of a construct that only DuckDB can expand, such as PIVOT. */
+  static final Expression OPAQUE_COLUMNS = Expression.of("*", SqlType.OPAQUE);
+
+  /** A FROM item. Each of its columns is an expression with a label. */
+  record Relation(String name, Supplier<List<Expression>> columns) {
+    Relation {
+      columns = Suppliers.memoize(columns::get);
+    }
+
+    /** Returns this relation under an alias, which may rename its first columns. */
+    Relation withAlias(String alias, List<String> columnNames) {
+      return new Relation(
+          alias,
+          () -> {
+            List<Expression> renamed = new ArrayList<>(columns.get());
+            for (int index = 0;
+                index < Math.min(columnNames.size(), renamed.size())
+                    && !renamed.get(index).equals(OPAQUE_COLUMNS);
+                index++) {
+              renamed.set(index, renamed.get(index).withLabel(columnNames.get(index)));
+            }
+            return renamed;
+          });
+    }
+
+    /** Returns this relation with the qualified name of each column as its SQL. */
+    Relation qualifyColumns() {
+      return new Relation(
+          name,
+          () ->
+              columns.get().stream()
+                  .map(
+                      column ->
+                          column.equals(OPAQUE_COLUMNS)
+                              ? column
+                              : Expression.of(
+                                      Cursor.quoteName(name)
+                                          + "."
+                                          + Cursor.quoteName(column.getLabel()),
+                                      column::getType)
+                                  .withLabel(column.getLabel()))
+                  .toList());
+    }
+  }
+
+  private final @Nullable Scope parent;
+  private final List<Relation> relations = new ArrayList<>();
+  private final Map<String, Relation> commonTables = new HashMap<>();
+  private final List<Expression> aliases = new ArrayList<>();
+  private Supplier<List<Expression>> outputs = List::of;
+  private int expansionCount;
+  private boolean hasMergedColumns;
+
+  Scope(@Nullable Scope parent) {
+    this.parent = parent;
+  }
+
+  void addRelation(Relation relation) {
+    relations.add(relation);
+  }
+
+  void addRelations(Scope other) {
+    relations.addAll(other.relations);
+  }
+
+  /** Returns the scope of a lateral FROM item, which sees only the items before it. */
+  Scope copyScope() {
+    Scope copy = new Scope(parent);
+    copy.addRelations(this);
+    return copy;
+  }
+
+  /** Adds the columns of a query in parentheses, which a following ORDER BY can name. */
+  void addOutputs(Supplier<List<Expression>> columns) {
+    outputs = columns;
+  }
+
+  /** Counts an expression that DuckDB expands to several columns, such as COLUMNS(). */
+  void countExpansion() {
+    expansionCount++;
+  }
+
+  int getExpansionCount() {
+    return expansionCount;
+  }
+
+  /** Records a join with USING or NATURAL. */
+  void markMergedColumns() {
+    hasMergedColumns = true;
+  }
+
+  boolean hasMergedColumns() {
+    return hasMergedColumns;
+  }
+
+  /** Returns a reference to a column. If there is none, only asking for its type fails. */
+  Expression createReference(List<String> path) {
+    String name = path.getLast();
+    Optional<Expression> column =
+        path.size() == 1
+            ? findValue(name)
+            : findRelation(path.get(path.size() - 2))
+                .flatMap(relation -> findColumn(relation.columns().get(), name));
+    return Expression.of(
+            path.stream().map(Cursor::quoteName).collect(joining(".")),
+            () ->
+                column
+                    .orElseThrow(
+                        () ->
+                            new DialectException(
+                                "42703",
+                                "column \"%s\" does not exist".formatted(String.join(".", path))))
+                    .getType())
+        .withLabel(name);
+  }
+
+  void addCommonTable(Relation relation) {
+    commonTables.put(Ascii.toLowerCase(relation.name()), relation);
+  }
+
+  /** Adds an item of the select list, which DuckDB lets later expressions name. */
+  void addAlias(Expression item) {
+    aliases.add(item);
+  }
+
+  Optional<Relation> findCommonTable(String name) {
+    return Optional.ofNullable(commonTables.get(Ascii.toLowerCase(name)))
+        .or(() -> parent == null ? Optional.empty() : parent.findCommonTable(name));
+  }
+
+  Optional<Relation> findRelation(String name) {
+    return relations.stream()
+        .filter(relation -> Ascii.equalsIgnoreCase(relation.name(), name))
+        .findFirst()
+        .or(() -> parent == null ? Optional.empty() : parent.findRelation(name));
+  }
+
+  /** Returns the column of a FROM item that has {@code name}, at this level or an outer one. */
+  Optional<Expression> findInputColumn(String name) {
+    return findLocalColumn(name)
+        .or(() -> parent == null ? Optional.empty() : parent.findInputColumn(name));
+  }
+
+  /** Returns what an unqualified {@code name} refers to: a column, an alias or a whole row. */
+  Optional<Expression> findValue(String name) {
+    return findInputColumn(name)
+        .or(() -> findAlias(name))
+        .or(() -> findRelation(name).map(_ -> OPAQUE_COLUMNS));
+  }
+
+  private Optional<Expression> findAlias(String name) {
+    return findColumn(aliases, name)
+        .or(() -> findColumn(outputs.get(), name))
+        .or(() -> parent == null ? Optional.empty() : parent.findAlias(name));
+  }
+
+  private Optional<Expression> findLocalColumn(String name) {
+    return relations.stream()
+        .flatMap(relation -> findColumn(relation.columns().get(), name).stream())
+        .findFirst();
+  }
+
+  static Optional<Expression> findColumn(List<Expression> columns, String name) {
+    for (Expression column : columns) {
+      if (Ascii.equalsIgnoreCase(column.getLabel(), name)) {
+        return Optional.of(column);
+      }
+    }
+    return Optional.of(OPAQUE_COLUMNS).filter(columns::contains);
+  }
+}

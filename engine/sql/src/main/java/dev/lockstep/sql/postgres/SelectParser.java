@@ -1,0 +1,232 @@
+package dev.lockstep.sql.postgres;
+
+import dev.lockstep.sql.lexer.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Translates one SELECT, without ORDER BY and LIMIT. */
+final class SelectParser {
+  private static final Set<String> STAR_MODIFIERS =
+      Set.of("exclude", "replace", "rename", "like", "ilike", "glob", "similar", "not");
+
+  /** An item of the select list. {@code expansion} has the columns of a star, and is else null. */
+  private record Item(Expression value, @Nullable Supplier<List<Expression>> expansion) {}
+
+  private final Cursor cursor;
+  private final Context context;
+  private final Scope scope;
+  private final ExpressionParser expressions;
+  private Supplier<List<Expression>> inputColumns = () -> List.of(Scope.OPAQUE_COLUMNS);
+
+  SelectParser(Cursor cursor, Context context, Scope scope) {
+    this.cursor = cursor;
+    this.context = context;
+    this.scope = scope;
+    this.expressions = new ExpressionParser(cursor, context, scope);
+  }
+
+  Query readSelect() {
+    String from = readFrom();
+    if (!from.isEmpty() && !cursor.isAt("select")) {
+      String sql = "SELECT *" + from + readClauses();
+      return new Query(_ -> sql, inputColumns, false);
+    }
+    cursor.expect("select");
+    int listStart = cursor.getPosition();
+    skipSelectList();
+    int listEnd = cursor.getPosition();
+    from = from.isEmpty() ? readFrom() : from;
+    int fromEnd = cursor.getPosition();
+    cursor.setPosition(listStart);
+    String prefix = "SELECT" + readQuantifier() + " ";
+    List<Item> items = cursor.readList(this::readItem);
+    if (cursor.getPosition() != listEnd) {
+      throw cursor.createSyntaxError();
+    }
+    cursor.setPosition(fromEnd);
+    String suffix = from + readClauses();
+    return new Query(
+        conversion -> prefix + renderItems(items, conversion) + suffix,
+        () ->
+            items.stream()
+                .flatMap(
+                    item ->
+                        item.expansion() == null
+                            ? Stream.of(item.value())
+                            : item.expansion().get().stream())
+                .toList(),
+        false);
+  }
+
+  private void skipSelectList() {
+    cursor.accept("distinct", "on");
+    while (!cursor.isAtEnd()
+        && !cursor.isAt(")")
+        && !cursor.isAtAny(QueryParser.CLAUSE_KEYWORDS)
+        && !cursor.isAt("with", "no")
+        && !cursor.isAt("with", "data")) {
+      // The token after each of these can be a keyword that starts no clause.
+      if (cursor.isAt("as")
+          || cursor.isAt(".")
+          || cursor.isAt("distinct", "from")
+          || cursor.isAt("within", "group")) {
+        cursor.skipItem();
+      }
+      cursor.skipItem();
+    }
+    if (cursor.isAt("into")) {
+      throw DialectException.createUnsupported("SELECT INTO", "write CREATE TABLE AS");
+    }
+  }
+
+  private String readFrom() {
+    if (!cursor.accept("from")) {
+      return "";
+    }
+    FromParser.Source source = new FromParser(cursor, context, scope).readSources();
+    inputColumns = source.columns();
+    return " FROM " + source.sql();
+  }
+
+  private String readQuantifier() {
+    if (cursor.accept("distinct", "on", "(")) {
+      return " DISTINCT ON ("
+          + Expression.joinSql(cursor.readListUntil(")", expressions::readExpression))
+          + ")";
+    }
+    return cursor.accept("all") ? "" : cursor.copyOptional("distinct");
+  }
+
+  private Item readItem() {
+    int distance = 0;
+    while (cursor.peekToken(distance).isIdentifier()
+        && cursor.peekKeyword(distance + 1).equals(".")) {
+      distance += 2;
+    }
+    if (cursor.peekKeyword(distance).equals("*")) {
+      return readStar(distance);
+    }
+    String alias = null;
+    if (cursor.isAtName() && cursor.peekKeyword(1).equals(":")) {
+      alias = cursor.readName();
+      cursor.expect(":");
+    }
+    int expansionCount = scope.getExpansionCount();
+    Expression value = expressions.readExpression();
+    if (cursor.accept("as") || cursor.isAtName()) {
+      alias =
+          cursor.peekToken(0).kind() == Token.Kind.STRING
+              ? cursor.readToken().getUnquotedText()
+              : cursor.readName();
+    }
+    if (scope.getExpansionCount() > expansionCount) {
+      return new Item(
+          Expression.of(
+              value + (alias == null ? "" : " AS " + Cursor.quoteName(alias)), SqlType.OPAQUE),
+          () -> List.of(Scope.OPAQUE_COLUMNS));
+    }
+    if (alias != null) {
+      value = value.withLabel(alias);
+      scope.addAlias(value);
+    }
+    return new Item(value, null);
+  }
+
+  private Item readStar(int distance) {
+    int start = cursor.getPosition();
+    Supplier<List<Expression>> opaque = () -> List.of(Scope.OPAQUE_COLUMNS);
+    Supplier<List<Expression>> columns =
+        distance == 0
+            ? inputColumns
+            : scope
+                .findRelation(cursor.peekToken(distance - 2).getUnquotedText())
+                .map(Scope.Relation::columns)
+                .orElse(opaque);
+    cursor.setPosition(start + distance + 1);
+    if (distance == 0
+        && scope.hasMergedColumns()
+        && !cursor.isAtAny(STAR_MODIFIERS)
+        && !columns.get().contains(Scope.OPAQUE_COLUMNS)) {
+      return new Item(Expression.of(Expression.joinSql(columns.get()), SqlType.OPAQUE), columns);
+    }
+    StringBuilder sql = new StringBuilder(cursor.copyFrom(start).strip());
+    while (cursor.isAtAny(STAR_MODIFIERS)) {
+      columns = opaque;
+      if (cursor.accept("replace", "(")) {
+        sql.append(" REPLACE (")
+            .append(renderItems(cursor.readListUntil(")", this::readItem), Query.Conversion.NONE))
+            .append(')');
+      } else {
+        sql.append(cursor.copyOptional("not"))
+            .append(cursor.copyItem())
+            .append(cursor.copyOptional("to"))
+            .append(cursor.copyItem());
+      }
+    }
+    return new Item(Expression.of(sql.toString(), SqlType.OPAQUE), columns);
+  }
+
+  private static String renderItems(List<Item> items, Query.Conversion conversion) {
+    List<String> parts = new ArrayList<>();
+    int index = 0;
+    for (Item item : items) {
+      if (item.expansion() != null) {
+        parts.add(item.value().getSql());
+        index += conversion.equals(Query.Conversion.NONE) ? 0 : item.expansion().get().size();
+        continue;
+      }
+      String sql = conversion.convertValue(index++, item.value()).getSql();
+      String label = Cursor.quoteName(item.value().getLabel());
+      // A column keeps the letter case that it is stored with.
+      parts.add(sql.startsWith("\"") && sql.endsWith(label) ? sql : sql + " AS " + label);
+    }
+    return String.join(", ", parts);
+  }
+
+  private String readClauses() {
+    StringBuilder sql = new StringBuilder(expressions.readOptionalCondition("where"));
+    if (cursor.accept("group", "by")) {
+      sql.append(" GROUP BY ")
+          .append(
+              cursor.accept("all")
+                  ? "ALL"
+                  : String.join(", ", cursor.readList(this::readGroupingElement)));
+    }
+    sql.append(expressions.readOptionalCondition("having"));
+    if (cursor.accept("window")) {
+      sql.append(" WINDOW ").append(String.join(", ", cursor.readList(this::readWindowDefinition)));
+    }
+    sql.append(expressions.readOptionalCondition("qualify"));
+    if (cursor.isAt("using", "sample")) {
+      sql.append(cursor.copyUntil(QueryParser.CLAUSE_KEYWORDS));
+    }
+    return sql.toString();
+  }
+
+  private String readWindowDefinition() {
+    String name = cursor.readName();
+    cursor.expect("as");
+    return Cursor.quoteName(name) + " AS " + expressions.readWindow();
+  }
+
+  private String readGroupingElement() {
+    if (cursor.isAt("grouping", "sets", "(")
+        || cursor.isAt("rollup", "(")
+        || cursor.isAt("cube", "(")
+        || cursor.isAt("(", ")")) {
+      String keywords = cursor.copyUntil(Set.of("("));
+      cursor.expect("(");
+      return keywords
+          + "("
+          + String.join(
+              ", ", cursor.readListUntil(")", () -> cursor.readNested(this::readGroupingElement)))
+          + ")";
+    }
+    Expression key = expressions.readExpression();
+    return key.isRow() ? "(" + Expression.joinSql(key.getElements()) + ")" : key.getSql();
+  }
+}

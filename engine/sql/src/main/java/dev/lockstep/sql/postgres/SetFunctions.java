@@ -1,0 +1,143 @@
+package dev.lockstep.sql.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** Translates set-returning functions, in FROM and in a select list. */
+final class SetFunctions {
+  private static final String UNNEST = "unnest(";
+
+  /** The elements of DuckDB's function {@code list}, each converted by {@code mapper}. */
+  private record Series(Expression list, UnaryOperator<Expression> mapper) {
+    Expression mapElement(String sql) {
+      return mapper.apply(Expression.of(sql, () -> list.getType().getElementType()));
+    }
+  }
+
+  private SetFunctions() {}
+
+  static Expression translateSeries(Call call) {
+    Series series = createSeries(call);
+    return series.mapElement(UNNEST + series.list() + ")");
+  }
+
+  /** Returns the query that a function in FROM stands for. Any scalar function gives one row. */
+  static Query translateSource(Call call, String columnName, boolean hasOrdinality) {
+    String suffix =
+        hasOrdinality
+            ? " WITH ORDINALITY AS series(series_value, series_index)"
+            : " AS series(series_value)";
+    List<Expression> columns = new ArrayList<>();
+    String from = "";
+    if (call.name().equals("generate_series")) {
+      Series series = createSeries(call);
+      columns.add(series.mapElement("series_value").withLabel(columnName));
+      from = " FROM " + series.list() + suffix;
+    } else if (call.name().equals("unnest") && call.arguments().size() > 1) {
+      call.arguments()
+          .forEach(array -> columns.add(call.render("unnest", array).withLabel("unnest")));
+    } else if (call.name().matches("jsonb?_each(_text)?")) {
+      Context context = call.context();
+      Expression object =
+          context.resolveUnknown(
+              call.getArgument(0), call.name().startsWith("jsonb") ? SqlType.JSONB : SqlType.JSON);
+      Expression key = Expression.of("series_value", SqlType.TEXT);
+      columns.add(key.withLabel("key"));
+      columns.add(
+          context
+              .callFunction(call.name().endsWith("_text") ? "->>" : "->", object, key)
+              .withLabel("value"));
+      from = " FROM " + context.callFunction("json_object_keys", object) + suffix;
+    } else {
+      Expression value = Calls.translateCall(call);
+      String label = call.name().contains("_array_elements") ? "value" : columnName;
+      if (hasOrdinality && value.getSql().startsWith(UNNEST)) {
+        from = " FROM " + value + suffix;
+        value = Expression.of("series_value", value::getType);
+      }
+      columns.add(value.withLabel(label));
+    }
+    if (hasOrdinality) {
+      if (from.isEmpty()) {
+        throw DialectException.createUnsupported(
+            "WITH ORDINALITY on this call of " + call.name(), "use row_number() OVER ()");
+      }
+      columns.add(Expression.of("series_index", SqlType.BIGINT).withLabel("ordinality"));
+    }
+    String sql =
+        columns.stream()
+            .map(column -> column + " AS " + Cursor.quoteName(column.getLabel()))
+            .collect(joining(", ", "SELECT ", from));
+    return new Query(_ -> sql, () -> columns, false);
+  }
+
+  private static Series createSeries(Call call) {
+    Context context = call.context();
+    if (call.arguments().size() < 2) {
+      return new Series(call.render(), UnaryOperator.identity());
+    }
+    if (call.arguments().stream()
+        .anyMatch(
+            argument ->
+                argument.getType().isDateOrTimestamp() || argument.getKind() == Kind.INTERVAL)) {
+      return createTimeSeries(call);
+    }
+    SqlType commonType = Coercions.findCommonType(call.arguments());
+    SqlType type =
+        commonType.kind() == Kind.TEXT || commonType.kind() == Kind.SMALLINT
+            ? SqlType.INTEGER
+            : commonType;
+    List<Expression> arguments =
+        call.arguments().stream()
+            .map(argument -> Coercions.coerceValue(context, argument, type))
+            .toList();
+    if (type.kind() != Kind.NUMERIC) {
+      return new Series(
+          call.render(call.name(), arguments),
+          element -> type.isInteger() ? context.cast(element, type) : element);
+    }
+    Expression start = arguments.getFirst();
+    Expression step = arguments.size() > 2 ? arguments.get(2) : Expression.ofInteger(1);
+    Expression stepCount =
+        context.applyOperator("/", context.applyOperator("-", arguments.get(1), start), step);
+    return new Series(
+        context.format(
+            SqlType.BIGINT.toArrayType(),
+            "generate_series(0, CAST(floor(%s) AS BIGINT))",
+            stepCount),
+        index -> context.applyOperator("+", start, context.applyOperator("*", index, step)));
+  }
+
+  private static Series createTimeSeries(Call call) {
+    Context context = call.context();
+    SqlType type =
+        Coercions.findCommonType(call.arguments().subList(0, 2)).kind() == Kind.TIMESTAMP
+            ? SqlType.TIMESTAMP
+            : SqlType.TIMESTAMPTZ;
+    Expression start = context.cast(call.getArgument(0), type);
+    Expression stop = context.cast(call.getArgument(1), type);
+    Expression step = context.resolveUnknown(call.getArgument(2), SqlType.INTERVAL);
+    Optional<IntervalValue> interval = context.findInterval(step);
+    if (type.kind() == Kind.TIMESTAMP
+        || context.isUtc()
+        || step.isUnboundParameter()
+        || interval.filter(IntervalValue::hasFixedLength).isPresent()) {
+      return new Series(call.render(call.name(), start, stop, step), UnaryOperator.identity());
+    }
+    if (interval.filter(value -> value.microseconds() == 0).isEmpty()) {
+      throw DialectException.createUnsupported(
+          "generate_series outside UTC with a step that is computed, or has both days and hours,",
+          "write a constant step such as '1 day' or '36 hours'");
+    }
+    ZoneId zone = context.getTimeZone();
+    return new Series(
+        call.render(call.name(), context.toLocal(start, zone), context.toLocal(stop, zone), step),
+        local -> context.toInstant(local, zone));
+  }
+}

@@ -1,0 +1,15 @@
+package dev.lockstep.sql.postgres;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * A statement in DuckDB's dialect.
+ *
+ * @param parameterTypes the types that the context gives to unbound parameters, by number
+ * @param outputs the result columns of a query, as expressions that have only a type; empty if the
+ *     statement has none or only DuckDB can list them
+ */
+public record Translation(
+    String sql, Map<Integer, SqlType> parameterTypes, Supplier<List<Expression>> outputs) {}

@@ -1,0 +1,63 @@
+package dev.lockstep.sql.postgres;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Translates statements in one pass over their tokens. Thread-safe.
+ *
+ * <p>It asks DuckDB only for the result type of an operation on given operand types, and caches the
+ * answer. So a statement with known operations needs no call, whatever its literals and tables.
+ */
+public final class Translator {
+  private static final long MAX_CACHED_CHARACTERS = 2 << 20;
+
+  private final Cache<String, SqlType> probedTypes =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .weigher((String key, SqlType _) -> key.length())
+          .build();
+
+  /**
+   * Translates one query, DML or DDL statement.
+   *
+   * @param parameters what substitutes for $1, $2 and so on: constants, or unbound parameters
+   */
+  public Translation translate(String sql, List<Expression> parameters, Environment environment) {
+    Cursor cursor = new Cursor(sql);
+    Context context = new Context(environment, probedTypes, parameters);
+    QueryParser queries = new QueryParser(cursor, context);
+    Scope scope = new Scope(null);
+    StringBuilder output = new StringBuilder();
+    if (cursor.isAt("explain")) {
+      while (!cursor.isAtEnd() && !queries.isAtQuery() && !cursor.isAtAny(DmlParser.KEYWORDS)) {
+        output.append(cursor.copyItem());
+      }
+      output.append(' ');
+    }
+    output.append(queries.readCommonTables(scope));
+    Supplier<List<Expression>> outputs = List::of;
+    if (cursor.isAtAny(DmlParser.KEYWORDS)) {
+      output.append(new DmlParser(cursor, context, scope).readStatement());
+    } else if (cursor.isAt("create") || cursor.isAt("alter")) {
+      output.append(new DdlParser(cursor, context).readStatement());
+    } else if (cursor.isAt("drop") || cursor.isAt("truncate")) {
+      output.append(cursor.copyUntil(Set.of()));
+    } else {
+      Query query = queries.readQuery(scope);
+      output.append(query.render());
+      outputs =
+          () ->
+              query.outputs().get().contains(Scope.OPAQUE_COLUMNS)
+                  ? List.of()
+                  : query.listColumns();
+    }
+    if (!cursor.isAtEnd()) {
+      throw cursor.createSyntaxError();
+    }
+    return new Translation(output.toString().strip(), context.getParameterTypes(), outputs);
+  }
+}
