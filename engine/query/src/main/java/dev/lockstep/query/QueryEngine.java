@@ -45,6 +45,9 @@ public interface QueryEngine extends AutoCloseable {
   /** Validates an untrusted statement and returns its types without reading any data file. */
   StatementDescription describe(QueryContext context, String sql);
 
+  /** Returns the columns of a table or a view. Only a view's first description calls DuckDB. */
+  List<ResultColumn> describeRelation(QueryContext context, TableName name);
+
   /**
    * Binds an untrusted boolean expression over the columns of {@code table}.
    *

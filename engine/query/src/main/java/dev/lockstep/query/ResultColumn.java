@@ -1,5 +1,8 @@
 package dev.lockstep.query;
 
+import java.util.List;
+import dev.lockstep.format.schema.TableSchema;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.format.schema.ColumnType;
@@ -17,6 +20,10 @@ import java.util.stream.Stream;
  */
 public record ResultColumn(String name, String type) {
   private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\((\\d+), ?(\\d+)\\)");
+
+  public static List<ResultColumn> listColumns(TableSchema schema) {
+    return schema.columns().stream().map(column -> new ResultColumn(column.name(), column.type().toString())).toList();
+  }
 
   /** Returns the type as a column type, or empty if tables cannot store it. */
   public Optional<ColumnType> findColumnType() {

@@ -1,5 +1,8 @@
 package dev.lockstep.transaction;
 
+import java.util.function.Function;
+import dev.lockstep.query.QueryContext;
+
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
 import java.util.ArrayList;
@@ -64,7 +67,7 @@ public sealed interface Operation {
       return new Sql(
           sql,
           new ArrayList<@Nullable Object>(parameters),
-          new SqlOptions(null, false, new Cancellation()));
+          new SqlOptions(null, false, new Cancellation(), null));
     }
   }
 
@@ -73,7 +76,9 @@ public sealed interface Operation {
    *
    * @param defaultDataset resolves unqualified table names
    * @param countsDeletedRows makes DELETE report its row count, for which it must read the table
+   * @param translator for a statement in another dialect, returns it as DuckDB SQL without
+   *     parameters, given the snapshot of an execution; the fingerprint is that of the original
    */
   record SqlOptions(
-      @Nullable String defaultDataset, boolean countsDeletedRows, Cancellation cancellation) {}
+      @Nullable String defaultDataset, boolean countsDeletedRows, Cancellation cancellation, @Nullable Function<QueryContext, String> translator) {}
 }

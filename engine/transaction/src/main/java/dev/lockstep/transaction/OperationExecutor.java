@@ -89,8 +89,7 @@ final class OperationExecutor {
 
   private OptionalLong executeSql(Operation.Sql sql) {
     Operation.SqlOptions options = sql.options();
-    Statement statement =
-        StatementParser.parse(
+    Statement statement = options.translator() != null ? StatementParser.parse(options.translator().apply(workspace.getQueryContext()), List.of(), options.defaultDataset()) : StatementParser.parse(
             sql.sql(),
             sql.parameters().stream().map(SqlLiterals::render).toList(),
             options.defaultDataset());

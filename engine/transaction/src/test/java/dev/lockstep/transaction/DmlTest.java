@@ -218,6 +218,6 @@ class DmlTest extends WarehouseTestBase {
     return new Operation.Sql(
         sql,
         Arrays.asList(parameters),
-        new Operation.SqlOptions("fleet", true, new Cancellation()));
+        new Operation.SqlOptions("fleet", true, new Cancellation(), null));
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres;
 
+import dev.lockstep.postgres.dialect.Dialect;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.PemFiles;
 import dev.lockstep.common.TlsFiles;
@@ -75,11 +77,12 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   private void acceptConnections(NodeServices services) {
+ Dialect dialect = new Dialect(services.engine());
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();
         if (socketPermits.tryAcquire()) {
-          startConnection(new ClientConnection(socket, tls, services, sessions, random));
+          startConnection(new ClientConnection(socket, tls, services, dialect, sessions, random));
         } else {
           socket.close();
         }

@@ -13,7 +13,6 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.postgres.command.CommandParser;
-import dev.lockstep.postgres.command.InlinedParameters;
 import dev.lockstep.postgres.copy.CopyOptions;
 import dev.lockstep.postgres.copy.CopyRows;
 import dev.lockstep.postgres.type.BinaryCodec;
@@ -116,7 +115,7 @@ class FuzzTest extends EndpointTestBase {
               default -> words.add(index, pickElement(vocabulary, random));
             }
           }
-          CommandParser.parse(InlinedParameters.rewriteLiterals(String.join(" ", words)));
+          CommandParser.parse(String.join(" ", words));
         });
   }
 

@@ -79,6 +79,15 @@ public final class StatementBinder {
     return new BoundStatement(renderer, findings.scans, findings.names, findings.deterministic);
   }
 
+  public List<ResultColumn> describeRelation(TableName name) {
+    Table table = canRead(name.dataset()) ? context.snapshot().findTable(name).orElse(null) : null;
+    if (table != null) {
+      return ResultColumn.listColumns(table.getSchema());
+    }
+    BoundStatement query = bind(parse("SELECT * FROM " + name.toSql()), List.of());
+    return compiler.describeView(execution, "(" + query.renderer().render(BoundScan::renderEmpty) + ")");
+  }
+
   private BoundStatement.Renderer bindTemplate(
       StatementParser.Parsed parsed,
       List<String> parameters,

@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.ResultColumn;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -161,6 +163,13 @@ public final class DuckDbQueryEngine implements QueryEngine {
       return run.getStats();
     } finally {
       cursor.closeInBackground();
+    }
+  }
+
+  @Override
+  public List<ResultColumn> describeRelation(QueryContext context, TableName name) {
+    try (Execution execution = components.openExecution(context)) {
+      return components.compiler().createBinder(execution, context).describeRelation(name);
     }
   }
 

@@ -37,8 +37,7 @@ final class Calls {
       case "generate_series" -> SetFunctions.translateSeries(call);
       default ->
           FunctionRules.findRule(call.name())
-              .map(rule -> rule.translate(call))
-              .orElseGet(call::render);
+              .orElse(Call::render).translate(call);
     };
   }
 }

@@ -123,6 +123,15 @@ public final class Expression {
     return ofConstant("'" + text.replace("'", "''") + "'", SqlType.UNKNOWN, text);
   }
 
+  public static Expression ofNumeric(BigDecimal value) {
+    return Numbers.createNumeric(value);
+  }
+
+  /** Returns an array constant whose value PostgreSQL would read from {@code text}. */
+  public static Expression ofArray(List<Expression> elements, String text) {
+    return ofConstant("[" + joinSql(elements) + "]", Coercions.findCommonType(elements).toArrayType(), text).withElements(elements);
+  }
+
   public static Expression ofInteger(long value) {
     String text = Long.toString(value);
     return ofConstant(text, value == (int) value ? SqlType.INTEGER : SqlType.BIGINT, text);

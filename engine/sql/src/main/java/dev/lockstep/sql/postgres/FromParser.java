@@ -139,7 +139,7 @@ final class FromParser {
           path.size() == 1 ? scope.findCommonTable(path.getFirst()) : Optional.empty();
       return readAlias(
           cursor.copyFrom(start).strip(),
-          commonTable.orElseGet(() -> context.createRelation(path)));
+          commonTable.orElse(context.createRelation(path)));
     }
     cursor.setPosition(start);
     return readFunction(path.getLast());

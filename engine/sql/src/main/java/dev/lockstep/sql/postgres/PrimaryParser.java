@@ -136,7 +136,8 @@ final class PrimaryParser {
     } else if (SessionKeywords.NAMES.contains(keyword) && !cursor.peekKeyword(1).equals("(")) {
       return SessionKeywords.translateKeyword(context, scope, cursor.readName());
     }
-    return acceptIntervalWithUnit().or(this::acceptTypedLiteral).orElseGet(this::readReference);
+    Optional<Expression> literal = acceptIntervalWithUnit().or(this::acceptTypedLiteral);
+ return literal.isPresent() ? literal.get() : readReference();
   }
 
   /** Reads {@code INTERVAL '5' MINUTE}, where DuckDB also allows a number or an expression. */
@@ -163,10 +164,8 @@ final class PrimaryParser {
             .isPresent()) {
       throw TypeName.createIntervalFieldsError();
     }
-    return Optional.of(
-        text.map(digits -> context.cast(Expression.ofString(digits + " " + unit), SqlType.INTERVAL))
-            .orElseGet(
-                () -> context.format(SqlType.INTERVAL, "(INTERVAL (%s) " + unit + ")", count))
+    Expression interval = text.isPresent() ? context.cast(Expression.ofString(text.get() + " " + unit), SqlType.INTERVAL) : context.format(SqlType.INTERVAL, "(INTERVAL (%s) " + unit + ")", count);
+ return Optional.of(interval
             .withDefaultLabel(Expression.NULL, "interval"));
   }
 

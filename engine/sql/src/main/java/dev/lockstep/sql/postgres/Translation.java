@@ -12,4 +12,4 @@ import java.util.function.Supplier;
  *     statement has none or only DuckDB can list them
  */
 public record Translation(
-    String sql, Map<Integer, SqlType> parameterTypes, Supplier<List<Expression>> outputs) {}
+    String sql, Map<Integer, SqlType> parameterTypes, List<Expression> outputs) {}

@@ -39,7 +39,7 @@ public final class Translator {
       output.append(' ');
     }
     output.append(queries.readCommonTables(scope));
-    Supplier<List<Expression>> outputs = List::of;
+    List<Expression> outputs = List.of();
     if (cursor.isAtAny(DmlParser.KEYWORDS)) {
       output.append(new DmlParser(cursor, context, scope).readStatement());
     } else if (cursor.isAt("create") || cursor.isAt("alter")) {
@@ -49,9 +49,7 @@ public final class Translator {
     } else {
       Query query = queries.readQuery(scope);
       output.append(query.render());
-      outputs =
-          () ->
-              query.outputs().get().contains(Scope.OPAQUE_COLUMNS)
+      outputs = query.outputs().get().contains(Scope.OPAQUE_COLUMNS)
                   ? List.of()
                   : query.listColumns();
     }

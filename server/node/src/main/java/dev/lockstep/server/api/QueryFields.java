@@ -1,5 +1,7 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.server.query.ExpectedSchemas;
+
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
@@ -39,7 +41,7 @@ final class QueryFields {
 
   QueryRequest toRequest() {
     return new QueryRequest(
-        statements, selector.getSelector(), dataset, timeout, new Cancellation());
+        statements, selector.getSelector(), dataset, timeout, new Cancellation(), ExpectedSchemas.NONE);
   }
 
   Optional<CommitFields> findPending() {

@@ -1,5 +1,9 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.format.schema.TableName;
+import static java.util.stream.Collectors.toMap;
+import dev.lockstep.server.proto.ExpectedSchema;
+
 import com.google.common.base.Strings;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.query.Cancellation;
@@ -30,6 +34,7 @@ final class ForwardedQueries {
               .setSql(statement.sql())
               .setParameters(ValueProtos.encodeValues(statement.parameters())));
     }
+    request.expectedSchemas().fingerprints().forEach((name, fingerprint) -> query.addExpectedSchemas(ExpectedSchema.newBuilder().setDataset(name.dataset()).setName(name.name()).setFingerprint(fingerprint)));
     if (request.defaultDataset() != null) {
       query.setDefaultDataset(request.defaultDataset());
     }
@@ -54,7 +59,7 @@ final class ForwardedQueries {
         decodeSelector(query),
         query.hasDefaultDataset() ? query.getDefaultDataset() : null,
         query.hasTimeoutMillis() ? Duration.ofMillis(query.getTimeoutMillis()) : null,
-        new Cancellation());
+        new Cancellation(), new ExpectedSchemas(query.getExpectedSchemasList().stream().collect(toMap(schema -> new TableName(schema.getDataset(), schema.getName()), ExpectedSchema::getFingerprint))));
   }
 
   private static ForwardedQuery.Builder encodeSelector(

@@ -55,12 +55,14 @@ public final class LocalExecutor {
     long startNanos = clock.getNanos();
     try (var opened = snapshots.openSnapshot(request.selector(), datasets)) {
       Duration snapshotTime = clock.getElapsedSince(startNanos);
+      QueryContext context = request.createContext(principal, opened.snapshot());
+      request.expectedSchemas().checkSnapshot(engine, context);
       // After the snapshot, so that pages waiting for the catalog hold no slot.
       try (var _ = pageQueue.acquireSlot()) {
         writer.startPage(opened.snapshot().getVersion());
         Duration busyTime =
             executeStatements(
-                principal, request, request.createContext(principal, opened.snapshot()), writer);
+                principal, request, context, writer);
         if (!datasets.isEmpty()) {
           membership.recordQueryTime(datasets.getFirst(), busyTime);
         }

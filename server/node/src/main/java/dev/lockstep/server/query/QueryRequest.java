@@ -24,7 +24,7 @@ public record QueryRequest(
     VersionSelector selector,
     @Nullable String defaultDataset,
     @Nullable Duration timeout,
-    Cancellation cancellation) {
+    Cancellation cancellation, ExpectedSchemas expectedSchemas) {
   public QueryRequest {
     statements = List.copyOf(statements);
     Limits.MAX_STATEMENTS.checkValue(statements.size());

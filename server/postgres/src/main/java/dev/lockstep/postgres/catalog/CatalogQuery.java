@@ -16,19 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param objectNames the views and macros of {@code pg_catalog.sql} that it names
  */
 public record CatalogQuery(String sql, Set<String> objectNames) {
-  private static final Pattern MACRO_CALL =
-      Pattern.compile("(?s)^(?:CAST\\()*" + Definitions.MACRO_PREFIX + "(\\w+)\\(.*");
-
   public CatalogQuery {
     objectNames = Set.copyOf(objectNames);
   }
 
-  /**
-   * Creates the objects that the query needs in {@code session}, and runs it. The query is as
-   * untrusted as any other, and can reach those objects only by the names exposed here.
-   */
-  public QueryResult execute(
-      InternalSession session, CatalogEnvironment environment, List<@Nullable Object> parameters) {
+  /** Creates the objects that the query needs in {@code session}, and exposes their names. */
+  public void createObjects(InternalSession session, CatalogEnvironment environment) {
     CatalogTables tables = new CatalogTables(environment);
     String script =
         Definitions.listRequired(objectNames).stream()
@@ -38,11 +31,11 @@ public record CatalogQuery(String sql, Set<String> objectNames) {
       session.execute(script);
     }
     objectNames.forEach(session::exposeRelation);
-    return session.query(session.bindSelect(sql, parameters));
+    
   }
 
   /** Labels an unaliased call of a macro with the name of its function, as PostgreSQL does. */
   public static ResultColumn restoreLabel(ResultColumn column) {
-    return new ResultColumn(MACRO_CALL.matcher(column.name()).replaceFirst("$1"), column.type());
+    return column.name().startsWith(Definitions.MACRO_PREFIX) && Definitions.isDefined(column.name()) ? new ResultColumn(column.name().substring(Definitions.MACRO_PREFIX.length()), column.type()) : column;
   }
 }

@@ -48,10 +48,11 @@ final class CommandRunner {
     this.copyReceiver = new CopyReceiver(services, principal, block, reader, writer);
   }
 
-  /** Runs {@code command} and returns its command tag. */
-  String runCommand(Command command, List<@Nullable Object> parameters, Cancellation cancellation) {
-    return switch (command) {
-      case Command.Write write -> runWrite(write, parameters, cancellation);
+  /** Runs {@code statement} and returns its command tag. */
+  String runCommand(ParsedStatement statement, List<@Nullable Object> parameters, Cancellation cancellation) {
+    Command command = statement.getCommand();
+ return switch (command) {
+      case Command.Write write -> runWrite(write, statement, parameters, cancellation);
       case Command.Copy copy -> {
         block.checkWritable();
         yield "COPY "
@@ -93,13 +94,13 @@ final class CommandRunner {
   }
 
   private String runWrite(
-      Command.Write write, List<@Nullable Object> parameters, Cancellation cancellation) {
+      Command.Write write, ParsedStatement statement, List<@Nullable Object> parameters, Cancellation cancellation) {
     block.checkWritable();
     Operation operation =
         new Operation.Sql(
             write.sql(),
             new ArrayList<>(parameters),
-            new Operation.SqlOptions(settings.getDefaultDataset(), true, cancellation));
+            new Operation.SqlOptions(settings.getDefaultDataset(), true, cancellation, queries.createTranslator(statement, parameters)));
     OptionalLong rowCount =
         block.getState() == TransactionBlock.State.IDLE
             ? commitOperation(operation)

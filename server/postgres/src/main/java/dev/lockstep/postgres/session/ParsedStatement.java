@@ -1,9 +1,14 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.SqlType;
+import dev.lockstep.postgres.dialect.Constants;
+import java.util.stream.IntStream;
+
 import com.google.common.primitives.Ints;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.command.CommandParser;
-import dev.lockstep.postgres.command.InlinedParameters;
+
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextDecoder;
@@ -37,11 +42,11 @@ final class ParsedStatement {
       throw SqlState.SYNTAX_ERROR.createError(
           "cannot insert multiple commands into a prepared statement");
     }
-    sql = statements.isEmpty() ? "" : InlinedParameters.rewriteLiterals(statements.getFirst());
+    sql = statements.isEmpty() ? "" : statements.getFirst();
     int parameterCount =
         Lexer.tokenize(sql).stream().mapToInt(ParsedStatement::getParameterNumber).max().orElse(0);
     parameterOids = Arrays.copyOf(declaredOids, Math.max(parameterCount, declaredOids.length));
-    command = parseWithCasts(TextDecoder::needsCast);
+    command = parseWithCasts();
   }
 
   /** Returns n for the token {@code $n}, and 0 for any other token. */
@@ -57,15 +62,15 @@ final class ParsedStatement {
     return number;
   }
 
-  /** Parses the statement with a cast around each parameter whose type satisfies {@code filter}. */
-  private Command parseWithCasts(Predicate<PostgresType> filter) {
+  /** The casts make the types of string-valued parameters part of a write's fingerprint. */
+ private Command parseWithCasts() {
     StringBuilder typedSql = new StringBuilder();
     int copiedLength = 0;
     for (Token token : parameterOids.length == 0 ? List.<Token>of() : Lexer.tokenize(sql)) {
       int number = getParameterNumber(token);
       PostgresType type =
           number == 0 ? null : PostgresType.findByOid(parameterOids[number - 1]).orElse(null);
-      if (type != null && filter.test(type)) {
+      if (type != null && TextDecoder.needsCast(type)) {
         typedSql
             .append(sql, copiedLength, token.offset())
             .append(" CAST(")
@@ -79,14 +84,30 @@ final class ParsedStatement {
     return CommandParser.parse(typedSql.append(sql, copiedLength, sql.length()).toString());
   }
 
+  String getSql() {
+    return sql;
+  }
+
+  /** Returns the constants that substitute for the parameters in a translation. */
+  List<Expression> bindParameters(List<@Nullable Object> values) {
+    return IntStream.range(0, values.size()).mapToObj(index -> Constants.createConstant(values.get(index), getParameterType(index))).toList();
+  }
+
+  /** Returns the parameters for a translation that only describes the statement. */
+  List<Expression> listUnboundParameters() {
+    return IntStream.range(0, parameterOids.length).mapToObj(index -> Expression.ofUnboundParameter(index + 1, getParameterType(index))).toList();
+  }
+
+  private SqlType getParameterType(int index) {
+    return Constants.getParameterType(PostgresType.findByOid(parameterOids[index]).orElse(PostgresType.TEXT));
+  }
+
   Command getCommand() {
     return command;
   }
 
-  /** Returns the command with the declared types spelled out, since Describe has no values. */
-  Command createTypedCommand() {
-    // A string takes the type that its context needs.
-    return parseWithCasts(type -> type.isArray() || type.scalar().getCategory() != 'S');
+  boolean hasUntypedParameter() {
+    return IntStream.of(parameterOids).anyMatch(oid -> oid == UNSPECIFIED_OID || oid == UNKNOWN_OID);
   }
 
   int getParameterCount() {
@@ -108,7 +129,7 @@ final class ParsedStatement {
                 .getOid();
       }
     }
-    command = parseWithCasts(TextDecoder::needsCast);
+    command = parseWithCasts();
   }
 
   Object decodeParameter(int index, byte[] bytes, boolean isBinary, ZoneId zone) {

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.postgres.dialect.Dialect;
+
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
@@ -49,10 +51,10 @@ final class Portal {
   }
 
   /** Runs a query outside any transaction, and sends its whole result. Returns the row count. */
-  long runRouted(Command.Query query, QueryRunner queries, boolean sendsDescription) {
+  long runRouted(QueryRunner queries, boolean sendsDescription) {
     AtomicLong rowCount = new AtomicLong();
     queries.runRouted(
-        new SqlStatement(query.sql(), new ArrayList<>(parameters)),
+        bindStatement(queries),
         cancellation,
         result ->
             rowCount.set(
@@ -73,7 +75,7 @@ final class Portal {
       throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.createError("the portal has already run");
     }
     hasRun = true;
-    return commands.runCommand(getCommand(), parameters, cancellation);
+    return commands.runCommand(statement, parameters, cancellation);
   }
 
   void close() {
@@ -82,9 +84,11 @@ final class Portal {
     }
   }
 
-  private Rows openRows(Command.WithRows command, QueryRunner queries) {
+  private Dialect.Statement bindStatement(QueryRunner queries) { return queries.createStatement(statement.getSql(), statement.bindParameters(parameters)); }
+
+ private Rows openRows(Command.WithRows command, QueryRunner queries) {
     if (rows == null) {
-      rows = queries.openRows(command, parameters, cancellation);
+      rows = queries.openRows(command, bindStatement(queries), cancellation);
     }
     return rows;
   }

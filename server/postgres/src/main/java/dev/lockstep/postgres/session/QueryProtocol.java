@@ -140,18 +140,14 @@ final class QueryProtocol {
 
   private void describeStatement(ParsedStatement statement) {
     block.checkAllowed(statement.getCommand());
-    if (!(statement.createTypedCommand() instanceof Command.WithRows command)) {
-      sendParameterDescription(statement, List.of());
-      writer.sendEmptyMessage(MessageWriter.NO_DATA);
-      return;
-    }
     Cancellation cancellation = new Cancellation();
     runCancellable(
         cancellation,
         () -> {
           StatementDescription description =
-              queries.describe(command, statement.getParameterCount(), cancellation);
-          sendParameterDescription(statement, description.parameterTypes());
+              queries.describe(statement, cancellation);
+ sendParameterDescription(statement, description.parameterTypes());
+ if (!(statement.getCommand() instanceof Command.WithRows)) { writer.sendEmptyMessage(MessageWriter.NO_DATA); return; }
           RowSender sender =
               new RowSender(writer, description.columns(), Formats.TEXT, queries.getTimeZone());
           sender.sendDescription();
@@ -212,9 +208,9 @@ final class QueryProtocol {
     try {
       return switch (portal.getCommand()) {
         case Command.Empty _ -> () -> writer.sendEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
-        case Command.Query query
+        case Command.Query _
             when block.getState() == TransactionBlock.State.IDLE && maxRowCount == Long.MAX_VALUE ->
-            createCompletion("SELECT " + portal.runRouted(query, queries, sendsDescription));
+            createCompletion("SELECT " + portal.runRouted( queries, sendsDescription));
         case Command.WithRows command -> {
           long rowCount = portal.fetchRows(command, queries, maxRowCount, sendsDescription);
           yield rowCount == maxRowCount

@@ -1,5 +1,15 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.postgres.dialect.Dialect;
+import dev.lockstep.postgres.dialect.Constants;
+import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.Translation;
+import dev.lockstep.server.query.ExpectedSchemas;
+import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
+import java.util.function.Supplier;
+import java.util.Collections;
+import dev.lockstep.commit.retention.VersionSelector;
+
 import com.google.common.collect.Lists;
 import dev.lockstep.postgres.catalog.CatalogEnvironment;
 import dev.lockstep.postgres.catalog.CatalogQuery;
@@ -27,13 +37,15 @@ import org.jspecify.annotations.Nullable;
 /** Runs and describes the commands that return rows, with a session's rights and settings. */
 final class QueryRunner {
   private final NodeServices services;
+ private final Dialect dialect;
   private final Principal principal;
   private final Settings settings;
   private final TransactionBlock block;
 
   QueryRunner(
-      NodeServices services, Principal principal, Settings settings, TransactionBlock block) {
+      NodeServices services, Dialect dialect, Principal principal, Settings settings, TransactionBlock block) {
     this.services = services;
+ this.dialect = dialect;
     this.principal = principal;
     this.settings = settings;
     this.block = block;
@@ -44,44 +56,54 @@ final class QueryRunner {
   }
 
   /** Runs a query outside any transaction, on a node whose caches hold its dataset. */
-  void runRouted(SqlStatement statement, Cancellation cancellation, Consumer<Rows> consumer) {
-    services
-        .queries()
-        .executePage(
-            principal,
-            createRequest(List.of(statement), cancellation),
-            new PageWriter() {
-              @Override
-              public void startPage(long version) {
-                settings.recordVersion(Setting.READ_VERSION, version);
-              }
+  void runRouted(Dialect.Statement statement, Cancellation cancellation, Consumer<Rows> consumer) {
+    try (LazyContext context = new LazyContext(cancellation)) {
+      dialect.runQuery(statement, context, (translation, schemas) ->
+          services.queries().executePage(principal,
+              context.createPage(translation.sql(), schemas),
+              createPageWriter(translation, consumer)));
+    }
+  }
 
-              @Override
-              public void writeResult(RowCursor cursor) {
-                consumer.accept(new Rows(cursor.getColumns(), cursor::readRow, () -> {}));
-              }
-            });
+  private PageWriter createPageWriter(Translation translation, Consumer<Rows> consumer) {
+    return new PageWriter() {
+      @Override
+      public void startPage(long version) {
+        settings.recordVersion(Setting.READ_VERSION, version);
+      }
+
+      @Override
+      public void writeResult(RowCursor cursor) {
+        consumer.accept(new Rows(cursor.getColumns(), cursor::readRow, () -> {}).restoreNumerics(translation));
+      }
+    };
+  }
+
+  /** Returns {@code sql} with the session state that determines its meaning. */
+  Dialect.Statement createStatement(String sql, List<Expression> parameters) {
+    return new Dialect.Statement(sql, parameters, settings.getTimeZone(), settings.getDefaultDataset(), principal);
+  }
+
+  /** Returns the function with which a transaction translates a write for its own snapshot. */
+  Function<QueryContext, String> createTranslator(ParsedStatement statement, List<@Nullable Object> parameters) {
+    Dialect.Statement bound = createStatement(statement.getSql(), statement.bindParameters(parameters));
+    return context -> dialect.translate(bound, context).sql();
   }
 
   /** Starts {@code command} on this node, in the session's transaction. */
-  Rows openRows(
-      Command.WithRows command, List<@Nullable Object> parameters, Cancellation cancellation) {
+  Rows openRows(Command.WithRows command, Dialect.Statement statement, Cancellation cancellation) {
     return switch (command) {
-      case Command.Query(String sql) ->
-          recordRead(
-              services
-                  .localExecutor()
-                  .openResult(
-                      principal,
-                      openContext(cancellation),
-                      new SqlStatement(sql, new ArrayList<>(parameters))),
-              () -> {});
+      case Command.Query _ -> {
+        QueryContext context = openContext(cancellation);
+        Translation translation = dialect.translate(statement, context);
+        SqlStatement translated = new SqlStatement(translation.sql(), List.of());
+        yield recordRead(services.localExecutor().openResult(principal, context, translated), () -> {}).restoreNumerics(translation);
+      }
       case Command.SystemQuery(CatalogQuery query) -> {
         QueryContext context = openContext(cancellation);
         InternalSession session = services.engine().openSession(context);
         try {
-          yield recordRead(
-              query.execute(session, createEnvironment(context), parameters), session::close);
+          yield recordRead(runSystemQuery(query, statement.parameters(), context, session), session::close);
         } catch (RuntimeException e) {
           session.close();
           throw e;
@@ -89,6 +111,13 @@ final class QueryRunner {
       }
       case Command.Show show -> showSettings(show.name());
     };
+  }
+
+  /** The query is as untrusted as any other, and reaches only the objects that it exposes. */
+  private QueryResult runSystemQuery(CatalogQuery query, List<Expression> parameters, QueryContext context, InternalSession session) {
+    query.createObjects(session, createEnvironment(context));
+    Translation translation = dialect.translateInSession(createStatement(query.sql(), parameters), context, session, query.objectNames());
+    return session.query(session.bindSelect(translation.sql(), List.of()));
   }
 
   private Rows recordRead(QueryResult result, Runnable closer) {
@@ -114,31 +143,31 @@ final class QueryRunner {
     return Rows.ofText(List.of(setting.getName()), List.of(List.of(settings.getValue(setting))));
   }
 
-  /** Returns the types of {@code command}. It does not fix the version of the transaction. */
-  StatementDescription describe(
-      Command.WithRows command, int parameterCount, Cancellation cancellation) {
-    return switch (command) {
-      case Command.Query(String sql) ->
-          describeInContext(cancellation, context -> services.engine().describe(context, sql));
+  /** Returns the types of {@code statement}. It does not fix the version of the transaction. */
+  StatementDescription describe(ParsedStatement statement, Cancellation cancellation) {
+    return switch (statement.getCommand()) {
+      case Command.Query _ -> describeInContext(cancellation, context -> describeTranslation(statement, context));
+      case Command.Write _ when statement.hasUntypedParameter() -> describeInContext(cancellation, context -> describeTranslation(statement, context));
       case Command.SystemQuery(CatalogQuery query) ->
-          describeInContext(
-              cancellation,
-              context -> {
+          describeInContext(cancellation, context -> {
+                List<Expression> nulls = statement.bindParameters(Arrays.asList(new Object[statement.getParameterCount()]));
                 try (InternalSession session = services.engine().openSession(context);
-                    QueryResult result =
-                        query.execute(
-                            session,
-                            createEnvironment(context),
-                            Arrays.asList(new Object[parameterCount]))) {
-                  return new StatementDescription(
-                      Lists.transform(result.getColumns(), CatalogQuery::restoreLabel),
-                      List.of(),
-                      Set.of());
+                    QueryResult result = runSystemQuery(query, nulls, context, session)) {
+                  return new StatementDescription(Lists.transform(result.getColumns(), CatalogQuery::restoreLabel), List.of(), Set.of());
                 }
               });
-      case Command.Show show ->
-          new StatementDescription(showSettings(show.name()).columns(), List.of(), Set.of());
+      case Command.Show show -> new StatementDescription(showSettings(show.name()).columns(), List.of(), Set.of());
+      default -> new StatementDescription(List.of(), List.of(), Set.of());
     };
+  }
+
+  private StatementDescription describeTranslation(ParsedStatement statement, QueryContext context) {
+    Translation translation = dialect.translate(createStatement(statement.getSql(), statement.listUnboundParameters()), context);
+    StatementDescription bound = statement.getCommand() instanceof Command.Query ? services.engine().describe(context, translation.sql()) : new StatementDescription(List.of(), List.of(), Set.of());
+    List<String> parameterTypes = new ArrayList<>(bound.parameterTypes());
+    parameterTypes.addAll(Collections.nCopies(statement.getParameterCount() - parameterTypes.size(), "VARCHAR"));
+    translation.parameterTypes().forEach((number, type) -> parameterTypes.set(number - 1, Constants.getWireTypeName(type)));
+    return new StatementDescription(Rows.restoreTypes(bound.columns(), translation), parameterTypes, bound.tables());
   }
 
   private StatementDescription describeInContext(
@@ -146,7 +175,7 @@ final class QueryRunner {
     if (block.findTransaction().isPresent()) {
       return describer.apply(openContext(cancellation));
     }
-    QueryRequest request = createRequest(List.of(), cancellation);
+    QueryRequest request = createRequest(List.of(), cancellation, ExpectedSchemas.NONE);
     try (var opened = services.snapshots().openSnapshot(request.selector(), List.of())) {
       return describer.apply(request.createContext(principal, opened.snapshot()));
     }
@@ -154,21 +183,51 @@ final class QueryRunner {
 
   /** Returns the context of a query in the session's transaction. */
   QueryContext openContext(Cancellation cancellation) {
-    return createRequest(List.of(), cancellation)
+    return createRequest(List.of(), cancellation, ExpectedSchemas.NONE)
         .configureContext(block.openTransaction().getQueryContext());
   }
 
-  private QueryRequest createRequest(List<SqlStatement> statements, Cancellation cancellation) {
+  private QueryRequest createRequest(List<SqlStatement> statements, Cancellation cancellation, ExpectedSchemas schemas) {
     return new QueryRequest(
         statements,
         settings.getSelector(),
         settings.getDefaultDataset(),
-        settings.getStatementTimeout(),
-        cancellation);
+        settings.getStatementTimeout(), cancellation, schemas);
   }
 
   private CatalogEnvironment createEnvironment(QueryContext context) {
     return new CatalogEnvironment(
         services.engine(), context, principal.grants(), settings.getAllValues());
+  }
+
+  /** Opens the selected version at the first use, so that a warm translation reads nothing. */
+  private final class LazyContext implements Supplier<QueryContext>, AutoCloseable {
+    private final QueryRequest request;
+    private @Nullable OpenSnapshot opened;
+ private int pageCount;
+
+    LazyContext(Cancellation cancellation) {
+      request = createRequest(List.of(), cancellation, ExpectedSchemas.NONE);
+    }
+
+    @Override
+    public QueryContext get() {
+      if (opened == null) {
+        opened = services.snapshots().openSnapshot(request.selector(), List.of());
+      }
+      return request.createContext(principal, opened.snapshot());
+    }
+
+    /** A retry reads the version that its translation has seen, so its schemas match. */
+    QueryRequest createPage(String sql, ExpectedSchemas schemas) {
+      boolean isRetry = pageCount++ > 0;
+      return new QueryRequest(List.of(new SqlStatement(sql, List.of())), isRetry && opened != null ? new VersionSelector.Exact(opened.snapshot().getVersion()) : request.selector(), request.defaultDataset(), request.timeout(), request.cancellation(), schemas);
+    }
+
+    @Override public void close() {
+      if (opened != null) {
+        opened.close();
+      }
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.postgres.dialect.Dialect;
+
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.wire.ConnectionFailure;
 import dev.lockstep.postgres.wire.Errors;
@@ -41,7 +43,7 @@ public final class Session implements AutoCloseable {
    * @param readTimeoutSetter bounds the time that {@code reader} waits; zero means forever
    */
   public Session(
-      NodeServices services,
+      NodeServices services, Dialect dialect,
       Principal principal,
       Map<String, String> startupSettings,
       MessageReader reader,
@@ -55,7 +57,7 @@ public final class Session implements AutoCloseable {
     settings = new Settings(startupSettings);
     objects = new NamedObjects(services.admission().getMemoryBudget());
     block = new TransactionBlock(services, principal, settings, objects::removeAllPortals);
-    QueryRunner queries = new QueryRunner(services, principal, settings, block);
+    QueryRunner queries = new QueryRunner(services, dialect, principal, settings, block);
     CommandRunner commands =
         new CommandRunner(services, principal, settings, block, queries, objects, reader, writer);
     protocol = new QueryProtocol(reader, writer, block, objects, queries, commands);

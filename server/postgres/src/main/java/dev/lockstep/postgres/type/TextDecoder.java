@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.type;
 
+import dev.lockstep.sql.postgres.IntervalValue;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -59,6 +61,12 @@ public final class TextDecoder {
               "value \"%s\" is out of range for type %s",
               Ascii.truncate(text, 100, "..."), type.getSqlName());
     }
+  }
+
+  /** Returns the fields of {@code text}, which {@link #decode} has accepted as an interval. */
+  public static IntervalValue parseInterval(String text) {
+    Interval interval = IntervalParser.parseInterval(text);
+    return new IntervalValue(interval.months(), interval.days(), interval.micros());
   }
 
   /** Returns whether a value of {@code type} stays a string, which only a cast can type. */

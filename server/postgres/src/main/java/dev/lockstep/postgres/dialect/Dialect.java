@@ -1,0 +1,130 @@
+package dev.lockstep.postgres.dialect;
+
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.query.QueryResult;
+import java.util.Set;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.postgres.wire.PostgresException;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.ResultColumn;
+import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.query.ExpectedSchemas;
+import dev.lockstep.sql.postgres.DialectException;
+import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.Translation;
+import dev.lockstep.sql.postgres.Translator;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the statements of all sessions of a node. Thread-safe. */
+public final class Dialect {
+  private static final long MAX_CACHED_COLUMN_COUNT = 200_000;
+  
+
+  /** A statement in PostgreSQL's dialect, with the session state that determines its meaning. */
+  public record Statement(String sql, List<Expression> parameters, ZoneId zone, @Nullable String defaultDataset, Principal principal) {
+    TableName qualifyName(List<String> path) {
+      String dataset = path.size() > 1 ? path.get(path.size() - 2) : defaultDataset;
+      if (dataset == null) {
+        throw new LockstepException(ErrorCode.TABLE_NOT_FOUND, "table %s does not exist; name a table as dataset.table, or set search_path".formatted(path.getLast()));
+      }
+      return new TableName(dataset, path.getLast());
+    }
+  }
+
+  private final QueryEngine engine;
+  private final Translator translator = new Translator();
+  private final Cache<TableName, List<ResultColumn>> recentSchemas =
+      Caffeine.newBuilder().maximumWeight(MAX_CACHED_COLUMN_COUNT).weigher((TableName _, List<ResultColumn> columns) -> columns.size()).build();
+
+  public Dialect(QueryEngine engine) {
+    this.engine = engine;
+  }
+
+  /** Translates {@code statement} with the schemas of the snapshot that will execute it. */
+  public Translation translate(Statement statement, QueryContext context) {
+    return translate(statement, () -> context, name -> engine.describeRelation(context, name));
+  }
+
+  /** Translates a query that can also name the relations and macros of {@code session}. */
+  public Translation translateInSession(Statement statement, QueryContext context, InternalSession session, Set<String> objectNames) {
+    Function<String, List<ResultColumn>> queryDescriber = sql -> {
+      try (QueryResult result = session.query(session.bindSelect(sql + " WHERE false", List.of()))) {
+        return result.getColumns();
+      }
+    };
+    Function<List<String>, List<ResultColumn>> relationDescriber = path -> path.size() == 1 && objectNames.contains(path.getFirst()) ? queryDescriber.apply("SELECT * FROM " + Identifiers.quote(path.getFirst())) : engine.describeRelation(context, statement.qualifyName(path));
+    return translator.translate(statement.sql(), statement.parameters(), new SessionEnvironment(statement.zone(), relationDescriber, relationDescriber, queryDescriber));
+  }
+
+  private Translation translate(Statement statement, Supplier<QueryContext> context, Function<TableName, List<ResultColumn>> schemas) {
+    return translator.translate(statement.sql(), statement.parameters(),
+        new SessionEnvironment(
+            statement.zone(),
+            path -> {
+              TableName name = statement.qualifyName(path);
+              if (!Identifiers.normalize(name.dataset()).equals("information_schema")) {
+                statement.principal().grants().checkRead(Identifiers.normalize(name.dataset()));
+              }
+              return schemas.apply(name);
+            },
+            path -> {
+              TableName name = statement.qualifyName(path);
+              statement.principal().getDatasetRights().checkWritable(name.dataset());
+              // A view is no valid target, and describing one would read other datasets.
+              return context.get().snapshot().findTable(name).map(table -> ResultColumn.listColumns(table.getSchema())).orElseGet(() -> schemas.apply(name));
+            },
+            sql -> engine.describe(context.get(), sql).columns()));
+  }
+
+  /**
+   * Translates and executes a query that may run on another node. This node does not follow the
+   * query's tables, so it uses the schemas that it saw last, and the executing node checks them.
+   *
+   * @param context opens the version that the query reads; not called if every type is cached
+   */
+  public void runQuery(Statement statement, Supplier<QueryContext> context, BiConsumer<Translation, ExpectedSchemas> executor) {
+    for (boolean usesCache : List.of(true, false)) {
+      Map<TableName, List<ResultColumn>> schemas = new HashMap<>();
+      Translation translation;
+      try {
+        translation = translate(statement, context, table -> schemas.computeIfAbsent(table, name -> loadSchema(name, context, usesCache)));
+      } catch (DialectException | PostgresException | LockstepException e) {
+        if (usesCache && !schemas.isEmpty()) {
+          continue;
+        }
+        throw e;
+      }
+      try {
+        executor.accept(translation, ExpectedSchemas.of(schemas));
+        return;
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.CONFLICT || !usesCache) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private List<ResultColumn> loadSchema(TableName name, Supplier<QueryContext> context, boolean usesCache) {
+    List<ResultColumn> columns = usesCache ? recentSchemas.getIfPresent(name) : null;
+    if (columns == null) {
+      columns = engine.describeRelation(context.get(), name);
+      recentSchemas.put(name, columns);
+    }
+    return columns;
+  }
+}

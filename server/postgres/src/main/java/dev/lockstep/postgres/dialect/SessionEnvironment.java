@@ -1,0 +1,54 @@
+package dev.lockstep.postgres.dialect;
+
+import dev.lockstep.postgres.type.TextDecoder;
+import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.postgres.Column;
+import dev.lockstep.sql.postgres.Environment;
+import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.IntervalValue;
+import dev.lockstep.sql.postgres.SqlType;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.function.Function;
+
+/** The environment of one translation: a session's zone, and the sources of its types. */
+record SessionEnvironment(
+    ZoneId zone,
+    Function<List<String>, List<ResultColumn>> relationDescriber,
+    Function<List<String>, List<ResultColumn>> targetDescriber,
+    Function<String, List<ResultColumn>> queryDescriber)
+    implements Environment {
+  @Override
+  public ZoneId getTimeZone() {
+    return zone;
+  }
+
+  @Override
+  public List<Column> describeRelation(List<String> name) {
+    return convertColumns(relationDescriber.apply(name));
+  }
+
+  @Override
+  public List<Column> describeTarget(List<String> name) {
+    return convertColumns(targetDescriber.apply(name));
+  }
+
+  @Override
+  public List<Column> describeQuery(String sql) {
+    return convertColumns(queryDescriber.apply(sql));
+  }
+
+  @Override
+  public Expression parseLiteral(String text, SqlType type) {
+    return Constants.parseLiteral(text, type, zone);
+  }
+
+  @Override
+  public IntervalValue parseInterval(String text) {
+    return TextDecoder.parseInterval(text);
+  }
+
+  private static List<Column> convertColumns(List<ResultColumn> columns) {
+    return columns.stream().map(column -> new Column(column.name(), SqlType.fromEngineName(column.type()))).toList();
+  }
+}

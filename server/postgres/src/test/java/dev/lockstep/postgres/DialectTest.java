@@ -1,0 +1,136 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The behavior of the dialect that a comparison with a PostgreSQL server cannot show. */
+class DialectTest extends EndpointTestBase {
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ==> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          FROM range(7, 8) SELECT range / 2 ==> 3
+          FROM (VALUES (1, 2)) ==> 1|2
+          SELECT * EXCLUDE (a) REPLACE (b / 2 AS b) FROM (VALUES (1, 7)) t(a, b) ==> 3
+          SELECT b / 2 FROM (SELECT * EXCLUDE (a) FROM (VALUES (1, 7)) t(a, b)) ==> 3
+          SELECT max(COLUMNS(*)) FROM (VALUES (1, 7)) t(a, b) ==> 1|7
+          SELECT half: 7 // 2, half / 2, 2 ** 3, ==> 3|1|8
+          SELECT list_transform([1, 2], lambda x: x * 2), [x + 1 FOR x IN [1] IF x > 0] ==> {2,4}|{2}
+          SELECT s.a / 2, t.s.a, s['a'] FROM (SELECT {'a': 7} AS s) t ==> 3|7|7
+          SELECT MAP {'k': 1}['k'], struct_pack(a := 1).a, list_extract([1, 2], -1) ==> 1|1|2
+          SELECT name.upper(), TRY_CAST(name AS INT), name GLOB 'a*' FROM (SELECT 'a' AS name) ==> A|null|t
+          SELECT INTERVAL 5 MINUTE, INTERVAL (1 + 1) HOUR, 1::HUGEINT ==> 00:05:00|02:00:00|1
+          SELECT a, count(*) FROM (VALUES (1), (1)) t(a) GROUP BY ALL ORDER BY ALL ==> 1|2
+          SELECT a FROM (VALUES (1), (2)) t(a) QUALIFY row_number() OVER (ORDER BY a) = 2 ==> 2
+          SELECT b FROM (SELECT 5 a) ASOF JOIN (VALUES (1), (4), (6)) t(b) ON a >= b ==> 4
+          SELECT * FROM (SELECT 5 a) l ANTI JOIN (SELECT 6 a) r USING (a) ==> 5
+          SELECT sum(b) FROM (SELECT 1 a, 2 b UNION ALL BY NAME SELECT 3 b, 4 a) ==> 5
+          SELECT x FROM (SELECT 'x' k, 3 v) PIVOT (sum(v) FOR k IN ('x')) ==> 3
+          SELECT count(*) FROM range(10) USING SAMPLE 3 ROWS ==> 3
+          SELECT arg_max(a, a), median(a), try(1 // 0), 1 IN [1, 2] FROM (SELECT 4 a) ==> 4|4|null|t
+          """)
+  void keepsDuckDbSyntax(String sql, String expectedRow) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      assertThat(readRows(statement.executeQuery(sql))).containsExactly(expectedRow);
+    }
+  }
+
+  @Test
+  void translatesCatalogQueries() throws SQLException {
+    assertThat(query("SELECT current_user, pg_catalog.length('abc') / 2, 7 / 2")).containsExactly("lockstep|1|3");
+  }
+
+  @Test
+  void storesViewsWithTheirMeaningAtCreation() throws SQLException {
+    execute("CREATE TABLE t (n int, ts timestamptz); INSERT INTO t VALUES (7, '2026-07-01 23:00Z')");
+    execute("SET TimeZone = 'Europe/Berlin'");
+    execute("CREATE VIEW v AS SELECT n / 2 AS half, ts::date FROM t");
+    execute("SET TimeZone = 'UTC'");
+
+    assertThat(query("SELECT half, half / 2, ts FROM v")).containsExactly("3|1|2026-07-02");
+  }
+
+  @Test
+  void translatesWrites() throws SQLException {
+    execute("CREATE TABLE t (id int PRIMARY KEY, n int, x float, b bytea)");
+    execute("INSERT INTO t VALUES (2, 7, 52.520008123, '\\xdeadbeef'), (4, 9, 0, NULL)");
+    execute("UPDATE t SET n = n / 2");
+    execute("DELETE FROM t WHERE n / 3 = 1 AND id / 3 = 1");
+
+    assertSqlState("22012", () -> execute("UPDATE t SET x = x / 0"));
+    assertSqlState("22P02", () -> query("DELETE FROM t WHERE id = ?", "1.6"));
+    assertThat(query("SELECT * FROM t")).containsExactly("2|3|52.520008123|\\xdeadbeef");
+  }
+
+  @Test
+  void translatesAgainAfterSchemaChange() throws SQLException {
+    TestNodes.Endpoint other = nodes.startNode();
+    try (Connection second = other.connect(TestNodes.ADMIN_TOKEN, "currentSchema=" + dataset)) {
+      for (String type : List.of("int", "float8", "int")) {
+        execute("CREATE OR REPLACE TABLE t AS SELECT 7::" + type + " AS n");
+        for (Connection client : List.of(connection, second)) {
+          assertThat(query(client, "SELECT n / 2 FROM t")).containsExactly(type.equals("int") ? "3" : "3.5");
+        }
+      }
+      execute("ALTER TABLE t RENAME n TO m");
+      assertThat(query(second, "SELECT m / 2 FROM t")).containsExactly("3");
+    }
+  }
+
+  @Test
+  void replaysWriteWhoseTableIsDropped() throws SQLException {
+    execute("CREATE TABLE t (n int)");
+    try (Connection client = connect("")) {
+      execute(client, "SET lockstep.idempotency_key = 'dropped-table'");
+      assertThat(execute(client, "INSERT INTO t VALUES (7 / 2)")).isOne();
+      execute("DROP TABLE t");
+      assertThat(execute(client, "INSERT INTO t VALUES (7 / 2)")).isZero();
+    }
+  }
+
+  @Test
+  void describesNamesAndTypes() throws SQLException {
+    execute("CREATE TABLE t (n int, d date)");
+    try (PreparedStatement select = connection.prepareStatement("SELECT count(*), count(n), 1.0 / 3, max(d)::text AS Latest FROM t");
+        PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, ?)")) {
+      for (ResultSetMetaData metadata : List.of(select.getMetaData(), select.executeQuery().getMetaData())) {
+        List<String> columns = new ArrayList<>();
+        for (int number = 1; number <= metadata.getColumnCount(); number++) {
+          columns.add(metadata.getColumnLabel(number) + " " + metadata.getColumnTypeName(number));
+        }
+        assertThat(columns).containsExactly("count int8", "count int8", "?column? numeric", "latest varchar");
+      }
+      assertThat(insert.getParameterMetaData().getParameterTypeName(2)).isEqualTo("date");
+    }
+  }
+
+  @Test
+  void refusesKeywordThatIsAlsoColumn() throws SQLException {
+    assertSqlState("42601", () -> execute("CREATE TABLE t (current_role text)"));
+    execute("CREATE TABLE t (\"current_role\" text); INSERT INTO t VALUES ('driver')");
+
+    assertSqlState("42702", () -> query("SELECT current_role FROM t"));
+    assertSqlState("42702", () -> execute("DELETE FROM t WHERE current_role <> 'driver'"));
+    assertThat(query("SELECT \"current_role\", t.current_role FROM t")).containsExactly("driver|driver");
+  }
+
+  @Test
+  void refusesExcessiveNesting() {
+    assertSqlState("54001", () -> execute("SELECT " + "(".repeat(5_000) + "1" + ")".repeat(5_000)));
+    assertSqlState("54001", () -> execute("SELECT " + "abs(".repeat(5_000) + "1" + ")".repeat(5_000)));
+    assertSqlState("54001", () -> execute("SELECT 1" + " + 1".repeat(5_000)));
+    assertSqlState("54001", () -> execute("SELECT random()" + "::text::float8".repeat(40)));
+  }
+}
