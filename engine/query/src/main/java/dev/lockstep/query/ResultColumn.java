@@ -1,12 +1,11 @@
 package dev.lockstep.query;
 
-import java.util.List;
-import dev.lockstep.format.schema.TableSchema;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,7 +21,9 @@ public record ResultColumn(String name, String type) {
   private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\((\\d+), ?(\\d+)\\)");
 
   public static List<ResultColumn> listColumns(TableSchema schema) {
-    return schema.columns().stream().map(column -> new ResultColumn(column.name(), column.type().toString())).toList();
+    return schema.columns().stream()
+        .map(column -> new ResultColumn(column.name(), column.type().toString()))
+        .toList();
   }
 
   /** Returns the type as a column type, or empty if tables cannot store it. */
@@ -35,7 +36,7 @@ public record ResultColumn(String name, String type) {
               Integer.parseInt(requireNonNull(decimal.group(2)))));
     }
     return Stream.of(TypeKind.values())
-        .filter(kind -> kind.name().equals(type))
+        .filter(kind -> kind != TypeKind.DECIMAL && kind.name().equals(type))
         .findFirst()
         .map(ColumnType::of);
   }

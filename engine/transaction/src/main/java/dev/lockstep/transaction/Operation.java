@@ -1,13 +1,12 @@
 package dev.lockstep.transaction;
 
-import java.util.function.Function;
-import dev.lockstep.query.QueryContext;
-
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
+import dev.lockstep.query.QueryContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a commit. It sees the effect of the steps before it. */
@@ -80,5 +79,8 @@ public sealed interface Operation {
    *     parameters, given the snapshot of an execution; the fingerprint is that of the original
    */
   record SqlOptions(
-      @Nullable String defaultDataset, boolean countsDeletedRows, Cancellation cancellation, @Nullable Function<QueryContext, String> translator) {}
+      @Nullable String defaultDataset,
+      boolean countsDeletedRows,
+      Cancellation cancellation,
+      @Nullable Function<QueryContext, String> translator) {}
 }

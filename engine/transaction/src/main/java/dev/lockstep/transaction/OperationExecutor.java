@@ -89,10 +89,16 @@ final class OperationExecutor {
 
   private OptionalLong executeSql(Operation.Sql sql) {
     Operation.SqlOptions options = sql.options();
-    Statement statement = options.translator() != null ? StatementParser.parse(options.translator().apply(workspace.getQueryContext()), List.of(), options.defaultDataset()) : StatementParser.parse(
-            sql.sql(),
-            sql.parameters().stream().map(SqlLiterals::render).toList(),
-            options.defaultDataset());
+    Statement statement =
+        options.translator() != null
+            ? StatementParser.parse(
+                options.translator().apply(workspace.getQueryContext()),
+                List.of(),
+                options.defaultDataset())
+            : StatementParser.parse(
+                sql.sql(),
+                sql.parameters().stream().map(SqlLiterals::render).toList(),
+                options.defaultDataset());
     return workspace.runStatement(
         context ->
             context

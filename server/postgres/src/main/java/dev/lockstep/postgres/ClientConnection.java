@@ -1,7 +1,6 @@
 package dev.lockstep.postgres;
 
 import dev.lockstep.postgres.dialect.Dialect;
-
 import dev.lockstep.postgres.session.Session;
 import dev.lockstep.postgres.wire.ConnectionFailure;
 import dev.lockstep.postgres.wire.Errors;
@@ -40,7 +39,7 @@ final class ClientConnection {
   private final Socket socket;
   private final @Nullable SSLContext tls;
   private final NodeServices services;
- private final Dialect dialect;
+  private final Dialect dialect;
   private final SessionRegistry sessions;
   private final RandomGenerator random;
   private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
@@ -51,14 +50,15 @@ final class ClientConnection {
   ClientConnection(
       Socket socket,
       @Nullable SSLContext tls,
-      NodeServices services, Dialect dialect,
+      NodeServices services,
+      Dialect dialect,
       SessionRegistry sessions,
       RandomGenerator random) {
     this.socket = socket;
     this.transport = socket;
     this.tls = tls;
     this.services = services;
- this.dialect = dialect;
+    this.dialect = dialect;
     this.sessions = sessions;
     this.random = random;
   }
@@ -139,7 +139,13 @@ final class ClientConnection {
     startup.complete(true);
     try (Session session =
         new Session(
-            services, dialect, principal, request.settings(), reader, writer, this::setReadTimeout)) {
+            services,
+            dialect,
+            principal,
+            request.settings(),
+            reader,
+            writer,
+            this::setReadTimeout)) {
       SessionRegistry.CancelKey key = sessions.addSession(session);
       try {
         writer.startMessage('K').putInt(key.processId()).putInt(key.secret()).finishMessage();

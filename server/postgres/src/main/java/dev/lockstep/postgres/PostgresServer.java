@@ -1,10 +1,9 @@
 package dev.lockstep.postgres;
 
-import dev.lockstep.postgres.dialect.Dialect;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.PemFiles;
 import dev.lockstep.common.TlsFiles;
+import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.server.NodeConfig;
 import dev.lockstep.server.NodeServices;
 import java.io.IOException;
@@ -77,7 +76,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   private void acceptConnections(NodeServices services) {
- Dialect dialect = new Dialect(services.engine());
+    Dialect dialect = new Dialect(services.engine());
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();

@@ -49,12 +49,14 @@ class DialectTest extends EndpointTestBase {
 
   @Test
   void translatesCatalogQueries() throws SQLException {
-    assertThat(query("SELECT current_user, pg_catalog.length('abc') / 2, 7 / 2")).containsExactly("lockstep|1|3");
+    assertThat(query("SELECT current_user, pg_catalog.length('abc') / 2, 7 / 2"))
+        .containsExactly("lockstep|1|3");
   }
 
   @Test
   void storesViewsWithTheirMeaningAtCreation() throws SQLException {
-    execute("CREATE TABLE t (n int, ts timestamptz); INSERT INTO t VALUES (7, '2026-07-01 23:00Z')");
+    execute(
+        "CREATE TABLE t (n int, ts timestamptz); INSERT INTO t VALUES (7, '2026-07-01 23:00Z')");
     execute("SET TimeZone = 'Europe/Berlin'");
     execute("CREATE VIEW v AS SELECT n / 2 AS half, ts::date FROM t");
     execute("SET TimeZone = 'UTC'");
@@ -81,7 +83,8 @@ class DialectTest extends EndpointTestBase {
       for (String type : List.of("int", "float8", "int")) {
         execute("CREATE OR REPLACE TABLE t AS SELECT 7::" + type + " AS n");
         for (Connection client : List.of(connection, second)) {
-          assertThat(query(client, "SELECT n / 2 FROM t")).containsExactly(type.equals("int") ? "3" : "3.5");
+          assertThat(query(client, "SELECT n / 2 FROM t"))
+              .containsExactly(type.equals("int") ? "3" : "3.5");
         }
       }
       execute("ALTER TABLE t RENAME n TO m");
@@ -103,14 +106,18 @@ class DialectTest extends EndpointTestBase {
   @Test
   void describesNamesAndTypes() throws SQLException {
     execute("CREATE TABLE t (n int, d date)");
-    try (PreparedStatement select = connection.prepareStatement("SELECT count(*), count(n), 1.0 / 3, max(d)::text AS Latest FROM t");
+    try (PreparedStatement select =
+            connection.prepareStatement(
+                "SELECT count(*), count(n), 1.0 / 3, max(d)::text AS Latest FROM t");
         PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, ?)")) {
-      for (ResultSetMetaData metadata : List.of(select.getMetaData(), select.executeQuery().getMetaData())) {
+      for (ResultSetMetaData metadata :
+          List.of(select.getMetaData(), select.executeQuery().getMetaData())) {
         List<String> columns = new ArrayList<>();
         for (int number = 1; number <= metadata.getColumnCount(); number++) {
           columns.add(metadata.getColumnLabel(number) + " " + metadata.getColumnTypeName(number));
         }
-        assertThat(columns).containsExactly("count int8", "count int8", "?column? numeric", "latest varchar");
+        assertThat(columns)
+            .containsExactly("count int8", "count int8", "?column? numeric", "latest varchar");
       }
       assertThat(insert.getParameterMetaData().getParameterTypeName(2)).isEqualTo("date");
     }
@@ -123,13 +130,15 @@ class DialectTest extends EndpointTestBase {
 
     assertSqlState("42702", () -> query("SELECT current_role FROM t"));
     assertSqlState("42702", () -> execute("DELETE FROM t WHERE current_role <> 'driver'"));
-    assertThat(query("SELECT \"current_role\", t.current_role FROM t")).containsExactly("driver|driver");
+    assertThat(query("SELECT \"current_role\", t.current_role FROM t"))
+        .containsExactly("driver|driver");
   }
 
   @Test
   void refusesExcessiveNesting() {
     assertSqlState("54001", () -> execute("SELECT " + "(".repeat(5_000) + "1" + ")".repeat(5_000)));
-    assertSqlState("54001", () -> execute("SELECT " + "abs(".repeat(5_000) + "1" + ")".repeat(5_000)));
+    assertSqlState(
+        "54001", () -> execute("SELECT " + "abs(".repeat(5_000) + "1" + ")".repeat(5_000)));
     assertSqlState("54001", () -> execute("SELECT 1" + " + 1".repeat(5_000)));
     assertSqlState("54001", () -> execute("SELECT random()" + "::text::float8".repeat(40)));
   }

@@ -37,7 +37,7 @@ class QueryTest extends EndpointTestBase {
   void roundTripsEveryColumnType(String options) throws SQLException {
     execute(
         """
-        CREATE TABLE t (a BOOLEAN, b SMALLINT, c INTEGER, d BIGINT, e FLOAT, f DOUBLE, g DECIMAL(38,6),
+        CREATE TABLE t (a BOOLEAN, b SMALLINT, c INTEGER, d BIGINT, e REAL, f DOUBLE, g DECIMAL(38,6),
           h VARCHAR, i UUID, j DATE, k TIMESTAMP, l TIMESTAMPTZ, m BLOB)""");
     List<Object> values =
         List.of(
@@ -86,7 +86,7 @@ class QueryTest extends EndpointTestBase {
             client.prepareStatement(
                 """
             SELECT sum(9223372036854775807), ['a,b', NULL, '', 'NULL'], {'x': [1]}, TIME '01:02:03.25',
-              INTERVAL '-14 months 3 days 5 seconds', 'infinity'::TIMESTAMPTZ, DATE '0044-03-15 (BC)'
+              INTERVAL '-14 months 3 days 5 seconds', 'infinity'::TIMESTAMPTZ, DATE '0044-03-15 BC'
             FROM range(2)""")) {
       ResultSet result = select.executeQuery();
 

@@ -85,7 +85,8 @@ public final class StatementBinder {
       return ResultColumn.listColumns(table.getSchema());
     }
     BoundStatement query = bind(parse("SELECT * FROM " + name.toSql()), List.of());
-    return compiler.describeView(execution, "(" + query.renderer().render(BoundScan::renderEmpty) + ")");
+    return compiler.describeView(
+        execution, "(" + query.renderer().render(BoundScan::renderEmpty) + ")");
   }
 
   private BoundStatement.Renderer bindTemplate(

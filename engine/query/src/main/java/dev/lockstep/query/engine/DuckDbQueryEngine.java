@@ -1,7 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.ResultColumn;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -23,6 +21,7 @@ import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryMetrics;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
+import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.cache.FetchCounters;

@@ -35,9 +35,7 @@ final class Calls {
             .withType(first.getKind() == Kind.UNKNOWN ? type : first.getType());
       }
       case "generate_series" -> SetFunctions.translateSeries(call);
-      default ->
-          FunctionRules.findRule(call.name())
-              .orElse(Call::render).translate(call);
+      default -> FunctionRules.findRule(call.name()).orElse(Call::render).translate(call);
     };
   }
 }

@@ -48,8 +48,7 @@ final class Casts {
     }
     return switch (source.kind()) {
       case TEXT -> parseText(context, value, target);
-      case JSON, JSONB ->
-          target.isJson() ? value.withType(target) : castJson(context, value, target);
+      case JSON, JSONB -> target.isJson() ? value.withType(target) : castJson(value, target);
       case TIMESTAMPTZ -> context.cast(context.toLocal(value, context.getTimeZone()), target);
       case DATE, TIMESTAMP ->
           target.kind() == Kind.TIMESTAMPTZ && !context.isUtc()
@@ -112,7 +111,7 @@ final class Casts {
         : renderCast(value, target);
   }
 
-  private static Expression castJson(Context context, Expression value, SqlType target) {
+  private static Expression castJson(Expression value, SqlType target) {
     Expression text = renderCast(value, SqlType.TEXT);
     return renderCast(
         target.isInteger() ? renderCast(text, SqlType.ofDecimal(SqlType.MAX_PRECISION, 0)) : text,

@@ -129,7 +129,9 @@ public final class Expression {
 
   /** Returns an array constant whose value PostgreSQL would read from {@code text}. */
   public static Expression ofArray(List<Expression> elements, String text) {
-    return ofConstant("[" + joinSql(elements) + "]", Coercions.findCommonType(elements).toArrayType(), text).withElements(elements);
+    return ofConstant(
+            "[" + joinSql(elements) + "]", Coercions.findCommonType(elements).toArrayType(), text)
+        .withElements(elements);
   }
 
   public static Expression ofInteger(long value) {

@@ -138,8 +138,7 @@ final class FromParser {
       Optional<Scope.Relation> commonTable =
           path.size() == 1 ? scope.findCommonTable(path.getFirst()) : Optional.empty();
       return readAlias(
-          cursor.copyFrom(start).strip(),
-          commonTable.orElse(context.createRelation(path)));
+          cursor.copyFrom(start).strip(), commonTable.orElse(context.createRelation(path)));
     }
     cursor.setPosition(start);
     return readFunction(path.getLast());

@@ -32,9 +32,9 @@ final class Numbers {
   }
 
   private static DialectException createRangeError() {
-    return DialectException.createUnsupported(
-        "a numeric with more than 38 digits",
-        "round it, or write it as a string and cast that to double precision");
+    return new DialectException(
+        "22003",
+        "a numeric has at most 38 digits; round it, or write it as a string and cast that to double precision");
   }
 
   /** Returns a constant with the smallest DECIMAL type that holds {@code number}. */
@@ -42,7 +42,8 @@ final class Numbers {
     BigDecimal value =
         countDigits(number) > SqlType.MAX_PRECISION ? number.stripTrailingZeros() : number;
     if (countDigits(value) > SqlType.MAX_PRECISION) {
-      if (Double.isInfinite(value.doubleValue()) || value.doubleValue() == 0) {
+      if (Double.isInfinite(value.doubleValue())
+          || BigDecimal.valueOf(value.doubleValue()).compareTo(value) != 0) {
         throw createRangeError();
       }
       return Casts.renderConstantCast(

@@ -18,7 +18,7 @@ final class Operators {
     if (operator.equals("-") && literal.isPresent()) {
       BigDecimal negated = operand.findNumber().orElseThrow().negate();
       if (operand.getKind() == Kind.NUMERIC) {
-        return negated.equals(BigDecimal.valueOf(Long.MIN_VALUE))
+        return negated.toString().equals(Long.toString(Long.MIN_VALUE))
             ? Expression.ofInteger(Long.MIN_VALUE)
             : Numbers.createNumeric(negated);
       }

@@ -137,7 +137,7 @@ final class PrimaryParser {
       return SessionKeywords.translateKeyword(context, scope, cursor.readName());
     }
     Optional<Expression> literal = acceptIntervalWithUnit().or(this::acceptTypedLiteral);
- return literal.isPresent() ? literal.get() : readReference();
+    return literal.isPresent() ? literal.get() : readReference();
   }
 
   /** Reads {@code INTERVAL '5' MINUTE}, where DuckDB also allows a number or an expression. */
@@ -164,9 +164,11 @@ final class PrimaryParser {
             .isPresent()) {
       throw TypeName.createIntervalFieldsError();
     }
-    Expression interval = text.isPresent() ? context.cast(Expression.ofString(text.get() + " " + unit), SqlType.INTERVAL) : context.format(SqlType.INTERVAL, "(INTERVAL (%s) " + unit + ")", count);
- return Optional.of(interval
-            .withDefaultLabel(Expression.NULL, "interval"));
+    Expression interval =
+        text.isPresent()
+            ? context.cast(Expression.ofString(text.get() + " " + unit), SqlType.INTERVAL)
+            : context.format(SqlType.INTERVAL, "(INTERVAL (%s) " + unit + ")", count);
+    return Optional.of(interval.withDefaultLabel(Expression.NULL, "interval"));
   }
 
   private Optional<Expression> acceptTypedLiteral() {

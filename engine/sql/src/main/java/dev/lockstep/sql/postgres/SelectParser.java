@@ -1,5 +1,6 @@
 package dev.lockstep.sql.postgres;
 
+import com.google.common.base.Ascii;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,6 +155,23 @@ final class SelectParser {
       return new Item(Expression.of(Expression.joinSql(columns.get()), SqlType.OPAQUE), columns);
     }
     StringBuilder sql = new StringBuilder(cursor.copyFrom(start).strip());
+    int excludeStart = cursor.getPosition();
+    if (cursor.accept("exclude")) {
+      List<List<String>> names =
+          cursor.accept("(")
+              ? cursor.readListUntil(")", cursor::readQualifiedName)
+              : List.of(cursor.readQualifiedName());
+      List<Expression> remaining =
+          columns.get().stream()
+              .filter(
+                  column ->
+                      names.stream()
+                          .noneMatch(
+                              name -> Ascii.equalsIgnoreCase(name.getFirst(), column.getLabel())))
+              .toList();
+      columns = names.stream().allMatch(name -> name.size() == 1) ? () -> remaining : opaque;
+      sql.append(cursor.copyFrom(excludeStart));
+    }
     while (cursor.isAtAny(STAR_MODIFIERS)) {
       columns = opaque;
       if (cursor.accept("replace", "(")) {

@@ -2,6 +2,7 @@ package dev.lockstep.sql.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class SetFunctions {
       from = " FROM " + context.callFunction("json_object_keys", object) + suffix;
     } else {
       Expression value = Calls.translateCall(call);
+      checkScalar(call.name(), value);
       String label = call.name().contains("_array_elements") ? "value" : columnName;
       if (hasOrdinality && value.getSql().startsWith(UNNEST)) {
         from = " FROM " + value + suffix;
@@ -75,6 +77,17 @@ final class SetFunctions {
             .map(column -> column + " AS " + Cursor.quoteName(column.getLabel()))
             .collect(joining(", ", "SELECT ", from));
     return new Query(_ -> sql, () -> columns, false);
+  }
+
+  /** DuckDB's own message would advise calling a table function in FROM, where it already is. */
+  private static void checkScalar(String name, Expression value) {
+    try {
+      value.getType();
+    } catch (LockstepException e) {
+      throw e.getMessage().contains("is a table function")
+          ? new DialectException("42883", "table function " + name + " is not allowed")
+          : e;
+    }
   }
 
   private static Series createSeries(Call call) {

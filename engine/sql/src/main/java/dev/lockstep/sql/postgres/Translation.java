@@ -2,7 +2,6 @@ package dev.lockstep.sql.postgres;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /**
  * A statement in DuckDB's dialect.

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
  * Translates statements in one pass over their tokens. Thread-safe.
@@ -49,9 +48,8 @@ public final class Translator {
     } else {
       Query query = queries.readQuery(scope);
       output.append(query.render());
-      outputs = query.outputs().get().contains(Scope.OPAQUE_COLUMNS)
-                  ? List.of()
-                  : query.listColumns();
+      outputs =
+          query.outputs().get().contains(Scope.OPAQUE_COLUMNS) ? List.of() : query.listColumns();
     }
     if (!cursor.isAtEnd()) {
       throw cursor.createSyntaxError();

@@ -1,10 +1,9 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.server.query.ExpectedSchemas;
-
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
+import dev.lockstep.server.query.ExpectedSchemas;
 import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.SqlStatement;
 import dev.lockstep.server.service.Limits;
@@ -41,7 +40,12 @@ final class QueryFields {
 
   QueryRequest toRequest() {
     return new QueryRequest(
-        statements, selector.getSelector(), dataset, timeout, new Cancellation(), ExpectedSchemas.NONE);
+        statements,
+        selector.getSelector(),
+        dataset,
+        timeout,
+        new Cancellation(),
+        ExpectedSchemas.NONE);
   }
 
   Optional<CommitFields> findPending() {

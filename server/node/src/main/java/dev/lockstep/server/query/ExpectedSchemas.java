@@ -25,16 +25,20 @@ public record ExpectedSchemas(Map<TableName, Long> fingerprints) {
 
   /** Throws {@code CONFLICT} if a relation has other columns in the snapshot of {@code context}. */
   void checkSnapshot(QueryEngine engine, QueryContext context) {
-    fingerprints.forEach((name, fingerprint) -> {
-      if (computeFingerprint(engine.describeRelation(context, name)) != fingerprint) {
-        throw new LockstepException(ErrorCode.CONFLICT, "the columns of %s have changed; run the query again".formatted(name));
-      }
-    });
+    fingerprints.forEach(
+        (name, fingerprint) -> {
+          if (computeFingerprint(engine.describeRelation(context, name)) != fingerprint) {
+            throw new LockstepException(
+                ErrorCode.CONFLICT,
+                "the columns of %s have changed; run the query again".formatted(name));
+          }
+        });
   }
 
   private static long computeFingerprint(List<ResultColumn> columns) {
     StringBuilder text = new StringBuilder();
-    columns.forEach(column -> text.append(column.name()).append('\0').append(column.type()).append('\0'));
+    columns.forEach(
+        column -> text.append(column.name()).append('\0').append(column.type()).append('\0'));
     return Hashing.farmHashFingerprint64().hashUnencodedChars(text).asLong();
   }
 }

@@ -1,14 +1,14 @@
 package dev.lockstep.server.query;
 
-import dev.lockstep.format.schema.TableName;
 import static java.util.stream.Collectors.toMap;
-import dev.lockstep.server.proto.ExpectedSchema;
 
 import com.google.common.base.Strings;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.proto.ExpectedSchema;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ForwardedStatement;
 import dev.lockstep.server.service.Admission;
@@ -34,7 +34,16 @@ final class ForwardedQueries {
               .setSql(statement.sql())
               .setParameters(ValueProtos.encodeValues(statement.parameters())));
     }
-    request.expectedSchemas().fingerprints().forEach((name, fingerprint) -> query.addExpectedSchemas(ExpectedSchema.newBuilder().setDataset(name.dataset()).setName(name.name()).setFingerprint(fingerprint)));
+    request
+        .expectedSchemas()
+        .fingerprints()
+        .forEach(
+            (name, fingerprint) ->
+                query.addExpectedSchemas(
+                    ExpectedSchema.newBuilder()
+                        .setDataset(name.dataset())
+                        .setName(name.name())
+                        .setFingerprint(fingerprint)));
     if (request.defaultDataset() != null) {
       query.setDefaultDataset(request.defaultDataset());
     }
@@ -59,7 +68,13 @@ final class ForwardedQueries {
         decodeSelector(query),
         query.hasDefaultDataset() ? query.getDefaultDataset() : null,
         query.hasTimeoutMillis() ? Duration.ofMillis(query.getTimeoutMillis()) : null,
-        new Cancellation(), new ExpectedSchemas(query.getExpectedSchemasList().stream().collect(toMap(schema -> new TableName(schema.getDataset(), schema.getName()), ExpectedSchema::getFingerprint))));
+        new Cancellation(),
+        new ExpectedSchemas(
+            query.getExpectedSchemasList().stream()
+                .collect(
+                    toMap(
+                        schema -> new TableName(schema.getDataset(), schema.getName()),
+                        ExpectedSchema::getFingerprint))));
   }
 
   private static ForwardedQuery.Builder encodeSelector(

@@ -60,9 +60,7 @@ public final class LocalExecutor {
       // After the snapshot, so that pages waiting for the catalog hold no slot.
       try (var _ = pageQueue.acquireSlot()) {
         writer.startPage(opened.snapshot().getVersion());
-        Duration busyTime =
-            executeStatements(
-                principal, request, context, writer);
+        Duration busyTime = executeStatements(principal, request, context, writer);
         if (!datasets.isEmpty()) {
           membership.recordQueryTime(datasets.getFirst(), busyTime);
         }

@@ -24,7 +24,8 @@ public record QueryRequest(
     VersionSelector selector,
     @Nullable String defaultDataset,
     @Nullable Duration timeout,
-    Cancellation cancellation, ExpectedSchemas expectedSchemas) {
+    Cancellation cancellation,
+    ExpectedSchemas expectedSchemas) {
   public QueryRequest {
     statements = List.copyOf(statements);
     Limits.MAX_STATEMENTS.checkValue(statements.size());

@@ -3,15 +3,11 @@ package dev.lockstep.postgres.catalog;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.query.InternalSession;
-import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.ResultColumn;
-import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A query in the engine's dialect that uses system relations or functions.
+ * A query that uses system relations or functions.
  *
  * @param objectNames the views and macros of {@code pg_catalog.sql} that it names
  */
@@ -31,11 +27,14 @@ public record CatalogQuery(String sql, Set<String> objectNames) {
       session.execute(script);
     }
     objectNames.forEach(session::exposeRelation);
-    
   }
 
   /** Labels an unaliased call of a macro with the name of its function, as PostgreSQL does. */
   public static ResultColumn restoreLabel(ResultColumn column) {
-    return column.name().startsWith(Definitions.MACRO_PREFIX) && Definitions.isDefined(column.name()) ? new ResultColumn(column.name().substring(Definitions.MACRO_PREFIX.length()), column.type()) : column;
+    return column.name().startsWith(Definitions.MACRO_PREFIX)
+            && Definitions.isDefined(column.name())
+        ? new ResultColumn(
+            column.name().substring(Definitions.MACRO_PREFIX.length()), column.type())
+        : column;
   }
 }

@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.catalog;
 
 import com.google.common.base.Ascii;
-import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.lexer.Token.Kind;
 import java.util.ArrayDeque;
@@ -19,13 +18,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes a query that uses PostgreSQL's system relations or functions, and translates the
- * syntax in which such queries differ from the engine's dialect. It enforces nothing: its output is
- * validated like any other query.
+ * Recognizes a query that uses PostgreSQL's system relations or functions, and substitutes the
+ * views and macros that implement them. It enforces nothing: its output is translated and validated
+ * like any other query.
  */
 public final class CatalogRewriter {
-  private static final Set<String> USER_KEYWORDS =
-      Set.of("current_user", "session_user", "current_role");
   private static final Set<String> OID_ALIAS_TYPES = Set.of("regclass", "regtype", "regnamespace");
   private static final Map<String, String> ENGINE_TYPES =
       Map.of(
@@ -35,22 +32,18 @@ public final class CatalogRewriter {
       Set.of(
           "select", "where", "group", "order", "having", "limit", "union", "except", "intersect");
 
-  /** The engine has a function of this name too, so a call does not make a catalog query. */
-  private static final String AMBIGUOUS_FUNCTION = "format";
-
   /** An open bracket, or the statement itself. */
   private static final class Scope {
     /** The piece at which the call or the parenthesized expression starts. */
     final int start;
 
     final String functionName;
-    final boolean isTableFunction;
+
     boolean isInFromClause;
 
-    Scope(int start, String functionName, boolean isTableFunction) {
+    Scope(int start, String functionName) {
       this.start = start;
       this.functionName = functionName;
-      this.isTableFunction = isTableFunction;
     }
   }
 
@@ -60,7 +53,7 @@ public final class CatalogRewriter {
   private final @Nullable String[] pieces;
 
   private final Map<Integer, List<String>> prefixes = new HashMap<>();
-  private final Deque<Scope> scopes = new ArrayDeque<>(List.of(new Scope(0, "", false)));
+  private final Deque<Scope> scopes = new ArrayDeque<>(List.of(new Scope(0, "")));
   private final Set<String> objectNames = new HashSet<>();
   private boolean usesCatalog;
   private int operandStart;
@@ -120,7 +113,7 @@ public final class CatalogRewriter {
     if (token.getNestingChange() > 0) {
       openScope(index);
     } else if (token.getNestingChange() < 0 && scopes.size() > 1) {
-      closeScope(index);
+      operandStart = scopes.pop().start;
     } else if (token.isIdentifier()) {
       visitIdentifier(index, getName(tokens, index));
     }
@@ -133,34 +126,9 @@ public final class CatalogRewriter {
             && tokens.get(index - 1).isIdentifier()
             && (bracket.separator().isEmpty() || isAt(index - 1, "CAST"));
     int start = isCall || bracket.matches("[") ? operandStart : index;
-    Scope scope =
-        new Scope(
-            start, isCall ? getName(tokens, index - 1) : "", isCall && isTablePosition(start));
+    Scope scope = new Scope(start, isCall ? getName(tokens, index - 1) : "");
     scope.isInFromClause = !isCall && isTablePosition(index);
     scopes.push(scope);
-  }
-
-  /** In PostgreSQL any function can stand in FROM, and its alias also names its only column. */
-  private void closeScope(int index) {
-    Scope scope = scopes.pop();
-    operandStart = scope.start;
-    boolean isScalar = scope.functionName.equals("string_to_array");
-    int aliasIndex = isAt(index + 1, "AS") ? index + 2 : index + 1;
-    String alias = getName(tokens, aliasIndex);
-    if (scope.isTableFunction
-        && (isScalar || Set.of("generate_series", "unnest").contains(scope.functionName))
-        && !alias.isEmpty()
-        && !KEYWORDS_AFTER_FROM.contains(alias)
-        && (aliasIndex + 1 == tokens.size()
-            || isAt(aliasIndex + 1, ",")
-            || isAt(aliasIndex + 1, ")")
-            || KEYWORDS_AFTER_FROM.contains(getName(tokens, aliasIndex + 1)))) {
-      pieces[aliasIndex] = Identifiers.quote(alias) + "(" + Identifiers.quote(alias) + ")";
-      if (isScalar) {
-        addPrefix(scope.start, "(SELECT ");
-        pieces[index] = "))";
-      }
-    }
   }
 
   private void visitIdentifier(int index, String name) {
@@ -174,18 +142,13 @@ public final class CatalogRewriter {
         rewriteInformationSchema(index, name);
       }
     } else if (isAt(index + 1, "(") && Definitions.isDefined(Definitions.MACRO_PREFIX + name)) {
-      usesCatalog |= !name.equals(AMBIGUOUS_FUNCTION);
+      usesCatalog = true;
       pieces[index] = useMacro(name);
     } else if (isTablePosition(index)
         && name.startsWith("pg_")
         && !isAt(index + 1, ".")
         && Definitions.isDefined(name)) {
       useObject(name);
-    } else if (isKeyword
-        && (USER_KEYWORDS.contains(name) || (name.equals("user") && isAt(index - 1, "THEN")))
-        && !isAt(index + 1, "(")) {
-      usesCatalog |= USER_KEYWORDS.contains(name);
-      pieces[index] = useMacro("current_user") + "()";
     } else if (isKeyword && name.equals("from")) {
       scope.isInFromClause =
           !isAt(index - 1, "DISTINCT")

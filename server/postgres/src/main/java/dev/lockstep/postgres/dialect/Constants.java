@@ -28,7 +28,8 @@ public final class Constants {
         switch (type.scalar()) {
           case NUMERIC -> SqlType.INEXACT_NUMERIC;
           case JSONB -> SqlType.JSONB;
-          default -> SqlType.fromEngineName(new PostgresType(type.scalar(), false, -1).getEngineName());
+          default ->
+              SqlType.fromEngineName(new PostgresType(type.scalar(), false, -1).getEngineName());
         };
     return type.isArray() ? scalar.toArrayType() : scalar;
   }
@@ -39,7 +40,10 @@ public final class Constants {
   }
 
   static Expression parseLiteral(String text, SqlType type, ZoneId zone) {
-    PostgresType wireType = type.equals(SqlType.JSONB) ? new PostgresType(ScalarType.JSONB, false, -1) : PostgresType.fromEngineName(type.engineName());
+    PostgresType wireType =
+        type.equals(SqlType.JSONB)
+            ? new PostgresType(ScalarType.JSONB, false, -1)
+            : PostgresType.fromEngineName(type.engineName());
     return createConstant(TextDecoder.decode(wireType, text, zone), type);
   }
 
@@ -49,16 +53,26 @@ public final class Constants {
       return Expression.ofNumeric(number);
     }
     if (value instanceof List<?> elements && !elements.isEmpty()) {
-      return Expression.ofArray(elements.stream().map(element -> createConstant(element, type.getElementType())).toList(), formatValue(value, type));
+      return Expression.ofArray(
+          elements.stream().map(element -> createConstant(element, type.getElementType())).toList(),
+          formatValue(value, type));
     }
     String sql = SqlLiterals.render(value);
-    if (!type.equals(SqlType.UNKNOWN) && (value == null || value instanceof String || value instanceof List)) {
+    if (!type.equals(SqlType.UNKNOWN)
+        && (value == null || value instanceof String || value instanceof List)) {
       sql = SqlLiterals.cast(sql, type.engineName());
     }
-    return value == null ? Expression.of(sql, type) : Expression.ofConstant(sql, type, formatValue(value, type));
+    return value == null
+        ? Expression.of(sql, type)
+        : Expression.ofConstant(sql, type, formatValue(value, type));
   }
 
   private static String formatValue(Object value, SqlType type) {
-    return value instanceof String text ? text : new String(TextEncoder.encode(PostgresType.fromEngineName(type.engineName()), value, ZoneOffset.UTC), UTF_8);
+    return value instanceof String text
+        ? text
+        : new String(
+            TextEncoder.encode(
+                PostgresType.fromEngineName(type.engineName()), value, ZoneOffset.UTC),
+            UTF_8);
   }
 }

@@ -1,18 +1,16 @@
 package dev.lockstep.postgres.dialect;
 
-import dev.lockstep.query.InternalSession;
-import dev.lockstep.query.QueryResult;
-import java.util.Set;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.wire.PostgresException;
+import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.ResultColumn;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.ExpectedSchemas;
@@ -24,6 +22,7 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,14 +31,26 @@ import org.jspecify.annotations.Nullable;
 /** Translates the statements of all sessions of a node. Thread-safe. */
 public final class Dialect {
   private static final long MAX_CACHED_COLUMN_COUNT = 200_000;
-  
 
   /** A statement in PostgreSQL's dialect, with the session state that determines its meaning. */
-  public record Statement(String sql, List<Expression> parameters, ZoneId zone, @Nullable String defaultDataset, Principal principal) {
+  public record Statement(
+      String sql,
+      List<Expression> parameters,
+      ZoneId zone,
+      @Nullable String defaultDataset,
+      Principal principal) {
     TableName qualifyName(List<String> path) {
+      if (path.size() > 3 || (path.size() == 3 && !path.getFirst().equals("lockstep"))) {
+        throw new LockstepException(
+            ErrorCode.INVALID_SQL,
+            "table name %s is not of the form dataset.table".formatted(String.join(".", path)));
+      }
       String dataset = path.size() > 1 ? path.get(path.size() - 2) : defaultDataset;
       if (dataset == null) {
-        throw new LockstepException(ErrorCode.TABLE_NOT_FOUND, "table %s does not exist; name a table as dataset.table, or set search_path".formatted(path.getLast()));
+        throw new LockstepException(
+            ErrorCode.TABLE_NOT_FOUND,
+            "table %s does not exist; name a table as dataset.table, or set search_path"
+                .formatted(path.getLast()));
       }
       return new TableName(dataset, path.getLast());
     }
@@ -48,7 +59,10 @@ public final class Dialect {
   private final QueryEngine engine;
   private final Translator translator = new Translator();
   private final Cache<TableName, List<ResultColumn>> recentSchemas =
-      Caffeine.newBuilder().maximumWeight(MAX_CACHED_COLUMN_COUNT).weigher((TableName _, List<ResultColumn> columns) -> columns.size()).build();
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_COLUMN_COUNT)
+          .weigher((TableName _, List<ResultColumn> columns) -> columns.size())
+          .build();
 
   public Dialect(QueryEngine engine) {
     this.engine = engine;
@@ -60,18 +74,34 @@ public final class Dialect {
   }
 
   /** Translates a query that can also name the relations and macros of {@code session}. */
-  public Translation translateInSession(Statement statement, QueryContext context, InternalSession session, Set<String> objectNames) {
-    Function<String, List<ResultColumn>> queryDescriber = sql -> {
-      try (QueryResult result = session.query(session.bindSelect(sql + " WHERE false", List.of()))) {
-        return result.getColumns();
-      }
-    };
-    Function<List<String>, List<ResultColumn>> relationDescriber = path -> path.size() == 1 && objectNames.contains(path.getFirst()) ? queryDescriber.apply("SELECT * FROM " + Identifiers.quote(path.getFirst())) : engine.describeRelation(context, statement.qualifyName(path));
-    return translator.translate(statement.sql(), statement.parameters(), new SessionEnvironment(statement.zone(), relationDescriber, relationDescriber, queryDescriber));
+  public Translation translateInSession(
+      Statement statement, QueryContext context, InternalSession session, Set<String> objectNames) {
+    Function<String, List<ResultColumn>> queryDescriber =
+        sql -> {
+          try (QueryResult result =
+              session.query(session.bindSelect(sql + " WHERE false", List.of()))) {
+            return result.getColumns();
+          }
+        };
+    Function<List<String>, List<ResultColumn>> relationDescriber =
+        path ->
+            path.size() == 1 && objectNames.contains(path.getFirst())
+                ? queryDescriber.apply("SELECT * FROM " + Identifiers.quote(path.getFirst()))
+                : engine.describeRelation(context, statement.qualifyName(path));
+    return translator.translate(
+        statement.sql(),
+        statement.parameters(),
+        new SessionEnvironment(
+            statement.zone(), relationDescriber, relationDescriber, queryDescriber));
   }
 
-  private Translation translate(Statement statement, Supplier<QueryContext> context, Function<TableName, List<ResultColumn>> schemas) {
-    return translator.translate(statement.sql(), statement.parameters(),
+  private Translation translate(
+      Statement statement,
+      Supplier<QueryContext> context,
+      Function<TableName, List<ResultColumn>> schemas) {
+    return translator.translate(
+        statement.sql(),
+        statement.parameters(),
         new SessionEnvironment(
             statement.zone(),
             path -> {
@@ -85,7 +115,10 @@ public final class Dialect {
               TableName name = statement.qualifyName(path);
               statement.principal().getDatasetRights().checkWritable(name.dataset());
               // A view is no valid target, and describing one would read other datasets.
-              return context.get().snapshot().findTable(name).map(table -> ResultColumn.listColumns(table.getSchema())).orElseGet(() -> schemas.apply(name));
+              var table = context.get().snapshot().findTable(name);
+              return table.isPresent()
+                  ? ResultColumn.listColumns(table.get().getSchema())
+                  : schemas.apply(name);
             },
             sql -> engine.describe(context.get(), sql).columns()));
   }
@@ -96,12 +129,20 @@ public final class Dialect {
    *
    * @param context opens the version that the query reads; not called if every type is cached
    */
-  public void runQuery(Statement statement, Supplier<QueryContext> context, BiConsumer<Translation, ExpectedSchemas> executor) {
+  public void runQuery(
+      Statement statement,
+      Supplier<QueryContext> context,
+      BiConsumer<Translation, ExpectedSchemas> executor) {
     for (boolean usesCache : List.of(true, false)) {
       Map<TableName, List<ResultColumn>> schemas = new HashMap<>();
       Translation translation;
       try {
-        translation = translate(statement, context, table -> schemas.computeIfAbsent(table, name -> loadSchema(name, context, usesCache)));
+        translation =
+            translate(
+                statement,
+                context,
+                table ->
+                    schemas.computeIfAbsent(table, name -> loadSchema(name, context, usesCache)));
       } catch (DialectException | PostgresException | LockstepException e) {
         if (usesCache && !schemas.isEmpty()) {
           continue;
@@ -119,7 +160,8 @@ public final class Dialect {
     }
   }
 
-  private List<ResultColumn> loadSchema(TableName name, Supplier<QueryContext> context, boolean usesCache) {
+  private List<ResultColumn> loadSchema(
+      TableName name, Supplier<QueryContext> context, boolean usesCache) {
     List<ResultColumn> columns = usesCache ? recentSchemas.getIfPresent(name) : null;
     if (columns == null) {
       columns = engine.describeRelation(context.get(), name);

@@ -49,6 +49,8 @@ record SessionEnvironment(
   }
 
   private static List<Column> convertColumns(List<ResultColumn> columns) {
-    return columns.stream().map(column -> new Column(column.name(), SqlType.fromEngineName(column.type()))).toList();
+    return columns.stream()
+        .map(column -> new Column(column.name(), SqlType.fromEngineName(column.type())))
+        .toList();
   }
 }

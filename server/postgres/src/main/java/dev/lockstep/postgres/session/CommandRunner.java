@@ -49,9 +49,10 @@ final class CommandRunner {
   }
 
   /** Runs {@code statement} and returns its command tag. */
-  String runCommand(ParsedStatement statement, List<@Nullable Object> parameters, Cancellation cancellation) {
+  String runCommand(
+      ParsedStatement statement, List<@Nullable Object> parameters, Cancellation cancellation) {
     Command command = statement.getCommand();
- return switch (command) {
+    return switch (command) {
       case Command.Write write -> runWrite(write, statement, parameters, cancellation);
       case Command.Copy copy -> {
         block.checkWritable();
@@ -94,13 +95,20 @@ final class CommandRunner {
   }
 
   private String runWrite(
-      Command.Write write, ParsedStatement statement, List<@Nullable Object> parameters, Cancellation cancellation) {
+      Command.Write write,
+      ParsedStatement statement,
+      List<@Nullable Object> parameters,
+      Cancellation cancellation) {
     block.checkWritable();
     Operation operation =
         new Operation.Sql(
             write.sql(),
             new ArrayList<>(parameters),
-            new Operation.SqlOptions(settings.getDefaultDataset(), true, cancellation, queries.createTranslator(statement, parameters)));
+            new Operation.SqlOptions(
+                settings.getDefaultDataset(),
+                true,
+                cancellation,
+                queries.createTranslator(statement, parameters)));
     OptionalLong rowCount =
         block.getState() == TransactionBlock.State.IDLE
             ? commitOperation(operation)

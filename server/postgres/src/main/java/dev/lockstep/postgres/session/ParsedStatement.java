@@ -1,14 +1,9 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.sql.postgres.Expression;
-import dev.lockstep.sql.postgres.SqlType;
-import dev.lockstep.postgres.dialect.Constants;
-import java.util.stream.IntStream;
-
 import com.google.common.primitives.Ints;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.command.CommandParser;
-
+import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextDecoder;
@@ -16,12 +11,14 @@ import dev.lockstep.postgres.wire.Message;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.transaction.sql.SqlStatements;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A prepared statement, and the types that the client has been told about it. Not thread-safe. */
@@ -63,7 +60,7 @@ final class ParsedStatement {
   }
 
   /** The casts make the types of string-valued parameters part of a write's fingerprint. */
- private Command parseWithCasts() {
+  private Command parseWithCasts() {
     StringBuilder typedSql = new StringBuilder();
     int copiedLength = 0;
     for (Token token : parameterOids.length == 0 ? List.<Token>of() : Lexer.tokenize(sql)) {
@@ -90,16 +87,21 @@ final class ParsedStatement {
 
   /** Returns the constants that substitute for the parameters in a translation. */
   List<Expression> bindParameters(List<@Nullable Object> values) {
-    return IntStream.range(0, values.size()).mapToObj(index -> Constants.createConstant(values.get(index), getParameterType(index))).toList();
+    return IntStream.range(0, values.size())
+        .mapToObj(index -> Constants.createConstant(values.get(index), getParameterType(index)))
+        .toList();
   }
 
   /** Returns the parameters for a translation that only describes the statement. */
   List<Expression> listUnboundParameters() {
-    return IntStream.range(0, parameterOids.length).mapToObj(index -> Expression.ofUnboundParameter(index + 1, getParameterType(index))).toList();
+    return IntStream.range(0, parameterOids.length)
+        .mapToObj(index -> Expression.ofUnboundParameter(index + 1, getParameterType(index)))
+        .toList();
   }
 
   private SqlType getParameterType(int index) {
-    return Constants.getParameterType(PostgresType.findByOid(parameterOids[index]).orElse(PostgresType.TEXT));
+    return Constants.getParameterType(
+        PostgresType.findByOid(parameterOids[index]).orElse(PostgresType.TEXT));
   }
 
   Command getCommand() {
@@ -107,7 +109,8 @@ final class ParsedStatement {
   }
 
   boolean hasUntypedParameter() {
-    return IntStream.of(parameterOids).anyMatch(oid -> oid == UNSPECIFIED_OID || oid == UNKNOWN_OID);
+    return IntStream.of(parameterOids)
+        .anyMatch(oid -> oid == UNSPECIFIED_OID || oid == UNKNOWN_OID);
   }
 
   int getParameterCount() {

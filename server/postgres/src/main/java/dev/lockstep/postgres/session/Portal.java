@@ -1,14 +1,11 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.postgres.dialect.Dialect;
-
 import dev.lockstep.postgres.command.Command;
+import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
-import dev.lockstep.server.query.SqlStatement;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -84,9 +81,11 @@ final class Portal {
     }
   }
 
-  private Dialect.Statement bindStatement(QueryRunner queries) { return queries.createStatement(statement.getSql(), statement.bindParameters(parameters)); }
+  private Dialect.Statement bindStatement(QueryRunner queries) {
+    return queries.createStatement(statement.getSql(), statement.bindParameters(parameters));
+  }
 
- private Rows openRows(Command.WithRows command, QueryRunner queries) {
+  private Rows openRows(Command.WithRows command, QueryRunner queries) {
     if (rows == null) {
       rows = queries.openRows(command, bindStatement(queries), cancellation);
     }

@@ -144,10 +144,12 @@ final class QueryProtocol {
     runCancellable(
         cancellation,
         () -> {
-          StatementDescription description =
-              queries.describe(statement, cancellation);
- sendParameterDescription(statement, description.parameterTypes());
- if (!(statement.getCommand() instanceof Command.WithRows)) { writer.sendEmptyMessage(MessageWriter.NO_DATA); return; }
+          StatementDescription description = queries.describe(statement, cancellation);
+          sendParameterDescription(statement, description.parameterTypes());
+          if (!(statement.getCommand() instanceof Command.WithRows)) {
+            writer.sendEmptyMessage(MessageWriter.NO_DATA);
+            return;
+          }
           RowSender sender =
               new RowSender(writer, description.columns(), Formats.TEXT, queries.getTimeZone());
           sender.sendDescription();
@@ -210,7 +212,7 @@ final class QueryProtocol {
         case Command.Empty _ -> () -> writer.sendEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
         case Command.Query _
             when block.getState() == TransactionBlock.State.IDLE && maxRowCount == Long.MAX_VALUE ->
-            createCompletion("SELECT " + portal.runRouted( queries, sendsDescription));
+            createCompletion("SELECT " + portal.runRouted(queries, sendsDescription));
         case Command.WithRows command -> {
           long rowCount = portal.fetchRows(command, queries, maxRowCount, sendsDescription);
           yield rowCount == maxRowCount

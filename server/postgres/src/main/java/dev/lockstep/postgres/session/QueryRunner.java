@@ -1,19 +1,12 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.postgres.dialect.Dialect;
-import dev.lockstep.postgres.dialect.Constants;
-import dev.lockstep.sql.postgres.Expression;
-import dev.lockstep.sql.postgres.Translation;
-import dev.lockstep.server.query.ExpectedSchemas;
-import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
-import java.util.function.Supplier;
-import java.util.Collections;
-import dev.lockstep.commit.retention.VersionSelector;
-
 import com.google.common.collect.Lists;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.catalog.CatalogEnvironment;
 import dev.lockstep.postgres.catalog.CatalogQuery;
 import dev.lockstep.postgres.command.Command;
+import dev.lockstep.postgres.dialect.Constants;
+import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
@@ -21,31 +14,41 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.query.ExpectedSchemas;
 import dev.lockstep.server.query.PageWriter;
 import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.RowCursor;
+import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
 import dev.lockstep.server.query.SqlStatement;
+import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.Translation;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs and describes the commands that return rows, with a session's rights and settings. */
 final class QueryRunner {
   private final NodeServices services;
- private final Dialect dialect;
+  private final Dialect dialect;
   private final Principal principal;
   private final Settings settings;
   private final TransactionBlock block;
 
   QueryRunner(
-      NodeServices services, Dialect dialect, Principal principal, Settings settings, TransactionBlock block) {
+      NodeServices services,
+      Dialect dialect,
+      Principal principal,
+      Settings settings,
+      TransactionBlock block) {
     this.services = services;
- this.dialect = dialect;
+    this.dialect = dialect;
     this.principal = principal;
     this.settings = settings;
     this.block = block;
@@ -58,10 +61,16 @@ final class QueryRunner {
   /** Runs a query outside any transaction, on a node whose caches hold its dataset. */
   void runRouted(Dialect.Statement statement, Cancellation cancellation, Consumer<Rows> consumer) {
     try (LazyContext context = new LazyContext(cancellation)) {
-      dialect.runQuery(statement, context, (translation, schemas) ->
-          services.queries().executePage(principal,
-              context.createPage(translation.sql(), schemas),
-              createPageWriter(translation, consumer)));
+      dialect.runQuery(
+          statement,
+          context,
+          (translation, schemas) ->
+              services
+                  .queries()
+                  .executePage(
+                      principal,
+                      context.createPage(translation.sql(), schemas),
+                      createPageWriter(translation, consumer)));
     }
   }
 
@@ -74,19 +83,23 @@ final class QueryRunner {
 
       @Override
       public void writeResult(RowCursor cursor) {
-        consumer.accept(new Rows(cursor.getColumns(), cursor::readRow, () -> {}).restoreNumerics(translation));
+        consumer.accept(
+            new Rows(cursor.getColumns(), cursor::readRow, () -> {}).restoreNumerics(translation));
       }
     };
   }
 
   /** Returns {@code sql} with the session state that determines its meaning. */
   Dialect.Statement createStatement(String sql, List<Expression> parameters) {
-    return new Dialect.Statement(sql, parameters, settings.getTimeZone(), settings.getDefaultDataset(), principal);
+    return new Dialect.Statement(
+        sql, parameters, settings.getTimeZone(), settings.getDefaultDataset(), principal);
   }
 
   /** Returns the function with which a transaction translates a write for its own snapshot. */
-  Function<QueryContext, String> createTranslator(ParsedStatement statement, List<@Nullable Object> parameters) {
-    Dialect.Statement bound = createStatement(statement.getSql(), statement.bindParameters(parameters));
+  Function<QueryContext, String> createTranslator(
+      ParsedStatement statement, List<@Nullable Object> parameters) {
+    Dialect.Statement bound =
+        createStatement(statement.getSql(), statement.bindParameters(parameters));
     return context -> dialect.translate(bound, context).sql();
   }
 
@@ -97,13 +110,16 @@ final class QueryRunner {
         QueryContext context = openContext(cancellation);
         Translation translation = dialect.translate(statement, context);
         SqlStatement translated = new SqlStatement(translation.sql(), List.of());
-        yield recordRead(services.localExecutor().openResult(principal, context, translated), () -> {}).restoreNumerics(translation);
+        yield recordRead(
+                services.localExecutor().openResult(principal, context, translated), () -> {})
+            .restoreNumerics(translation);
       }
       case Command.SystemQuery(CatalogQuery query) -> {
         QueryContext context = openContext(cancellation);
         InternalSession session = services.engine().openSession(context);
         try {
-          yield recordRead(runSystemQuery(query, statement.parameters(), context, session), session::close);
+          yield recordRead(
+              runSystemQuery(query, statement.parameters(), context, session), session::close);
         } catch (RuntimeException e) {
           session.close();
           throw e;
@@ -114,9 +130,15 @@ final class QueryRunner {
   }
 
   /** The query is as untrusted as any other, and reaches only the objects that it exposes. */
-  private QueryResult runSystemQuery(CatalogQuery query, List<Expression> parameters, QueryContext context, InternalSession session) {
+  private QueryResult runSystemQuery(
+      CatalogQuery query,
+      List<Expression> parameters,
+      QueryContext context,
+      InternalSession session) {
     query.createObjects(session, createEnvironment(context));
-    Translation translation = dialect.translateInSession(createStatement(query.sql(), parameters), context, session, query.objectNames());
+    Translation translation =
+        dialect.translateInSession(
+            createStatement(query.sql(), parameters), context, session, query.objectNames());
     return session.query(session.bindSelect(translation.sql(), List.of()));
   }
 
@@ -146,28 +168,48 @@ final class QueryRunner {
   /** Returns the types of {@code statement}. It does not fix the version of the transaction. */
   StatementDescription describe(ParsedStatement statement, Cancellation cancellation) {
     return switch (statement.getCommand()) {
-      case Command.Query _ -> describeInContext(cancellation, context -> describeTranslation(statement, context));
-      case Command.Write _ when statement.hasUntypedParameter() -> describeInContext(cancellation, context -> describeTranslation(statement, context));
+      case Command.Query _ ->
+          describeInContext(cancellation, context -> describeTranslation(statement, context));
+      case Command.Write _ when statement.hasUntypedParameter() ->
+          describeInContext(cancellation, context -> describeTranslation(statement, context));
       case Command.SystemQuery(CatalogQuery query) ->
-          describeInContext(cancellation, context -> {
-                List<Expression> nulls = statement.bindParameters(Arrays.asList(new Object[statement.getParameterCount()]));
+          describeInContext(
+              cancellation,
+              context -> {
+                List<Expression> nulls =
+                    statement.bindParameters(
+                        Arrays.asList(new Object[statement.getParameterCount()]));
                 try (InternalSession session = services.engine().openSession(context);
                     QueryResult result = runSystemQuery(query, nulls, context, session)) {
-                  return new StatementDescription(Lists.transform(result.getColumns(), CatalogQuery::restoreLabel), List.of(), Set.of());
+                  return new StatementDescription(
+                      Lists.transform(result.getColumns(), CatalogQuery::restoreLabel),
+                      List.of(),
+                      Set.of());
                 }
               });
-      case Command.Show show -> new StatementDescription(showSettings(show.name()).columns(), List.of(), Set.of());
+      case Command.Show show ->
+          new StatementDescription(showSettings(show.name()).columns(), List.of(), Set.of());
       default -> new StatementDescription(List.of(), List.of(), Set.of());
     };
   }
 
-  private StatementDescription describeTranslation(ParsedStatement statement, QueryContext context) {
-    Translation translation = dialect.translate(createStatement(statement.getSql(), statement.listUnboundParameters()), context);
-    StatementDescription bound = statement.getCommand() instanceof Command.Query ? services.engine().describe(context, translation.sql()) : new StatementDescription(List.of(), List.of(), Set.of());
+  private StatementDescription describeTranslation(
+      ParsedStatement statement, QueryContext context) {
+    Translation translation =
+        dialect.translate(
+            createStatement(statement.getSql(), statement.listUnboundParameters()), context);
+    StatementDescription bound =
+        statement.getCommand() instanceof Command.Query
+            ? services.engine().describe(context, translation.sql())
+            : new StatementDescription(List.of(), List.of(), Set.of());
     List<String> parameterTypes = new ArrayList<>(bound.parameterTypes());
-    parameterTypes.addAll(Collections.nCopies(statement.getParameterCount() - parameterTypes.size(), "VARCHAR"));
-    translation.parameterTypes().forEach((number, type) -> parameterTypes.set(number - 1, Constants.getWireTypeName(type)));
-    return new StatementDescription(Rows.restoreTypes(bound.columns(), translation), parameterTypes, bound.tables());
+    parameterTypes.addAll(
+        Collections.nCopies(statement.getParameterCount() - parameterTypes.size(), "VARCHAR"));
+    translation
+        .parameterTypes()
+        .forEach((number, type) -> parameterTypes.set(number - 1, Constants.getWireTypeName(type)));
+    return new StatementDescription(
+        Rows.restoreTypes(bound.columns(), translation), parameterTypes, bound.tables());
   }
 
   private StatementDescription describeInContext(
@@ -187,12 +229,15 @@ final class QueryRunner {
         .configureContext(block.openTransaction().getQueryContext());
   }
 
-  private QueryRequest createRequest(List<SqlStatement> statements, Cancellation cancellation, ExpectedSchemas schemas) {
+  private QueryRequest createRequest(
+      List<SqlStatement> statements, Cancellation cancellation, ExpectedSchemas schemas) {
     return new QueryRequest(
         statements,
         settings.getSelector(),
         settings.getDefaultDataset(),
-        settings.getStatementTimeout(), cancellation, schemas);
+        settings.getStatementTimeout(),
+        cancellation,
+        schemas);
   }
 
   private CatalogEnvironment createEnvironment(QueryContext context) {
@@ -204,7 +249,7 @@ final class QueryRunner {
   private final class LazyContext implements Supplier<QueryContext>, AutoCloseable {
     private final QueryRequest request;
     private @Nullable OpenSnapshot opened;
- private int pageCount;
+    private int pageCount;
 
     LazyContext(Cancellation cancellation) {
       request = createRequest(List.of(), cancellation, ExpectedSchemas.NONE);
@@ -221,10 +266,19 @@ final class QueryRunner {
     /** A retry reads the version that its translation has seen, so its schemas match. */
     QueryRequest createPage(String sql, ExpectedSchemas schemas) {
       boolean isRetry = pageCount++ > 0;
-      return new QueryRequest(List.of(new SqlStatement(sql, List.of())), isRetry && opened != null ? new VersionSelector.Exact(opened.snapshot().getVersion()) : request.selector(), request.defaultDataset(), request.timeout(), request.cancellation(), schemas);
+      return new QueryRequest(
+          List.of(new SqlStatement(sql, List.of())),
+          isRetry && opened != null
+              ? new VersionSelector.Exact(opened.snapshot().getVersion())
+              : request.selector(),
+          request.defaultDataset(),
+          request.timeout(),
+          request.cancellation(),
+          schemas);
     }
 
-    @Override public void close() {
+    @Override
+    public void close() {
       if (opened != null) {
         opened.close();
       }

@@ -1,13 +1,12 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.sql.postgres.Expression;
-import dev.lockstep.sql.postgres.Translation;
-import dev.lockstep.sql.postgres.SqlType;
-import dev.lockstep.postgres.dialect.Constants;
-import java.math.BigDecimal;
 import com.google.common.collect.Streams;
-
+import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.SqlType;
+import dev.lockstep.sql.postgres.Translation;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -36,23 +35,38 @@ record Rows(
   /** Returns {@code columns}, with numeric for each DOUBLE that is a numeric in PostgreSQL. */
   static List<ResultColumn> restoreTypes(List<ResultColumn> columns, Translation translation) {
     List<Expression> outputs = translation.outputs();
-    return outputs.size() != columns.size() ? columns : Streams.zip(columns.stream(), outputs.stream(),
-        (column, output) -> column.type().equals("DOUBLE") && output.getType().equals(SqlType.INEXACT_NUMERIC) ? new ResultColumn(column.name(), Constants.getWireTypeName(output.getType())) : column).toList();
+    return outputs.size() != columns.size()
+        ? columns
+        : Streams.zip(
+                columns.stream(),
+                outputs.stream(),
+                (column, output) ->
+                    column.type().equals("DOUBLE")
+                            && output.getType().equals(SqlType.INEXACT_NUMERIC)
+                        ? new ResultColumn(
+                            column.name(), Constants.getWireTypeName(output.getType()))
+                        : column)
+            .toList();
   }
 
   /** Returns this result with the types of {@link #restoreTypes}. */
   Rows restoreNumerics(Translation translation) {
     List<ResultColumn> restored = restoreTypes(columns, translation);
-    return restored.equals(columns) ? this : new Rows(restored, () -> convertRow(reader.get(), restored), closer);
+    return restored.equals(columns)
+        ? this
+        : new Rows(restored, () -> convertRow(reader.get(), restored), closer);
   }
 
-  private @Nullable List<@Nullable Object> convertRow(@Nullable List<@Nullable Object> row, List<ResultColumn> restored) {
+  private @Nullable List<@Nullable Object> convertRow(
+      @Nullable List<@Nullable Object> row, List<ResultColumn> restored) {
     if (row == null) {
       return null;
     }
     List<@Nullable Object> converted = new ArrayList<>(row);
     for (int index = 0; index < row.size(); index++) {
-      if (row.get(index) instanceof Double number && Double.isFinite(number) && !restored.get(index).equals(columns.get(index))) {
+      if (row.get(index) instanceof Double number
+          && Double.isFinite(number)
+          && !restored.get(index).equals(columns.get(index))) {
         BigDecimal value = BigDecimal.valueOf(number).stripTrailingZeros();
         converted.set(index, value.setScale(Math.max(0, value.scale())));
       }

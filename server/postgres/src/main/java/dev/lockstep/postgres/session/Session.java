@@ -1,8 +1,7 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.postgres.dialect.Dialect;
-
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.ConnectionFailure;
 import dev.lockstep.postgres.wire.Errors;
 import dev.lockstep.postgres.wire.Message;
@@ -43,7 +42,8 @@ public final class Session implements AutoCloseable {
    * @param readTimeoutSetter bounds the time that {@code reader} waits; zero means forever
    */
   public Session(
-      NodeServices services, Dialect dialect,
+      NodeServices services,
+      Dialect dialect,
       Principal principal,
       Map<String, String> startupSettings,
       MessageReader reader,

@@ -1,7 +1,5 @@
 package dev.lockstep.postgres.type;
 
-import dev.lockstep.sql.postgres.IntervalValue;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -12,6 +10,7 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.value.TextValues;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.sql.postgres.IntervalValue;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.time.DateTimeException;

@@ -1,9 +1,8 @@
 package dev.lockstep.postgres.wire;
 
-import dev.lockstep.sql.postgres.DialectException;
-
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.QueryCancelledException;
+import dev.lockstep.sql.postgres.DialectException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -70,7 +69,11 @@ public final class Errors {
   public static PostgresException translate(RuntimeException failure) {
     return switch (failure) {
       case PostgresException error -> error;
- case DialectException error -> new PostgresException(SqlState.findByCode(error.getSqlState()).orElse(SqlState.SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION), String.valueOf(error.getMessage()));
+      case DialectException error ->
+          new PostgresException(
+              SqlState.findByCode(error.getSqlState())
+                  .orElse(SqlState.SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION),
+              String.valueOf(error.getMessage()));
       case QueryCancelledException _ ->
           SqlState.QUERY_CANCELED.createError("canceling statement due to user request");
       case LockstepException error -> translateEngineError(error);

@@ -34,23 +34,11 @@ CREATE TEMP MACRO lockstep_parse_ident(dotted) AS
   list_transform(regexp_extract_all(dotted::VARCHAR, '"(?:[^"]|"")*"|[^."]+'), lambda part:
     CASE WHEN part LIKE '"%' THEN replace(part[2:-2], '""', '"') ELSE lower(trim(part)) END);
 
-CREATE TEMP MACRO lockstep_format_part(template, position, argument) AS
-  CASE regexp_extract_all(template, '%[sI]')[position]
-    WHEN '%I' THEN lockstep_quote_ident(argument::VARCHAR) ELSE coalesce(argument::VARCHAR, '') END;
-
-CREATE TEMP MACRO lockstep_format
-  (template, first) AS printf(replace(template, '%I', '%s'), lockstep_format_part(template, 1, first)),
-  (template, first, second) AS printf(replace(template, '%I', '%s'),
-    lockstep_format_part(template, 1, first), lockstep_format_part(template, 2, second));
-
-CREATE TEMP MACRO lockstep_array_lower(items, dimension) AS CASE WHEN len(items) > 0 THEN 1 END;
-CREATE TEMP MACRO lockstep_array_upper(items, dimension) AS nullif(len(items), 0);
 CREATE TEMP MACRO lockstep__pg_expandarray(items) AS
   unnest(list_transform(items, lambda item, ordinal: {'x': item, 'n': ordinal::INTEGER}));
 
 -- The session.
 
-CREATE TEMP MACRO lockstep_current_user() AS 'lockstep';
 CREATE TEMP MACRO lockstep_pg_get_userbyid(role_oid) AS 'lockstep';
 CREATE TEMP MACRO lockstep_pg_encoding_to_char(encoding_id) AS 'UTF8';
 CREATE TEMP MACRO lockstep_pg_is_in_recovery() AS false;
