@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
@@ -61,14 +62,20 @@ public interface InternalSession extends AutoCloseable {
    */
   void exposeRelation(String name);
 
+  /** Like {@link QueryEngine#bindPredicate}, with the {@code now()} of {@link #bindSelect}. */
+  Optional<RowPredicate> bindPredicate(TableName table, TableSchema schema, String condition);
+
+  /** Returns whether the text and the scanned rows determine every {@link #bindSelect} so far. */
+  boolean isDeterministic();
+
   /** Returns the scans of base tables in every {@link #bindSelect} so far. */
   List<TableScan> getScans();
 
   /**
-   * Returns an expression over physical names, typed as in {@code schema}, that is true where
+   * Returns an expression over physical names that is true where
    * {@code predicate} is true and false elsewhere. It is never NULL and never raises an error.
    */
-  String renderPredicate(RowPredicate predicate, TableSchema schema);
+  String renderPredicate(RowPredicate predicate);
 
   /** Runs a query. Close its result before the next call on this session. */
   QueryResult query(String sql);

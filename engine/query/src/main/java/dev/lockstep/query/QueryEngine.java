@@ -49,16 +49,14 @@ public interface QueryEngine extends AutoCloseable {
   List<ResultColumn> describeRelation(QueryContext context, TableName name);
 
   /**
-   * Binds an untrusted boolean expression over the columns of {@code table}.
+   * Translates an untrusted condition on the columns of {@code table} to an equivalent predicate.
    *
-   * @return empty if the expression cannot be stored because it is volatile or has a subquery; the
-   *     caller then runs it as a query, which also validates it
+   * @param foldsClock whether {@code now()} is the current time; if not, it has no translation
+   * @return empty if there is none; the caller then runs the condition as a query, which also
+   *     validates it
    */
   Optional<RowPredicate> bindPredicate(
-      TableName table,
-      TableSchema schema,
-      String expression,
-      List<? extends @Nullable Object> parameters);
+      TableName table, TableSchema schema, String condition, boolean foldsClock);
 
   /** Opens a session for trusted SQL. The access policy applies only to its {@code bindSelect}. */
   InternalSession openSession(QueryContext context);

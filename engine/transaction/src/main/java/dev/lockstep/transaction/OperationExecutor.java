@@ -9,7 +9,6 @@ import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.ddl.DdlExecutor;
 import dev.lockstep.transaction.dml.DmlExecutor;
 import dev.lockstep.transaction.history.TableRestorer;
-import dev.lockstep.transaction.predicate.Predicates;
 import dev.lockstep.transaction.sql.DdlStatement;
 import dev.lockstep.transaction.sql.DmlStatement;
 import dev.lockstep.transaction.sql.SqlFragment;
@@ -73,7 +72,7 @@ final class OperationExecutor {
     BoundTable table = workspace.resolveTable(read.table());
     SqlFragment where = SqlFragment.parse(read.where() == null ? "TRUE" : read.where());
     Optional<RowPredicate> predicate =
-        Predicates.bindCondition(workspace.getEngine(), table.name(), table.schema(), where);
+        workspace.getEngine().bindPredicate(table.name(), table.schema(), where.toString(), /* foldsClock= */ false);
     if (predicate.isPresent()) {
       workspace.getReads().recordRead(table, predicate.get());
       return;
@@ -82,9 +81,11 @@ final class OperationExecutor {
       session.describe(
           session.bindSelect("SELECT 1 FROM %s WHERE (%s)".formatted(table.name().toSql(), where)));
       workspace.getReads().recordScans(session.getScans());
-    }
     // A volatile condition, such as one with now(), may have matched other rows for the writer.
-    workspace.getReads().recordRead(table, RowPredicate.ALL_ROWS);
+      if (!session.isDeterministic()) {
+        workspace.getReads().recordRead(table, RowPredicate.ALL_ROWS);
+      }
+    }
   }
 
   private OptionalLong executeSql(Operation.Sql sql) {

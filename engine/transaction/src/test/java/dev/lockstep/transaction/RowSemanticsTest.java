@@ -1,5 +1,7 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.table.EntryContent;
 import static dev.lockstep.transaction.TestWarehouse.createAppend;
 import static dev.lockstep.transaction.TestWarehouse.createDelete;
 import static dev.lockstep.transaction.TestWarehouse.createUpsert;
@@ -50,16 +52,17 @@ class RowSemanticsTest extends WarehouseTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {"now()", "current_timestamp", "current_date", "localtimestamp", "today()"})
-  void storesNoPredicateOnTheClock(String clock) {
+  void foldsTheClockAndReadsNoRow(String clock) {
     warehouse.execute(
         "CREATE TABLE fleet.t (time TIMESTAMPTZ)",
         "INSERT INTO fleet.t VALUES ('2001-01-01'), ('9001-01-01')");
-
-    long version = warehouse.commit(BaseVersion.LATEST, createDelete("fleet.t", "time < " + clock));
+    long version = warehouse.execute("DELETE FROM fleet.t WHERE time < %s - INTERVAL 30 DAY".formatted(clock));
 
     Table table = warehouse.getSnapshot(version).getTable(TableName.parse("fleet.t"));
-    assertThat(table.listEntries(_ -> true, 10))
-        .allMatch(entry -> entry.content().findFile().isPresent());
+    assertThat(table.listEntries(_ -> true, 10).getLast().content())
+        .isInstanceOfSatisfying(
+            EntryContent.PredicateDelete.class,
+            delete -> assertThat(delete.predicate().filter()).isInstanceOf(Filter.Range.class));
     assertThat(readTable("fleet.t")).containsExactly("9001-01-01T00:00:00Z");
   }
 
@@ -89,21 +92,11 @@ class RowSemanticsTest extends WarehouseTestBase {
         "ALTER distance TYPE BIGINT"
       })
   void keepsPredicateBoundToItsColumn(String alteration) {
-    warehouse.commit(initialBase, createDelete(EVENTS, "distance + 1 = 101"));
+    warehouse.commit(initialBase, createDelete(EVENTS, "distance = 100"));
 
     warehouse.execute("ALTER TABLE fleet.events " + alteration);
 
     assertThat(warehouse.query("SELECT id FROM fleet.events")).containsExactly("9");
-  }
-
-  @Test
-  void keepsTableReadableIfPredicateFailsOnSomeRows() {
-    warehouse.commit(BaseVersion.LATEST, createUpsert(VEHICLES, "{'id':5,'depot':'7'}"));
-
-    warehouse.commit(BaseVersion.LATEST, createDelete(VEHICLES, "CAST(depot AS INT) = 7"));
-
-    assertThat(warehouse.query("SELECT id FROM fleet.vehicles ORDER BY id"))
-        .containsExactly("1", "3", "9");
   }
 
   @Test

@@ -84,7 +84,7 @@ public final class TestCommits {
    */
   public static Function<DataPack, ChangeSet> appendAfterRead(int tableIndex, long baseVersion) {
     return appendAfterRead(
-        tableIndex, baseVersion, new RowPredicate("c1 < c2", Map.of(), Filter.all()));
+        tableIndex, baseVersion, new RowPredicate(Filter.all(), Map.of(), "c1 < c2"));
   }
 
   public static Function<DataPack, ChangeSet> appendAfterRead(

@@ -1,13 +1,16 @@
 package dev.lockstep.format.filter;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A necessary condition on rows: every row that satisfies the SQL predicate satisfies its filter.
- * Whatever cannot be translated becomes {@link #all}, so a filter has no negation.
+ * A set of rows, given by comparisons of encoded values. It has no negation, so replacing any part
+ * with {@link #all} gives a superset. A scan's filter is such a superset of its SQL condition,
+ * whereas that of a {@link RowPredicate} is exact.
  */
 public sealed interface Filter {
   /** Rows that satisfy every operand. */
@@ -32,6 +35,10 @@ public sealed interface Filter {
       @Nullable Value upper,
       boolean upperInclusive)
       implements Filter {
+    public boolean isSingleValue() {
+      return lower != null && lower.equals(upper) && lowerInclusive && upperInclusive;
+    }
+
     private boolean mayMatch(ColumnBounds column) {
       if (column.onlyNulls() || !intersects(column.min(), column.max())) {
         return false;
@@ -91,6 +98,22 @@ public sealed interface Filter {
 
   static Filter isNotNull(int columnId) {
     return new Range(columnId, null, false, null, false);
+  }
+
+  /** Returns the columns that this filter compares. */
+  default Set<Integer> getColumnIds() {
+    return switch (this) {
+      case And(var operands) -> collectColumnIds(operands);
+      case Or(var operands) -> collectColumnIds(operands);
+      case Range range -> Set.of(range.columnId);
+      case IsNull(int columnId) -> Set.of(columnId);
+    };
+  }
+
+  private static Set<Integer> collectColumnIds(List<Filter> operands) {
+    Set<Integer> columnIds = new HashSet<>();
+    operands.forEach(operand -> columnIds.addAll(operand.getColumnIds()));
+    return columnIds;
   }
 
   /** Returns false only if no row within {@code bounds} satisfies this filter. */

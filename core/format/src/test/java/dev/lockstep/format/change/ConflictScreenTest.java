@@ -58,6 +58,6 @@ class ConflictScreenTest {
   }
 
   private static RowPredicate createEquality(int columnId, long value) {
-    return new RowPredicate("", Map.of(), Filter.equalTo(columnId, Value.ofLong(value)));
+    return new RowPredicate(Filter.equalTo(columnId, Value.ofLong(value)), Map.of());
   }
 }

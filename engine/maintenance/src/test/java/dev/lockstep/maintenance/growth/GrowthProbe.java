@@ -88,7 +88,7 @@ final class GrowthProbe {
   void addVersionsUpTo(long version) {
     List<TableTarget> tables = new ArrayList<>(otherTables);
     probedTables.forEach(name -> tables.add(TableTarget.of(warehouse.getTable(name))));
-    RowPredicate noRows = new RowPredicate("FALSE", Map.of(), Filter.none());
+    RowPredicate noRows = new RowPredicate(Filter.none(), Map.of());
     for (long latest = warehouse.getLatest().getVersion();
         latest < version;
         latest = warehouse.getLatest().getVersion()) {

@@ -1,5 +1,8 @@
 package dev.lockstep.query.bind;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
+import dev.lockstep.query.sql.ConstantFolder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.filter.RowPredicate;
@@ -13,7 +16,7 @@ import dev.lockstep.query.duckdb.Lane;
 import dev.lockstep.query.sql.Arguments;
 import dev.lockstep.query.sql.ConstantEvaluator;
 import dev.lockstep.query.sql.FilterBinder;
-import dev.lockstep.query.sql.PredicateCompiler;
+
 import dev.lockstep.query.sql.StatementParser;
 import java.time.InstantSource;
 import java.util.List;
@@ -44,15 +47,13 @@ public final class Compiler {
     return new StatementBinder(this, execution, context);
   }
 
-  public Optional<RowPredicate> compilePredicate(
-      Execution execution,
-      TableName table,
-      TableSchema schema,
-      String expression,
-      List<String> parameters) {
-    return new PredicateCompiler(execution, new FilterBinder(constants, execution), table, schema)
-        .compile(
-            expression, new Arguments(List.of(), parameters, clock.instant(), table.dataset()));
+  /** Returns a folder that gives {@code now()} the value {@code now}, or none if it is null. */
+  public ConstantFolder createFolder(Execution execution, @Nullable Instant now) {
+    return new ConstantFolder(constants, execution, now);
+  }
+
+  public Instant readClock() {
+    return clock.instant();
   }
 
   /** Returns the columns of a view's query over empty tables. */

@@ -1,5 +1,6 @@
 package dev.lockstep.query.bind;
 
+import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
@@ -64,6 +65,11 @@ public final class StatementBinder {
   /** Lets statements read the connection's temporary relation {@code name}. */
   public void exposeRelation(String name) {
     exposedRelations.add(Identifiers.normalize(name));
+  }
+
+  /** Returns a folder that has the same {@code now()} as the statements. */
+  public ConstantFolder createFolder() {
+    return compiler.createFolder(execution, now);
   }
 
   public StatementParser.Parsed parse(String sql) {

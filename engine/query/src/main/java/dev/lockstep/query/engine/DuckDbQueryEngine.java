@@ -1,5 +1,8 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.predicate.PredicateCompiler;
+import dev.lockstep.query.bind.Compiler;
+import dev.lockstep.query.sql.ConstantFolder;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -190,17 +193,14 @@ public final class DuckDbQueryEngine implements QueryEngine {
   @Override
   public Optional<RowPredicate> bindPredicate(
       TableName table,
-      TableSchema schema,
-      String expression,
-      List<? extends @Nullable Object> parameters) {
+      TableSchema schema, String condition, boolean foldsClock) {
     try (Execution execution =
         components
             .database()
             .openExecution(components.config().defaultTimeout(), new Cancellation())) {
-      return components
-          .compiler()
-          .compilePredicate(
-              execution, table, schema, expression, SqlLiterals.renderAll(parameters));
+      Compiler compiler = components.compiler();
+      ConstantFolder folder = compiler.createFolder(execution, foldsClock ? compiler.readClock() : null);
+      return new PredicateCompiler(table, schema, folder).compile(condition);
     }
   }
 

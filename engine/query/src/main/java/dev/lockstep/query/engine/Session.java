@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.predicate.PredicateCompiler;
+import dev.lockstep.format.schema.TableName;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -60,6 +62,7 @@ final class Session implements InternalSession {
   private final ScanSources sources;
   private final Supplier<Path> temporaryPaths;
   private final List<TableScan> scans = new ArrayList<>();
+ private boolean deterministic = true;
 
   Session(Components components, QueryContext context, Supplier<Path> temporaryPaths) {
     this.decodedFiles = components.decodedFiles();
@@ -118,6 +121,7 @@ final class Session implements InternalSession {
   public String bindSelect(String sql, List<? extends @Nullable Object> parameters) {
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());
+ deterministic &= statement.deterministic();
     Map<BoundScan, ScanPlan> plans = ScanSources.planScans(statement.scans());
     Function<BoundScan, String> fromClauses = sources.open(plans, /* mayRunInParallel= */ false);
 
@@ -143,8 +147,18 @@ final class Session implements InternalSession {
   }
 
   @Override
-  public String renderPredicate(RowPredicate predicate, TableSchema schema) {
-    return "coalesce(" + DeleteSql.renderCondition(predicate, schema) + ", false)";
+  public Optional<RowPredicate> bindPredicate(TableName table, TableSchema schema, String condition) {
+    return new PredicateCompiler(table, schema, binder.createFolder()).compile(condition);
+  }
+
+  @Override
+  public boolean isDeterministic() {
+    return deterministic;
+  }
+
+  @Override
+  public String renderPredicate(RowPredicate predicate) {
+    return "coalesce(" + DeleteSql.renderCondition(predicate) + ", false)";
   }
 
   @Override

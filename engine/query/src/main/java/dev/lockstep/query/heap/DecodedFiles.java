@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The decoded columns of small files and row groups, and parsed delete predicates. Thread-safe. */
+/** The decoded columns of small files and row groups. Thread-safe. */
 public final class DecodedFiles {
   /** Decoding a column of this many rows takes a few milliseconds, once. */
   static final long MAX_ROWS_DECODED_INLINE = 50_000;
@@ -27,7 +27,7 @@ public final class DecodedFiles {
   /** Each needs its footer, and adds at least a row group to the scan. */
   private static final int MAX_LARGE_FILES_PER_SCAN = 32;
 
-  private static final int MAX_CACHED_PREDICATES = 2_048;
+  
   private static final int BYTES_PER_CACHE_ENTRY = 400;
 
   /** Most files are replaced within seconds, and would otherwise stay until the cache is full. */
@@ -36,7 +36,7 @@ public final class DecodedFiles {
   /** Decodes on every use. */
   public static final DecodedFiles UNCACHED = new DecodedFiles(0);
 
-  private record PredicateKey(String sql, Map<Integer, ColumnType> columnTypes) {}
+  
 
   private record Key(FileLocation location, int rowGroupIndex, int columnId, ColumnType type) {
     Key(Split split, Column column) {
@@ -46,8 +46,7 @@ public final class DecodedFiles {
 
   private final long capacityBytes;
   private final Cache<Key, ColumnVector> vectors;
-  private final Cache<PredicateKey, Optional<Filter>> exactFilters =
-      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PREDICATES).build();
+  
 
   public DecodedFiles(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -95,11 +94,5 @@ public final class DecodedFiles {
     }
   }
 
-  Optional<Filter> findExactFilter(RowPredicate predicate) {
-    return exactFilters
-        .asMap()
-        .computeIfAbsent(
-            new PredicateKey(predicate.sql(), predicate.columnTypes()),
-            _ -> DeleteSql.findExactFilter(predicate));
-  }
+  
 }

@@ -67,7 +67,7 @@ public final class HeapScan {
     Map<List<Integer>, List<FileEntry>> keyDeletes =
         DeleteSql.groupByKey(plan.keyDeletes(), plan.schema());
     Set<Integer> columnIds = new HashSet<>(Lists.transform(columns, Column::id));
-    addColumnIds(plan.filter(), columnIds);
+    columnIds.addAll(plan.filter().getColumnIds());
     keyDeletes.keySet().forEach(columnIds::addAll);
     plan.predicateDeletes()
         .forEach(delete -> columnIds.addAll(DeleteSql.getPredicate(delete).columnTypes().keySet()));
@@ -79,16 +79,6 @@ public final class HeapScan {
         (keyIds, entries) ->
             deleteSplitsByKeyIds.put(
                 keyIds, listSplits(entries, columnIds, plan.filter().restrictTo(keyIds))));
-  }
-
-  private static void addColumnIds(Filter filter, Set<Integer> columnIds) {
-    switch (filter) {
-      case Filter.And(var operands) ->
-          operands.forEach(operand -> addColumnIds(operand, columnIds));
-      case Filter.Or(var operands) -> operands.forEach(operand -> addColumnIds(operand, columnIds));
-      case Filter.Range range -> columnIds.add(range.columnId());
-      case Filter.IsNull(int columnId) -> columnIds.add(columnId);
-    }
   }
 
   private List<EntrySplit> listSplits(
@@ -160,7 +150,7 @@ public final class HeapScan {
 
   /**
    * Returns empty if DuckDB has to run the scan: for more than {@code maxValueCount} values before
-   * deletes, a predicate that is not simple, a dropped column, or an unusual value.
+   * deletes, a predicate with SQL, a dropped column, or an unusual value.
    */
   public Optional<HeapRows> readRows(long maxValueCount) {
     try {
@@ -246,9 +236,10 @@ public final class HeapScan {
       if (rows.length > 0
           && delete.sequence() > source.entry().sequence()
           && source.entry().content().mayMatch(predicate.filter())) {
-        Filter exactFilter =
-            decodedFiles.findExactFilter(predicate).orElseThrow(UnsupportedScanException::new);
-        rows = retainIndexes(rows, createMatcher(source.split(), exactFilter).rows().negate());
+        if (!predicate.hasExactFilter()) {
+ throw new UnsupportedScanException();
+}
+        rows = retainIndexes(rows, createMatcher(source.split(), predicate.filter()).rows().negate());
       }
     }
     return rows;

@@ -175,7 +175,7 @@ record HotTableSql(String table, TableSchema schema, Region region) {
   private String renderMatch(FileEntry delete) {
     return "%s AND %s < %d"
         .formatted(
-            DeleteSql.renderCondition(DeleteSql.getPredicate(delete), schema),
+            DeleteSql.renderCondition(DeleteSql.getPredicate(delete)),
             ADDED,
             delete.sequence());
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.query.scan;
 
+import dev.lockstep.query.duckdb.LegacyPredicates;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
@@ -27,50 +28,14 @@ public final class DeleteSql {
     return ((EntryContent.PredicateDelete) entry.content()).predicate();
   }
 
-  /**
-   * Returns a condition that is true where {@code predicate} is, and never fails: an error on one
-   * row, such as a failed cast, would otherwise make the table unreadable for good.
-   */
-  public static String renderCondition(RowPredicate predicate, TableSchema schema) {
-    if (!SimplePredicate.parse(predicate).isEmpty()) {
-      return "("
-          + predicate.sql()
-          + ")"; // TRY is slow, and hides the condition from the optimizer.
-    }
-    Map<String, String> casts = new HashMap<>();
-    predicate
-        .columnTypes()
-        .forEach(
-            (id, type) -> {
-              if (!type.equals(ReadColumn.of(schema, id).type())) {
-                casts.put(
-                    Column.getPhysicalName(id), SqlLiterals.cast(Column.getPhysicalName(id), type));
-              }
-            });
-    String sql = casts.isEmpty() ? predicate.sql() : replaceColumns(predicate.sql(), casts);
-    return "TRY(CAST(" + sql + " AS BOOLEAN))";
-  }
-
-  /** Returns a filter that is equivalent to {@code predicate}, if the predicate is simple. */
-  public static Optional<Filter> findExactFilter(RowPredicate predicate) {
-    List<Filter> alternatives =
-        SimplePredicate.parse(predicate).stream().map(SimplePredicate::toFilter).toList();
-    return alternatives.isEmpty() ? Optional.empty() : Optional.of(Filter.or(alternatives));
-  }
-
-  private static String replaceColumns(String sql, Map<String, String> replacements) {
-    StringBuilder replaced = new StringBuilder();
-    int position = 0;
-    boolean isFieldName = false;
-    for (Token token : Lexer.tokenize(sql)) {
-      String replacement = replacements.get(token.getUnquotedText());
-      if (replacement != null && token.isIdentifier() && !isFieldName) {
-        replaced.append(sql, position, token.offset()).append(replacement);
-        position = token.getEndOffset();
-      }
-      isFieldName = token.matches(".");
-    }
-    return replaced.append(sql, position, sql.length()).toString();
+  /** Returns a condition that is true where {@code predicate} matches, and never fails. */
+  public static String renderCondition(RowPredicate predicate) {
+    String filter = FilterSql.renderFilter(predicate);
+    String legacySql = predicate.legacySql();
+    return legacySql == null
+        ? filter
+        : "(CASE WHEN %s THEN %s ELSE false END)"
+            .formatted(filter, LegacyPredicates.renderCondition(legacySql, predicate.columnTypes()));
   }
 
   /** Groups key deletes by the columns that they compare. */

@@ -200,7 +200,7 @@ public final class FileScan {
                   FileSet.SEQUENCE));
     }
     return sql.append(
-            PredicateDeletes.group(branch.predicateDeletes()).renderClauses(plan.schema()))
+            PredicateDeletes.group(branch.predicateDeletes()).renderClauses())
         .toString();
   }
 }

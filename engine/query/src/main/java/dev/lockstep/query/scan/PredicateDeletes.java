@@ -1,5 +1,14 @@
 package dev.lockstep.query.scan;
 
+import com.google.common.math.LongMath;
+import java.util.stream.Stream;
+import java.time.format.DateTimeFormatter;
+import java.time.LocalDateTime;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.query.scan.FilterSql.Bound;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -31,22 +40,52 @@ public record PredicateDeletes(List<Join> joins, List<FileEntry> others) {
   /** Fewer deletes of one shape are cheaper to evaluate than a join is to plan. */
   private static final int MIN_DELETES_PER_JOIN = 4;
 
+  private static final int MAX_ALTERNATIVES = 1_000;
+  private static final Set<TypeKind> JOINED_TYPES =
+      Set.of(TypeKind.BIGINT, TypeKind.VARCHAR, TypeKind.UUID, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
   /** A FROM item with the constants and {@link #SEQUENCE} of some deletes, and when one matches. */
   public record Join(String relation, String condition) {}
 
-  private record Alternative(SimplePredicate predicate, FileEntry entry) {}
+  /** A comparison without its constant. */
+  private record Comparison(int columnId, String operator, TypeKind constantType) {}
+
+  /** A conjunction under which {@code entry} removes a row. */
+  private record Alternative(List<Bound> bounds, FileEntry entry) {
+    ColumnType getType(Bound bound) {
+      return requireNonNull(DeleteSql.getPredicate(entry).columnTypes().get(bound.columnId()));
+    }
+
+    List<Comparison> getShape() {
+      return bounds.stream()
+          .map(bound -> new Comparison(bound.columnId(), bound.operator(), getConstantType(bound)))
+          .toList();
+    }
+
+    TypeKind getConstantType(Bound bound) {
+      TypeKind kind = getType(bound).kind();
+      return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER ? TypeKind.BIGINT : kind;
+    }
+
+    String formatValue(int index) {
+      Bound bound = bounds.get(index);
+      Object value = requireNonNull(FilterSql.decodeValue(bound.value(), getType(bound)));
+      return value instanceof LocalDateTime time
+          ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time)
+          : value.toString();
+    }
+  }
 
   /** Groups {@code deletes}, which are in sequence order. */
   public static PredicateDeletes group(List<FileEntry> deletes) {
-    Map<List<SimplePredicate.Comparison>, List<Alternative>> byShape = new LinkedHashMap<>();
+    Map<List<Comparison>, List<Alternative>> byShape = new LinkedHashMap<>();
     for (FileEntry entry : deletes) {
-      List<SimplePredicate> alternatives = SimplePredicate.parse(DeleteSql.getPredicate(entry));
-      if (alternatives.stream().map(SimplePredicate::shape).distinct().count() == 1) {
-        alternatives.forEach(
-            simple ->
-                byShape
-                    .computeIfAbsent(simple.shape(), _ -> new ArrayList<>())
-                    .add(new Alternative(simple, entry)));
+      RowPredicate predicate = DeleteSql.getPredicate(entry);
+      List<Alternative> alternatives =
+          Lists.transform(listConjunctions(predicate.filter()), bounds -> new Alternative(bounds, entry));
+      List<List<Comparison>> shapes = alternatives.stream().map(Alternative::getShape).distinct().toList();
+      if (predicate.hasExactFilter() && shapes.size() == 1 && canJoin(shapes.getFirst())) {
+        byShape.computeIfAbsent(shapes.getFirst(), _ -> new ArrayList<>()).addAll(alternatives);
       }
     }
     List<Join> joins = new ArrayList<>();
@@ -62,16 +101,47 @@ public record PredicateDeletes(List<Join> joins, List<FileEntry> others) {
         joins, deletes.stream().filter(entry -> !joinedIds.contains(entry.id())).toList());
   }
 
+  private static boolean canJoin(List<Comparison> shape) {
+    return !shape.isEmpty()
+        && shape.stream().map(Comparison::constantType).allMatch(JOINED_TYPES::contains);
+  }
+
+  /** Returns the disjunctive normal form; empty if it is too large or would test for NULL. */
+  private static List<List<Bound>> listConjunctions(Filter filter) {
+    return switch (filter) {
+      case Filter.IsNull _ -> List.of();
+      case Filter.Range range ->
+          Stream.of(FilterSql.listBounds(range)).filter(bounds -> !bounds.isEmpty()).toList();
+      case Filter.Or(var operands) -> {
+        List<List<Bound>> union = new ArrayList<>();
+        for (Filter operand : operands) {
+          if (!union.addAll(listConjunctions(operand)) || union.size() > MAX_ALTERNATIVES) {
+            yield List.of();
+          }
+        }
+        yield union;
+      }
+      case Filter.And(var operands) -> {
+        List<List<List<Bound>>> factors = operands.stream().map(PredicateDeletes::listConjunctions).toList();
+        yield factors.stream().mapToLong(List::size).reduce(1, LongMath::saturatedMultiply) > MAX_ALTERNATIVES
+            ? List.of()
+            : Lists.cartesianProduct(factors).stream()
+                .map(terms -> terms.stream().flatMap(List::stream).toList())
+                .toList();
+      }
+    };
+  }
+
   private static Join createJoin(List<Alternative> group, String alias) {
-    List<SimplePredicate.Comparison> shape = group.getFirst().predicate().shape();
+    List<Comparison> shape = group.getFirst().getShape();
     StringJoiner items = new StringJoiner(", ");
     StringJoiner conditions = new StringJoiner(" AND ");
     for (int i = 0; i < shape.size(); i++) {
       int index = i;
-      SimplePredicate.Comparison comparison = shape.get(index);
+      Comparison comparison = shape.get(index);
       items.add(
           renderValues(
-                  Lists.transform(group, delete -> delete.predicate().values().get(index)),
+                  Lists.transform(group, delete -> delete.formatValue(index)),
                   comparison.constantType())
               + " AS value_"
               + index);
@@ -101,7 +171,7 @@ public record PredicateDeletes(List<Join> joins, List<FileEntry> others) {
   }
 
   /** Returns the ANTI JOIN and WHERE clauses that leave the live rows of a {@link FileSet}. */
-  String renderClauses(TableSchema schema) {
+  String renderClauses() {
     StringBuilder sql = new StringBuilder();
     joins.forEach(
         join ->
@@ -118,7 +188,7 @@ public record PredicateDeletes(List<Join> joins, List<FileEntry> others) {
         .forEach(
             entry ->
                 newestSequences.putIfAbsent(
-                    DeleteSql.renderCondition(DeleteSql.getPredicate(entry), schema),
+                    DeleteSql.renderCondition(DeleteSql.getPredicate(entry)),
                     entry.sequence()));
     return newestSequences.entrySet().stream()
         .map(match -> "WHEN " + match.getKey() + " THEN " + match.getValue())

@@ -105,7 +105,7 @@ public record ScanPlan(
 
   private static boolean deletesAllRows(FileEntry entry) {
     return entry.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)
-        && Ascii.equalsIgnoreCase(predicate.sql(), RowPredicate.ALL_ROWS.sql());
+        && predicate.equals(RowPredicate.ALL_ROWS);
   }
 
   /** Returns a filter on {@code columnIds} that every row of {@code rows} satisfies. */

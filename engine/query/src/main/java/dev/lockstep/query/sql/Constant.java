@@ -13,7 +13,7 @@ import java.util.UUID;
 /**
  * The value of a constant expression, reduced to what decides how DuckDB compares it with a column.
  */
-sealed interface Constant {
+public sealed interface Constant {
   /** A string literal, which takes the type of whatever it is compared with. */
   record Untyped(String sql, String text) implements Constant {}
 

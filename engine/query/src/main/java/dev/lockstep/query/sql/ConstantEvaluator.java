@@ -1,5 +1,9 @@
 package dev.lockstep.query.sql;
 
+import static java.util.Objects.requireNonNullElse;
+import java.time.DateTimeException;
+import java.time.ZoneOffset;
+import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -27,13 +31,19 @@ import java.util.regex.Pattern;
 public final class ConstantEvaluator {
   private static final int MAX_CACHED_CHARACTERS = 1 << 20;
   private static final Pattern NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,18})?");
-  private static final Pattern INTEGER_CAST =
-      Pattern.compile("CAST\\('?(-?\\d{1,18})'? AS (SMALLINT|INTEGER|BIGINT)\\)");
+  private static final Pattern NUMBER_CAST =
+      Pattern.compile(
+          "CAST\\(('?)(?<number>-?\\d{1,38}(?:\\.\\d{1,38})?)\\1 AS"
+              + " (?<type>SMALLINT|INTEGER|BIGINT|DECIMAL\\((?<precision>\\d\\d?),(?<scale>\\d\\d?)\\))\\)");
+  private static final Pattern UUID_CAST =
+      Pattern.compile(
+          "CAST\\('(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})' AS UUID\\)",
+          Pattern.CASE_INSENSITIVE);
   private static final Pattern TEMPORAL_CAST =
       Pattern.compile(
-          "CAST\\('(?<date>[1-9]\\d{3}-\\d\\d-\\d\\d)(?:[ T](?<time>\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,6})?)(?:Z|\\+00|\\+00:00)?)?'"
-              + " AS \"?(?<type>DATE|TIMESTAMP|TIMESTAMPTZ|TIMESTAMP WITH TIME ZONE)\"?\\)",
-          Pattern.CASE_INSENSITIVE);
+          "CAST\\('(?<date>[1-9]\\d{3}-\\d\\d-\\d\\d)(?:[ T](?<time>\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?)"
+              + "(?<offset>(?<=:\\d\\d:\\d\\d|\\.\\d{1,6})(?:Z|[+-]\\d\\d(?::\\d\\d)?))?)?'"
+              + " AS \"?(?<type>(?i:DATE|TIMESTAMP|TIMESTAMPTZ|TIMESTAMP WITH TIME ZONE))\"?\\)");
 
   private final Cache<String, Constant> computed =
       Caffeine.newBuilder()
@@ -43,6 +53,14 @@ public final class ConstantEvaluator {
 
   /** Returns the value of {@code sql} if that needs no DuckDB call. */
   Optional<Constant> findValue(String sql) {
+    return parseLiteral(sql).or(() -> Optional.ofNullable(computed.getIfPresent(sql)));
+  }
+
+  /** Returns the value of {@code sql}, which may be untrusted, if it is a common, valid literal. */
+  static Optional<Constant> parseLiteral(String sql) {
+    if (Ascii.equalsIgnoreCase(sql, "TRUE") || Ascii.equalsIgnoreCase(sql, "FALSE")) {
+      return Optional.of(Constant.of(TypeKind.BOOLEAN, Boolean.parseBoolean(sql)));
+    }
     if (NUMBER.matcher(sql).matches()) {
       return Optional.of(new Constant.Exact(new BigDecimal(sql)));
     }
@@ -52,22 +70,36 @@ public final class ConstantEvaluator {
         return Optional.of(new Constant.Untyped(sql, tokens.getFirst().getUnquotedText()));
       }
     }
-    Matcher integer = INTEGER_CAST.matcher(sql);
-    if (integer.matches()) {
-      return Optional.of(new Constant.Exact(new BigDecimal(requireNonNull(integer.group(1)))));
+    Matcher uuid = UUID_CAST.matcher(sql);
+    if (uuid.matches()) {
+      return Optional.of(
+          Constant.of(TypeKind.UUID, UUID.fromString(requireNonNull(uuid.group(1)))));
     }
-    return parseTemporal(sql).or(() -> Optional.ofNullable(computed.getIfPresent(sql)));
+    return parseNumberCast(sql).or(() -> parseTemporal(sql));
   }
 
-  /** Returns whether {@code text} is an ISO 8601 value of the date or timestamp {@code type}. */
-  public static boolean isPlainTemporal(String text, TypeKind type) {
-    return findEpochMicros(text, type).isPresent();
-  }
-
-  /** Returns the instant that {@code text} denotes in UTC, if {@link #isPlainTemporal}. */
-  public static Optional<Long> findEpochMicros(String text, TypeKind type) {
-    return parseTemporal(SqlLiterals.cast(SqlLiterals.quote(text), type))
-        .map(constant -> ((Constant.Temporal) constant).epochMicros());
+  /** Leaves a cast that rounds or overflows to DuckDB. */
+  private static Optional<Constant> parseNumberCast(String sql) {
+    Matcher matcher = NUMBER_CAST.matcher(sql);
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    BigDecimal number = new BigDecimal(requireNonNull(matcher.group("number")));
+    int bitCount = number.scale() == 0 ? number.unscaledValue().bitLength() : Integer.MAX_VALUE;
+    boolean fits =
+        switch (requireNonNull(matcher.group("type"))) {
+          case "SMALLINT" -> bitCount < Short.SIZE;
+          case "INTEGER" -> bitCount < Integer.SIZE;
+          case "BIGINT" -> bitCount < Long.SIZE;
+          default -> {
+            int precision = Integer.parseInt(requireNonNull(matcher.group("precision")));
+            int scale = Integer.parseInt(requireNonNull(matcher.group("scale")));
+            yield precision <= ColumnType.MAX_DECIMAL_PRECISION
+                && number.scale() <= scale
+                && Math.max(0, number.precision() - number.scale()) <= precision - scale;
+          }
+        };
+    return fits ? Optional.of(new Constant.Exact(number)) : Optional.empty();
   }
 
   private static Optional<Constant> parseTemporal(String sql) {
@@ -76,17 +108,20 @@ public final class ConstantEvaluator {
       return Optional.empty();
     }
     try {
-      boolean hasTime = matcher.group("time") != null;
-      if (hasTime && Ascii.equalsIgnoreCase(requireNonNull(matcher.group("type")), "DATE")) {
+      String type = Ascii.toUpperCase(requireNonNull(matcher.group("type")));
+      String time = matcher.group("time");
+      ZoneOffset offset = ZoneOffset.of(requireNonNullElse(matcher.group("offset"), "Z"));
+      if ((time != null && type.equals("DATE"))
+          || (offset.getTotalSeconds() != 0 && type.equals("TIMESTAMP"))) {
         return Optional.empty();
       }
-      LocalTime time =
-          hasTime ? LocalTime.parse(requireNonNull(matcher.group("time"))) : LocalTime.MIDNIGHT;
       return Optional.of(
           Constant.of(
-              TypeKind.TIMESTAMP,
-              LocalDate.parse(requireNonNull(matcher.group("date"))).atTime(time)));
-    } catch (DateTimeParseException _) {
+              TypeKind.TIMESTAMPTZ,
+              LocalDate.parse(requireNonNull(matcher.group("date")))
+                  .atTime(time == null ? LocalTime.MIDNIGHT : LocalTime.parse(time))
+                  .toInstant(offset)));
+    } catch (DateTimeException _) {
       return Optional.empty(); // DuckDB accepts more, such as 24:00:00.
     }
   }

@@ -115,7 +115,7 @@ abstract class EngineTestBase {
     return new EntryContent.PredicateDelete(
         engine
             .bindPredicate(
-                TableName.parse(table), warehouse.getTable(table).getSchema(), predicate, List.of())
+                TableName.parse(table), warehouse.getTable(table).getSchema(), predicate, /* foldsClock= */ true)
             .orElseThrow());
   }
 

@@ -159,7 +159,7 @@ final class TableCheck {
                 entry ->
                     "WHEN %s THEN %d"
                         .formatted(
-                            session.renderPredicate(getPredicate(entry), schema), entry.sequence()))
+                            session.renderPredicate(getPredicate(entry)), entry.sequence()))
             .collect(joining(" ", "CASE ", " END"));
     return findConflict(
         "(FROM (SELECT *, %s AS %s FROM %s) WHERE %s IS NOT NULL)"
@@ -184,7 +184,7 @@ final class TableCheck {
 
   private String keepMatchingRows(String rows) {
     return predicates.stream()
-        .map(predicate -> session.renderPredicate(predicate, schema))
+        .map(predicate -> session.renderPredicate(predicate))
         .collect(joining(" OR ", "(FROM " + rows + " WHERE ", ")"));
   }
 

@@ -3,7 +3,6 @@ package dev.lockstep.transaction.dml;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.transaction.predicate.Predicates;
 import dev.lockstep.transaction.sql.DmlStatement;
 import dev.lockstep.transaction.sql.DmlStatement.Delete;
 import dev.lockstep.transaction.sql.DmlStatement.Insert;
@@ -44,12 +43,8 @@ public final class DmlExecutor {
           runInSession(
               merge.target(),
               (query, session) -> new MergeExecutor(workspace, session, query).execute(merge));
-      case Update update -> {
-        Optional<RowPredicate> predicate =
-            findStoredPredicate(update.target(), update.from(), update.where());
-        yield runInSession(
-            update.target(), (query, session) -> executeUpdate(update, predicate, query, session));
-      }
+      case Update update ->
+          runInSession(update.target(), (query, session) -> executeUpdate(update, query, session));
       case Delete delete -> executeDelete(delete, countsDeletedRows);
       case Truncate(List<TableName> names) -> {
         names.forEach(
@@ -70,7 +65,9 @@ public final class DmlExecutor {
   }
 
   private long executeUpdate(
-      Update update, Optional<RowPredicate> predicate, ChangeQuery query, TableSession session) {
+      Update update, ChangeQuery query, TableSession session) {
+    Optional<RowPredicate> predicate =
+        findStoredPredicate(update.target(), update.from(), update.where(), session::bindPredicate);
     String select = query.renderUpdateSelect(query.bindAssignments(update.assignments()));
     String changes = session.bindSelect(addTables(query, select, update.from(), update.where()));
     List<TableScan> scans = session.getScans();
@@ -88,15 +85,22 @@ public final class DmlExecutor {
 
   private OptionalLong executeDelete(Delete delete, boolean countsRows) {
     BoundTable table = workspace.resolveWritableTable(delete.target().table());
-    Optional<RowPredicate> predicate =
-        findStoredPredicate(delete.target(), delete.using(), delete.where());
-    if (predicate.isPresent() && !countsRows) {
-      deleteBlindly(table, predicate.get());
-      return OptionalLong.empty();
+    if (!countsRows) {
+      Optional<RowPredicate> predicate =
+          findStoredPredicate(delete.target(), delete.using(), delete.where(),
+              (name, condition) -> workspace.getEngine().bindPredicate(name, table.schema(), condition, /* foldsClock= */ true));
+      if (predicate.isPresent()) {
+        deleteBlindly(table, predicate.get());
+        return OptionalLong.empty();
+      }
     }
     return runInSession(
         delete.target(),
         (query, session) -> {
+          Optional<RowPredicate> predicate =
+              countsRows
+                  ? findStoredPredicate(delete.target(), delete.using(), delete.where(), session::bindPredicate)
+                  : Optional.empty();
           String changes =
               session.bindSelect(
                   addTables(query, query.renderDeleteSelect(), delete.using(), delete.where()));
@@ -119,17 +123,16 @@ public final class DmlExecutor {
     workspace.getReads().recordClientRead(table, predicate);
   }
 
-  private Optional<RowPredicate> findStoredPredicate(
-      Target target, @Nullable SqlFragment otherTables, @Nullable SqlFragment where) {
+  private static Optional<RowPredicate> findStoredPredicate(
+      Target target, @Nullable SqlFragment otherTables, @Nullable SqlFragment where,
+      BiFunction<TableName, String, Optional<RowPredicate>> binder) {
     if (otherTables != null) {
       return Optional.empty();
     }
     if (where == null) {
       return Optional.of(RowPredicate.ALL_ROWS);
     }
-    BoundTable table = workspace.resolveWritableTable(target.table());
-    TableName visibleName = new TableName(table.name().dataset(), target.getVisibleName());
-    return Predicates.bindCondition(workspace.getEngine(), visibleName, table.schema(), where);
+    return binder.apply(new TableName(target.table().dataset(), target.getVisibleName()), where.toString());
   }
 
   private static String addTables(

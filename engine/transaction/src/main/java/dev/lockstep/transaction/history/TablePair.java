@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.history;
 
+import dev.lockstep.query.scan.FilterSql;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -12,7 +13,6 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
-import dev.lockstep.transaction.predicate.Predicates;
 import dev.lockstep.transaction.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,7 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
   }
 
   Difference bindDifference(InternalSession session) {
-    RowPredicate scope = Predicates.convertFilter(computeScope(), getSchema());
+    RowPredicate scope = FilterSql.createCoveringPredicate(computeScope(), getSchema());
     String beforeRows = bindRows(session, before, scope);
     String afterRows = bindRows(session, after, scope);
     return new Difference(
@@ -82,7 +82,7 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
         .formatted(
             SqlText.renderProjection(columns, table.getSchema().getColumnIds()),
             session.bindTable(table, scope.filter()),
-            session.renderPredicate(scope, getSchema()));
+            session.renderPredicate(scope));
   }
 
   List<String> describeSchemaChanges() {

@@ -66,7 +66,8 @@ public final class StatementParser {
             "parameter %d has no value: parameterCount=%d".formatted(number, literals.size()));
       }
       maxNumber = Math.max(maxNumber, number);
-      String literal = "(" + literals.get(number - 1) + ")";
+      boolean followsIn = !boundTokens.isEmpty() && boundTokens.getLast().matches("IN");
+      String literal = delimitLiteral(literals.get(number - 1), followsIn);
       boundTokens.add(new Token(Token.Kind.OPAQUE_LITERAL, literal, token.offset(), " "));
     }
     if (maxNumber < literals.size()) {
@@ -76,5 +77,15 @@ public final class StatementParser {
               .formatted(maxNumber, literals.size()));
     }
     return boundTokens;
+  }
+
+  /** After IN, parentheses would make the value the only element of a list. */
+  private static String delimitLiteral(String literal, boolean followsIn) {
+    if (!followsIn) {
+      return "(" + literal + ")";
+    }
+    return literal.startsWith("([")
+        ? literal.substring(1, literal.length() - 1)
+        : "coalesce(" + literal + ")";
   }
 }

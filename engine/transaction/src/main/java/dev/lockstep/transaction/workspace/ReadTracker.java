@@ -1,11 +1,11 @@
 package dev.lockstep.transaction.workspace;
 
+import dev.lockstep.query.scan.FilterSql;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.transaction.predicate.Predicates;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,7 +45,7 @@ public final class ReadTracker {
   public void recordScans(List<TableScan> scans) {
     for (TableScan scan : scans) {
       BoundTable table = BoundTable.of(scan.table());
-      recordRead(table, Predicates.convertFilter(scan.filter(), table.schema()));
+      recordRead(table, FilterSql.createCoveringPredicate(scan.filter(), table.schema()));
     }
   }
 

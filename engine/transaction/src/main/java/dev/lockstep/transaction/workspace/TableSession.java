@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.workspace;
 
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.scan.FilterSql;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
@@ -19,8 +21,6 @@ import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.staging.StagedFile;
-import dev.lockstep.transaction.predicate.Predicates;
-import dev.lockstep.transaction.predicate.ValueFilters;
 import dev.lockstep.transaction.sql.SqlText;
 import dev.lockstep.transaction.sql.TrustedQueries;
 import java.util.ArrayList;
@@ -58,6 +58,16 @@ public final class TableSession implements AutoCloseable {
     return session.bindSelect(sql, List.of());
   }
 
+  /** Translates a condition in which the table has the name {@code visibleName}, if possible. */
+  public Optional<RowPredicate> bindPredicate(TableName visibleName, String condition) {
+    return session.bindPredicate(visibleName, table.schema(), condition);
+  }
+
+  /** Returns whether all user SQL so far has the same result whenever it runs on this version. */
+  public boolean isDeterministic() {
+    return session.isDeterministic();
+  }
+
   /** Returns the scans of all user SQL so far. */
   public List<TableScan> getScans() {
     return session.getScans();
@@ -73,7 +83,7 @@ public final class TableSession implements AutoCloseable {
     return "(FROM %s WHERE %s)"
         .formatted(
             session.bindTable(storedTable, predicate.filter()),
-            session.renderPredicate(predicate, table.schema()));
+            session.renderPredicate(predicate));
   }
 
   public Filter computeValueFilter(String relation, List<Column> columns) {
@@ -94,7 +104,7 @@ public final class TableSession implements AutoCloseable {
    */
   public String exposeTable(Filter filter) {
     workspace.getRights().checkReadable(table.name().dataset());
-    workspace.getReads().recordRead(table, Predicates.convertFilter(filter, table.schema()));
+    workspace.getReads().recordRead(table, FilterSql.createCoveringPredicate(filter, table.schema()));
     return exposeRelation(
         "(SELECT %s FROM %s)"
             .formatted(

@@ -76,8 +76,8 @@ public final class Tables {
   /** Metadata decides a read of an even partition. An odd one needs the exact check. */
   private static RowPredicate createPredicate(Request request) {
     return request.partition() % 2 == 0
-        ? new RowPredicate("", Map.of(), Filter.equalTo(1, Value.ofLong(request.partition())), true)
-        : new RowPredicate("", Map.of(), Filter.all());
+        ? new RowPredicate(Filter.equalTo(1, Value.ofLong(request.partition())), Map.of())
+        : new RowPredicate(Filter.all(), Map.of(), "c1 = " + request.partition());
   }
 
   /** The bounds of the only column stand for the partitions of {@code rows}. */

@@ -1,4 +1,4 @@
-package dev.lockstep.transaction.predicate;
+package dev.lockstep.transaction.workspace;
 
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the filter under which a table must be read to join it with a set of values. */
-public final class ValueFilters {
+final class ValueFilters {
   /** The sequencer evaluates a read's filter in its serial section, so more become one range. */
   private static final int MAX_LISTED_VALUE_COUNT = 256;
 
@@ -34,7 +34,7 @@ public final class ValueFilters {
   private ValueFilters() {}
 
   /** Returns a filter on {@code columns} that every row of {@code relation} satisfies. */
-  public static Filter computeFilter(
+  static Filter computeFilter(
       InternalSession session, String relation, List<Column> columns) {
     List<List<@Nullable Object>> rows =
         session

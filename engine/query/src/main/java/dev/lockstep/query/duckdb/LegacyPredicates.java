@@ -1,0 +1,113 @@
+package dev.lockstep.query.duckdb;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.duckdb.DuckDBColumnType;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBScalarFunctionBuilder;
+import org.duckdb.DuckDBWritableVector;
+
+/**
+ * Evaluates the SQL of deletes that format version 1 stored. A row on which it fails does not
+ * match.
+ *
+ * <p>Within a scan's own statement, the optimizer decides from the other rows which operands are
+ * evaluated, and TRY lets some errors through. So a scalar function evaluates the SQL in a separate
+ * statement, which sees only the values of the rows, and bisects a batch that fails.
+ */
+public final class LegacyPredicates {
+  private static final String FUNCTION_NAME = ErrorTranslator.INTERNAL_PREFIX + "legacy_match";
+
+  /** These depend on the state of the node, not on the row, so they fail the scan. */
+  private static final Pattern TRANSIENT_ERROR =
+      Pattern.compile("(?i)(Out of Memory|IO|Interrupt|Fatal|Connection) Error");
+
+  private LegacyPredicates() {}
+
+  /** Returns a condition over physical column names that is true where {@code sql} is true. */
+  public static String renderCondition(String sql, Map<Integer, ColumnType> columnTypes) {
+    // The leading constants keep both lists valid if the SQL names no column.
+    StringJoiner encoded = new StringJoiner(", ").add("'c0', 0");
+    StringJoiner decoded = new StringJoiner(", ").add("encoded_row");
+    columnTypes.forEach(
+        (id, type) -> {
+          String name = Column.getPhysicalName(id);
+          encoded.add("'%s', TRY_CAST(%s AS %s)::VARCHAR".formatted(name, name, type));
+          decoded.add("CAST(encoded_row ->> '%s' AS %s) AS %s".formatted(name, type, name));
+        });
+    String query =
+        "SELECT encoded_row, TRY(CAST(%s AS BOOLEAN)) FROM (SELECT %s FROM batch)"
+            .formatted(sql, decoded);
+    return "%s(%s, json_object(%s)::VARCHAR)"
+        .formatted(FUNCTION_NAME, SqlLiterals.quote(query), encoded);
+  }
+
+  static void registerFunction(DuckDBConnection root) throws SQLException {
+    try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
+      builder
+          .withName(FUNCTION_NAME)
+          .withParameters(DuckDBColumnType.VARCHAR, DuckDBColumnType.VARCHAR)
+          .withReturnType(DuckDBColumnType.BOOLEAN)
+          .withVectorizedFunction((input, output) -> evaluateChunk(root, input, output))
+          .register(root);
+    }
+  }
+
+  private static void evaluateChunk(
+      DuckDBConnection root, DuckDBDataChunkReader input, DuckDBWritableVector output)
+      throws SQLException {
+    List<String> rows = input.stream().mapToObj(input.vector(1)::getString).toList();
+    if (rows.isEmpty()) {
+      return;
+    }
+    try (Connection connection = root.duplicate()) {
+      Set<String> matches =
+          findMatches(connection, input.vector(0).getString(0), rows.stream().distinct().toList());
+      for (int index = 0; index < rows.size(); index++) {
+        output.setBoolean(index, matches.contains(rows.get(index)));
+      }
+    }
+  }
+
+  private static Set<String> findMatches(Connection connection, String query, List<String> rows)
+      throws SQLException {
+    String batch = SqlLiterals.quote(String.join("\n", rows));
+    Set<String> matches = new HashSet<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result =
+            statement.executeQuery(
+                "WITH batch AS (SELECT unnest(string_split(%s, chr(10))) AS encoded_row) %s"
+                    .formatted(batch, query))) {
+      while (result.next()) {
+        if (result.getBoolean(2)) {
+          matches.add(result.getString(1));
+        }
+      }
+    } catch (SQLException e) {
+      if (connection.isClosed()
+          || TRANSIENT_ERROR.matcher(String.valueOf(e.getMessage())).lookingAt()) {
+        throw e;
+      }
+      if (rows.size() > 1) {
+        int middle = rows.size() / 2;
+        matches.addAll(findMatches(connection, query, rows.subList(0, middle)));
+        matches.addAll(findMatches(connection, query, rows.subList(middle, rows.size())));
+      }
+    }
+    return matches;
+  }
+}
