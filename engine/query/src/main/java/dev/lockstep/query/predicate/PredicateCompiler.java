@@ -177,14 +177,15 @@ public final class PredicateCompiler {
     return range.toFilter(truthValue ? Operator.EQUAL : Operator.NOT_EQUAL);
   }
 
-  /** In a list value, a string is a VARCHAR, and NULL compares in another way than in IN (...). */
+  /** Unlike in IN (...), the elements of a list value get their common type without the operand. */
   private Filter parseList(Operand operand, TokenRange list, boolean truthValue) {
-    checkStorable(list.isEnclosedBy("["));
+    TypeKind kind = operand.getKind();
+    checkStorable(list.isEnclosedBy("[") && kind != TypeKind.FLOAT && kind != TypeKind.DOUBLE);
     List<TokenRange> elements = list.getContent().split(",");
     for (TokenRange element : elements) {
       checkStorable(!isNull(element));
       checkStorable(
-          operand.getKind() == TypeKind.VARCHAR
+          kind == TypeKind.VARCHAR
               || !(operands.parseConstant(element).value() instanceof Constant.Untyped));
     }
     return parseMembership(operand, elements, truthValue);

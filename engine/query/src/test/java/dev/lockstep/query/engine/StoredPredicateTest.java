@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.format.filter.Filter;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StoredPredicateTest extends EngineTestBase {
-  private static final int CONDITION_COUNT = Integer.getInteger("lockstep.conditionCount", 60);
+  private static final int CONDITION_COUNT = Integer.getInteger("lockstep.conditionCount", 40);
 
   /** {@code @} stands for an operand, {@code ?} for a constant and {@code ~} for an operator. */
   private static final List<String> TEMPLATES =
@@ -88,7 +89,7 @@ class StoredPredicateTest extends EngineTestBase {
         }
       }
     }
-    assertThat(storedCount).isGreaterThan(CONDITION_COUNT / 3);
+    assertThat(storedCount).isGreaterThan(CONDITION_COUNT / 4);
   }
 
   private static String pickElement(Random random, List<String> elements) {

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.dml;
 
+import java.util.function.BiFunction;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.TableScan;

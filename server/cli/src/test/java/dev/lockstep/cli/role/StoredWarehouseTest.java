@@ -41,27 +41,34 @@ final class StoredWarehouseTest {
   private static ObjectStore store;
 
   @BeforeAll
-  static void restoreWarehouse() throws Exception {
+  static void startCluster() throws Exception {
+    cluster = restoreWarehouse(directory, OBJECT_DIRECTORY);
+    store = openStore(cluster);
+  }
+
+  /** Starts a cluster in {@code directory} on a copy of the objects in {@code objectDirectory}. */
+  static LocalCluster restoreWarehouse(Path directory, Path objectDirectory) throws Exception {
     // Without maintenance, queries read the stored files and not a compaction of them.
     ClusterOptions options =
         ClusterOptions.DEFAULTS
             .withProcessCounts(0, 1, 1)
             .withNodeOptions(
                 Map.of("store", "s3://lockstep/copy", "duties", "query,ingest,sequencer"));
-    cluster = LocalCluster.start(directory, options);
-    store =
-        S3ObjectStore.open(
-            new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig())).createStoreConfig());
-    try (Stream<Path> paths = Files.walk(OBJECT_DIRECTORY)) {
+    LocalCluster backends = LocalCluster.start(directory, options);
+    try (ObjectStore target = openStore(backends); Stream<Path> paths = Files.walk(objectDirectory)) {
       paths
           .filter(Files::isRegularFile)
           .forEach(
-              file -> store.putFileIfAbsent(OBJECT_DIRECTORY.relativize(file).toString(), file));
+              file -> target.putFileIfAbsent(objectDirectory.relativize(file).toString(), file));
     }
     runSuccessfully(directory, "catalog", "restore");
-    cluster.stopAll();
-    runSuccessfully(directory, "cluster", "up", "--nodes=1");
-    cluster = LocalCluster.open(directory);
+    backends.stopAll();
+ runSuccessfully(directory, "cluster", "up", "--nodes=1");
+    return LocalCluster.open(directory);
+  }
+
+  private static ObjectStore openStore(LocalCluster cluster) {
+    return S3ObjectStore.open(new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig())).createStoreConfig());
   }
 
   @AfterAll
