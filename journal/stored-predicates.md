@@ -23,7 +23,11 @@ with plain DuckDB showed two wrong assumptions.
 
 No node had to be added. `NOT` is pushed to the leaves by asking for the rows on which a condition is false. `<>`,
 `ts::DATE =`, `date_trunc` and `LIKE 'prefix%'` are ranges. Constants are stored whole, in an encoding that
-widening does not change. The cost: `id % 2 = 0` now reads the table, and conflicts with more rows than it matches.
+widening does not change. The cost: `id % 2 = 0` now reads the table.
+
+The first version also took such a condition as a read of the whole scan. Three cases of `ConflictTest` then reported
+false conflicts. Now the writer keeps the SQL in memory for its own exact check, where an error counts as a conflict.
+Recovery has only the stored filter, so it may discard an attempt that the writer would have committed.
 
 One token parser replaces three (tokens at commit, DuckDB's syntax tree at commit, stored SQL at scan). It refuses
 whatever it is unsure of, which costs only a read. `StoredPredicateTest` compares it with DuckDB. Its first run of

@@ -1,10 +1,10 @@
 package dev.lockstep.query;
 
-import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -72,8 +72,8 @@ public interface InternalSession extends AutoCloseable {
   List<TableScan> getScans();
 
   /**
-   * Returns an expression over physical names that is true where
-   * {@code predicate} is true and false elsewhere. It is never NULL and never raises an error.
+   * Returns an expression over physical names that is true where {@code predicate} is true and
+   * false elsewhere. It is never NULL, and only transient SQL can raise an error.
    */
   String renderPredicate(RowPredicate predicate);
 

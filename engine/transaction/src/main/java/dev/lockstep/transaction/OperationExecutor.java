@@ -72,16 +72,19 @@ final class OperationExecutor {
     BoundTable table = workspace.resolveTable(read.table());
     SqlFragment where = SqlFragment.parse(read.where() == null ? "TRUE" : read.where());
     Optional<RowPredicate> predicate =
-        workspace.getEngine().bindPredicate(table.name(), table.schema(), where.toString(), /* foldsClock= */ false);
+        workspace
+            .getEngine()
+            .bindPredicate(table.name(), table.schema(), where.toString(), /* foldsClock= */ false);
     if (predicate.isPresent()) {
       workspace.getReads().recordRead(table, predicate.get());
       return;
     }
     try (TableSession session = workspace.openSession(table)) {
+      var rowCondition = session.bindRowCondition(table.name().name(), where);
       session.describe(
           session.bindSelect("SELECT 1 FROM %s WHERE (%s)".formatted(table.name().toSql(), where)));
-      workspace.getReads().recordScans(session.getScans());
-    // A volatile condition, such as one with now(), may have matched other rows for the writer.
+      session.recordScans(rowCondition);
+      // A volatile condition, such as one with now(), may have matched other rows for the writer.
       if (!session.isDeterministic()) {
         workspace.getReads().recordRead(table, RowPredicate.ALL_ROWS);
       }

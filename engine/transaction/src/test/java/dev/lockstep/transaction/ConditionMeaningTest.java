@@ -18,7 +18,8 @@ class ConditionMeaningTest extends WarehouseTestBase {
 
   @Test
   void keepsARowDeletedWhateverElseTheScanReads() {
-    warehouse.execute("CREATE TABLE fleet.t (k INT, v VARCHAR)", "INSERT INTO fleet.t VALUES (1, 'abc')");
+    warehouse.execute(
+        "CREATE TABLE fleet.t (k INT, v VARCHAR)", "INSERT INTO fleet.t VALUES (1, 'abc')");
     executeSql("DELETE FROM t WHERE k < 2 OR v::INT = 7");
     executeSql("INSERT INTO t VALUES (2, '8')");
     executeSql("DELETE FROM t WHERE k = 2");
@@ -41,10 +42,13 @@ class ConditionMeaningTest extends WarehouseTestBase {
             "ts = 2020-01-01",
             "CAST(tz AS INT) <> 7",
             "tz = current_setting('TimeZone')")) {
-      warehouse.assertRefused(ErrorCode.INVALID_SQL, () -> executeSql("DELETE FROM t WHERE " + condition));
+      warehouse.assertRefused(
+          ErrorCode.INVALID_SQL, () -> executeSql("DELETE FROM t WHERE " + condition));
       warehouse.assertRefused(
           ErrorCode.INVALID_SQL,
-          () -> warehouse.commit(BaseVersion.LATEST, TestWarehouse.createDelete("fleet.t", condition)));
+          () ->
+              warehouse.commit(
+                  BaseVersion.LATEST, TestWarehouse.createDelete("fleet.t", condition)));
     }
     assertThat(readTable("fleet.t")).hasSize(2);
   }
@@ -75,15 +79,32 @@ class ConditionMeaningTest extends WarehouseTestBase {
 
   @Test
   void namesStructFieldsAfterTheColumns() {
-    warehouse.execute("CREATE TABLE fleet.t (a INT, b INT)", "INSERT INTO fleet.t VALUES (1, 2), (3, 4)");
+    warehouse.execute(
+        "CREATE TABLE fleet.t (a INT, b INT)", "INSERT INTO fleet.t VALUES (1, 2), (3, 4)");
     executeSql("DELETE FROM t WHERE struct_pack(a, b) <> {'a': 1, 'b': 2}");
 
     assertThat(readTable("fleet.t")).containsExactly("1|2");
   }
 
+  @Test
+  void conflictsWithLaterRowsOnWhichAConditionIsTrueOrFails() {
+    warehouse.commit(initialBase, TestWarehouse.createAppend(EVENTS, "{'id':4,'distance':40000}"));
+
+    for (String condition : List.of("events.id % 2 = 0", "distance::SMALLINT = 100")) {
+      warehouse.assertRefused(
+          ErrorCode.CONFLICT,
+          () -> warehouse.commit(initialBase, TestWarehouse.createDelete(EVENTS, condition)));
+    }
+    warehouse.commit(initialBase, TestWarehouse.createDelete(EVENTS, "events.id % 2 = 1"));
+    assertThat(readTable(EVENTS)).containsExactly("4|40000");
+  }
+
   private void executeSql(String sql, Object... parameters) {
     warehouse.commit(
         BaseVersion.LATEST,
-        new Operation.Sql(sql, List.of(parameters), new Operation.SqlOptions("fleet", countsDeletedRows, new Cancellation())));
+        new Operation.Sql(
+            sql,
+            List.of(parameters),
+            new Operation.SqlOptions("fleet", countsDeletedRows, new Cancellation())));
   }
 }

@@ -1,14 +1,14 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.table.EntryContent;
 import static dev.lockstep.transaction.TestWarehouse.createAppend;
 import static dev.lockstep.transaction.TestWarehouse.createDelete;
 import static dev.lockstep.transaction.TestWarehouse.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +56,8 @@ class RowSemanticsTest extends WarehouseTestBase {
     warehouse.execute(
         "CREATE TABLE fleet.t (time TIMESTAMPTZ)",
         "INSERT INTO fleet.t VALUES ('2001-01-01'), ('9001-01-01')");
-    long version = warehouse.execute("DELETE FROM fleet.t WHERE time < %s - INTERVAL 30 DAY".formatted(clock));
+    long version =
+        warehouse.execute("DELETE FROM fleet.t WHERE time < %s - INTERVAL 30 DAY".formatted(clock));
 
     Table table = warehouse.getSnapshot(version).getTable(TableName.parse("fleet.t"));
     assertThat(table.listEntries(_ -> true, 10).getLast().content())

@@ -84,7 +84,9 @@ public final class TestCommits {
    */
   public static Function<DataPack, ChangeSet> appendAfterRead(int tableIndex, long baseVersion) {
     return appendAfterRead(
-        tableIndex, baseVersion, new RowPredicate(Filter.all(), Map.of(), "c1 < c2"));
+        tableIndex,
+        baseVersion,
+        new RowPredicate(Filter.all(), Map.of(), new RowPredicate.TransientSql("c1 < c2")));
   }
 
   public static Function<DataPack, ChangeSet> appendAfterRead(

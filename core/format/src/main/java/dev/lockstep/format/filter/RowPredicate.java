@@ -15,11 +15,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnTypes by column id, the type that each referenced column had when the predicate was
  *     bound. A column may have been widened or dropped since.
- * @param legacySql only in predicates of format version 1: a DuckDB expression over physical column
- *     names that a matching row must satisfy too
+ * @param residual what a matching row must satisfy besides {@code filter}
  */
 public record RowPredicate(
-    Filter filter, Map<Integer, ColumnType> columnTypes, @Nullable String legacySql) {
+    Filter filter, Map<Integer, ColumnType> columnTypes, @Nullable Residual residual) {
+  /** A DuckDB expression over physical column names. */
+  public sealed interface Residual {}
+
+  /** Stored by format version 1. A row on which it fails does not match. */
+  public record LegacySql(String sql) implements Residual {}
+
+  /**
+   * Narrows a read for its writer's own conflict check. It may fail, and is never stored: whoever
+   * decodes the predicate takes every row of the filter as possibly read.
+   */
+  public record TransientSql(String sql) implements Residual {}
+
   public static final RowPredicate ALL_ROWS = new RowPredicate(Filter.all(), Map.of());
 
   public RowPredicate {
@@ -37,7 +48,7 @@ public record RowPredicate(
 
   /** Returns whether every row that satisfies {@link #filter} matches. */
   public boolean hasExactFilter() {
-    return legacySql == null;
+    return residual == null;
   }
 
   /** Returns true only if this predicate matches a row of a non-empty file with {@code bounds}. */
@@ -50,8 +61,8 @@ public record RowPredicate(
         SchemaProtos.RowPredicate.newBuilder()
             .setFilter(FilterProtos.toProto(filter))
             .setHasExactFilter(hasExactFilter());
-    if (legacySql != null) {
-      proto.setSql(legacySql);
+    if (residual instanceof LegacySql(String sql)) {
+      proto.setSql(sql);
     }
     columnTypes.forEach(
         (columnId, type) -> proto.addColumnIds(columnId).addColumnTypes(type.toProto()));
@@ -63,9 +74,11 @@ public record RowPredicate(
     for (int i = 0; i < proto.getColumnIdsCount(); i++) {
       columnTypes.put(proto.getColumnIds(i), ColumnType.fromProto(proto.getColumnTypes(i)));
     }
+    Residual residual =
+        proto.getSql().isEmpty() ? new TransientSql("TRUE") : new LegacySql(proto.getSql());
     return new RowPredicate(
         FilterProtos.fromProto(proto.getFilter()),
         columnTypes,
-        proto.getHasExactFilter() ? null : proto.getSql());
+        proto.getHasExactFilter() ? null : residual);
   }
 }

@@ -25,8 +25,7 @@ class FilterTest {
     Random random = new Random(seed);
     Filter filter = generateFilter(random, 2);
     Filter other = generateFilter(random, 2);
-    Filter stored =
-        RowPredicate.fromProto(new RowPredicate(filter, Map.of()).toProto()).filter();
+    Filter stored = RowPredicate.fromProto(new RowPredicate(filter, Map.of()).toProto()).filter();
     Bounds extraBounds = getBounds(ALL_ROWS.get(random.nextInt(ALL_ROWS.size())));
     for (Long[] row : ALL_ROWS) {
       assertThat(stored.mayMatch(getBounds(row))).isEqualTo(matches(filter, row));
@@ -61,7 +60,10 @@ class FilterTest {
     Filter filter = Filter.and(List.of(createIn(0, 2, 5), period));
 
     assertThat(createExactPredicate(filter).mustMatchAnyRow(bounds)).isTrue();
-    assertThat(new RowPredicate(filter, Map.of(), "c1 < c2").mustMatchAnyRow(bounds)).isFalse();
+    assertThat(
+            new RowPredicate(filter, Map.of(), new RowPredicate.TransientSql("c1 < c2"))
+                .mustMatchAnyRow(bounds))
+        .isFalse();
   }
 
   private static RowPredicate createExactPredicate(Filter filter) {

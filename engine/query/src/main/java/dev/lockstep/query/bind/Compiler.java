@@ -1,26 +1,19 @@
 package dev.lockstep.query.bind;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
-import dev.lockstep.query.sql.ConstantFolder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.query.duckdb.Lane;
-import dev.lockstep.query.sql.Arguments;
 import dev.lockstep.query.sql.ConstantEvaluator;
-import dev.lockstep.query.sql.FilterBinder;
-
+import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.StatementParser;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The caches that the binders of all statements share. Thread-safe. */
 public final class Compiler {

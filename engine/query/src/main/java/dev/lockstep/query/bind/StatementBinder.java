@@ -1,6 +1,5 @@
 package dev.lockstep.query.bind;
 
-import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
@@ -13,6 +12,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.sql.Arguments;
+import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Fragment;
 import dev.lockstep.query.sql.Scan;

@@ -1,6 +1,6 @@
 package dev.lockstep.query.duckdb;
 
-import static java.util.stream.Collectors.joining;
+import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -94,7 +94,7 @@ public final class LegacyPredicates {
                     .formatted(batch, query))) {
       while (result.next()) {
         if (result.getBoolean(2)) {
-          matches.add(result.getString(1));
+          matches.add(requireNonNull(result.getString(1)));
         }
       }
     } catch (SQLException e) {

@@ -1,8 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.predicate.PredicateCompiler;
-import dev.lockstep.query.bind.Compiler;
-import dev.lockstep.query.sql.ConstantFolder;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -26,10 +23,13 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.StatementDescription;
+import dev.lockstep.query.bind.Compiler;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.cache.FetchCounters;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.query.predicate.PredicateCompiler;
+import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -192,14 +192,14 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   @Override
   public Optional<RowPredicate> bindPredicate(
-      TableName table,
-      TableSchema schema, String condition, boolean foldsClock) {
+      TableName table, TableSchema schema, String condition, boolean foldsClock) {
     try (Execution execution =
         components
             .database()
             .openExecution(components.config().defaultTimeout(), new Cancellation())) {
       Compiler compiler = components.compiler();
-      ConstantFolder folder = compiler.createFolder(execution, foldsClock ? compiler.readClock() : null);
+      ConstantFolder folder =
+          compiler.createFolder(execution, foldsClock ? compiler.readClock() : null);
       return new PredicateCompiler(table, schema, folder).compile(condition);
     }
   }

@@ -1,13 +1,12 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.predicate.PredicateCompiler;
-import dev.lockstep.format.schema.TableName;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -29,6 +28,7 @@ import dev.lockstep.query.heap.DecodedFiles;
 import dev.lockstep.query.heap.HeapRows;
 import dev.lockstep.query.heap.HeapScan;
 import dev.lockstep.query.hot.LookupColumns;
+import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.scan.DeleteSql;
 import dev.lockstep.query.scan.FileScan;
 import dev.lockstep.query.scan.FileSet;
@@ -62,7 +62,7 @@ final class Session implements InternalSession {
   private final ScanSources sources;
   private final Supplier<Path> temporaryPaths;
   private final List<TableScan> scans = new ArrayList<>();
- private boolean deterministic = true;
+  private boolean deterministic = true;
 
   Session(Components components, QueryContext context, Supplier<Path> temporaryPaths) {
     this.decodedFiles = components.decodedFiles();
@@ -121,7 +121,7 @@ final class Session implements InternalSession {
   public String bindSelect(String sql, List<? extends @Nullable Object> parameters) {
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());
- deterministic &= statement.deterministic();
+    deterministic &= statement.deterministic();
     Map<BoundScan, ScanPlan> plans = ScanSources.planScans(statement.scans());
     Function<BoundScan, String> fromClauses = sources.open(plans, /* mayRunInParallel= */ false);
 
@@ -147,7 +147,8 @@ final class Session implements InternalSession {
   }
 
   @Override
-  public Optional<RowPredicate> bindPredicate(TableName table, TableSchema schema, String condition) {
+  public Optional<RowPredicate> bindPredicate(
+      TableName table, TableSchema schema, String condition) {
     return new PredicateCompiler(table, schema, binder.createFolder()).compile(condition);
   }
 

@@ -3,18 +3,14 @@ package dev.lockstep.query.heap;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.cache.Split;
-import dev.lockstep.query.scan.DeleteSql;
 import dev.lockstep.query.scan.ScanPlan;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** The decoded columns of small files and row groups. Thread-safe. */
@@ -27,7 +23,6 @@ public final class DecodedFiles {
   /** Each needs its footer, and adds at least a row group to the scan. */
   private static final int MAX_LARGE_FILES_PER_SCAN = 32;
 
-  
   private static final int BYTES_PER_CACHE_ENTRY = 400;
 
   /** Most files are replaced within seconds, and would otherwise stay until the cache is full. */
@@ -35,8 +30,6 @@ public final class DecodedFiles {
 
   /** Decodes on every use. */
   public static final DecodedFiles UNCACHED = new DecodedFiles(0);
-
-  
 
   private record Key(FileLocation location, int rowGroupIndex, int columnId, ColumnType type) {
     Key(Split split, Column column) {
@@ -46,7 +39,6 @@ public final class DecodedFiles {
 
   private final long capacityBytes;
   private final Cache<Key, ColumnVector> vectors;
-  
 
   public DecodedFiles(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -93,6 +85,4 @@ public final class DecodedFiles {
       vectors.put(new Key(split, column), vector);
     }
   }
-
-  
 }

@@ -237,9 +237,10 @@ public final class HeapScan {
           && delete.sequence() > source.entry().sequence()
           && source.entry().content().mayMatch(predicate.filter())) {
         if (!predicate.hasExactFilter()) {
- throw new UnsupportedScanException();
-}
-        rows = retainIndexes(rows, createMatcher(source.split(), predicate.filter()).rows().negate());
+          throw new UnsupportedScanException();
+        }
+        rows =
+            retainIndexes(rows, createMatcher(source.split(), predicate.filter()).rows().negate());
       }
     }
     return rows;

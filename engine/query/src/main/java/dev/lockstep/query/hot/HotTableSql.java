@@ -175,8 +175,6 @@ record HotTableSql(String table, TableSchema schema, Region region) {
   private String renderMatch(FileEntry delete) {
     return "%s AND %s < %d"
         .formatted(
-            DeleteSql.renderCondition(DeleteSql.getPredicate(delete)),
-            ADDED,
-            delete.sequence());
+            DeleteSql.renderCondition(DeleteSql.getPredicate(delete)), ADDED, delete.sequence());
   }
 }

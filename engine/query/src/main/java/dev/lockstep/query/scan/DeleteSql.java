@@ -1,24 +1,18 @@
 package dev.lockstep.query.scan;
 
-import dev.lockstep.query.duckdb.LegacyPredicates;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
-import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.query.duckdb.SqlLiterals;
-import dev.lockstep.sql.lexer.Lexer;
-import dev.lockstep.sql.lexer.Token;
-import java.util.HashMap;
+import dev.lockstep.query.duckdb.LegacyPredicates;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** The SQL conditions under which a delete removes a row. */
 public final class DeleteSql {
@@ -28,14 +22,18 @@ public final class DeleteSql {
     return ((EntryContent.PredicateDelete) entry.content()).predicate();
   }
 
-  /** Returns a condition that is true where {@code predicate} matches, and never fails. */
+  /**
+   * Returns a condition that is true where {@code predicate} matches. Only transient SQL can fail.
+   */
   public static String renderCondition(RowPredicate predicate) {
     String filter = FilterSql.renderFilter(predicate);
-    String legacySql = predicate.legacySql();
-    return legacySql == null
-        ? filter
-        : "(CASE WHEN %s THEN %s ELSE false END)"
-            .formatted(filter, LegacyPredicates.renderCondition(legacySql, predicate.columnTypes()));
+    String guarded = "(CASE WHEN %s THEN %s ELSE false END)";
+    return switch (predicate.residual()) {
+      case null -> filter;
+      case RowPredicate.TransientSql(String sql) -> guarded.formatted(filter, sql);
+      case RowPredicate.LegacySql(String sql) ->
+          guarded.formatted(filter, LegacyPredicates.renderCondition(sql, predicate.columnTypes()));
+    };
   }
 
   /** Groups key deletes by the columns that they compare. */

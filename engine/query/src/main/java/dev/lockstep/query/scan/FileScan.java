@@ -199,8 +199,6 @@ public final class FileScan {
                   alias,
                   FileSet.SEQUENCE));
     }
-    return sql.append(
-            PredicateDeletes.group(branch.predicateDeletes()).renderClauses())
-        .toString();
+    return sql.append(PredicateDeletes.group(branch.predicateDeletes()).renderClauses()).toString();
   }
 }

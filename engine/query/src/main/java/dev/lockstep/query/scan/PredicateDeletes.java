@@ -1,13 +1,5 @@
 package dev.lockstep.query.scan;
 
-import com.google.common.math.LongMath;
-import java.util.stream.Stream;
-import java.time.format.DateTimeFormatter;
-import java.time.LocalDateTime;
-import dev.lockstep.format.schema.ColumnType;
-import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.query.scan.FilterSql.Bound;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
@@ -15,11 +7,17 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.query.scan.FilterSql.Bound;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 
 /**
  * Predicate deletes on a relation named {@code data}. Evaluating each for each row is far too slow
@@ -42,7 +41,13 @@ public record PredicateDeletes(List<Join> joins, List<FileEntry> others) {
 
   private static final int MAX_ALTERNATIVES = 1_000;
   private static final Set<TypeKind> JOINED_TYPES =
-      Set.of(TypeKind.BIGINT, TypeKind.VARCHAR, TypeKind.UUID, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+      Set.of(
+          TypeKind.BIGINT,
+          TypeKind.VARCHAR,
+          TypeKind.UUID,
+          TypeKind.DATE,
+          TypeKind.TIMESTAMP,
+          TypeKind.TIMESTAMPTZ);
 
   /** A FROM item with the constants and {@link #SEQUENCE} of some deletes, and when one matches. */
   public record Join(String relation, String condition) {}
@@ -82,8 +87,10 @@ public record PredicateDeletes(List<Join> joins, List<FileEntry> others) {
     for (FileEntry entry : deletes) {
       RowPredicate predicate = DeleteSql.getPredicate(entry);
       List<Alternative> alternatives =
-          Lists.transform(listConjunctions(predicate.filter()), bounds -> new Alternative(bounds, entry));
-      List<List<Comparison>> shapes = alternatives.stream().map(Alternative::getShape).distinct().toList();
+          Lists.transform(
+              listConjunctions(predicate.filter()), bounds -> new Alternative(bounds, entry));
+      List<List<Comparison>> shapes =
+          alternatives.stream().map(Alternative::getShape).distinct().toList();
       if (predicate.hasExactFilter() && shapes.size() == 1 && canJoin(shapes.getFirst())) {
         byShape.computeIfAbsent(shapes.getFirst(), _ -> new ArrayList<>()).addAll(alternatives);
       }
@@ -122,8 +129,10 @@ public record PredicateDeletes(List<Join> joins, List<FileEntry> others) {
         yield union;
       }
       case Filter.And(var operands) -> {
-        List<List<List<Bound>>> factors = operands.stream().map(PredicateDeletes::listConjunctions).toList();
-        yield factors.stream().mapToLong(List::size).reduce(1, LongMath::saturatedMultiply) > MAX_ALTERNATIVES
+        List<List<List<Bound>>> factors =
+            operands.stream().map(PredicateDeletes::listConjunctions).toList();
+        yield factors.stream().mapToLong(List::size).reduce(1, LongMath::saturatedMultiply)
+                > MAX_ALTERNATIVES
             ? List.of()
             : Lists.cartesianProduct(factors).stream()
                 .map(terms -> terms.stream().flatMap(List::stream).toList())
@@ -188,8 +197,7 @@ public record PredicateDeletes(List<Join> joins, List<FileEntry> others) {
         .forEach(
             entry ->
                 newestSequences.putIfAbsent(
-                    DeleteSql.renderCondition(DeleteSql.getPredicate(entry)),
-                    entry.sequence()));
+                    DeleteSql.renderCondition(DeleteSql.getPredicate(entry)), entry.sequence()));
     return newestSequences.entrySet().stream()
         .map(match -> "WHEN " + match.getKey() + " THEN " + match.getValue())
         .collect(joining(" ", sql + " WHERE " + FileSet.SEQUENCE + " >= CASE ", " ELSE 0 END"));

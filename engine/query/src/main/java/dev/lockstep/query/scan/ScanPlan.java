@@ -1,6 +1,5 @@
 package dev.lockstep.query.scan;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;

@@ -1,10 +1,7 @@
 package dev.lockstep.query.sql;
 
-import static java.util.Objects.requireNonNullElse;
-import java.time.DateTimeException;
-import java.time.ZoneOffset;
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -15,15 +12,16 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.duckdb.RowBatch;
-import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import java.time.format.DateTimeParseException;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -68,10 +68,12 @@ public final class ConstantFolder {
 
   private Folded evaluateSql(String sql) {
     Optional<Constant> known = evaluator.findValue(sql);
-    if (known.isEmpty() && ++evaluationCount > MAX_EVALUATIONS) {
-      return UNKNOWN;
+    if (known.isPresent()) {
+      return new Folded(sql, known.get());
     }
-    return new Folded(sql, known.orElseGet(() -> evaluator.computeValue(execution, sql)));
+    return ++evaluationCount > MAX_EVALUATIONS
+        ? UNKNOWN
+        : new Folded(sql, evaluator.computeValue(execution, sql));
   }
 
   /** Returns SQL that DuckDB generated from the checked syntax tree, with the clock substituted. */

@@ -1,12 +1,17 @@
 package dev.lockstep.query.engine;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.query.AccessPolicy;
@@ -25,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -115,12 +121,27 @@ abstract class EngineTestBase {
     return new EntryContent.PredicateDelete(
         engine
             .bindPredicate(
-                TableName.parse(table), warehouse.getTable(table).getSchema(), predicate, /* foldsClock= */ true)
+                TableName.parse(table),
+                warehouse.getTable(table).getSchema(),
+                predicate,
+                /* foldsClock= */ true)
             .orElseThrow());
   }
 
   void delete(String table, String predicate) {
     warehouse.write(table, bindDelete(table, predicate));
+  }
+
+  /** Writes a delete as format version 1 did. {@code sql} has physical column names. */
+  void writeLegacyDelete(String table, String sql) {
+    Map<Integer, ColumnType> types =
+        warehouse.getTable(table).getSchema().columns().stream()
+            .filter(column -> sql.contains(column.getPhysicalName()))
+            .collect(toMap(Column::id, Column::type));
+    warehouse.write(
+        table,
+        new EntryContent.PredicateDelete(
+            new RowPredicate(Filter.all(), types, new RowPredicate.LegacySql(sql))));
   }
 
   static LockstepException assertFails(ErrorCode code, Runnable action) {

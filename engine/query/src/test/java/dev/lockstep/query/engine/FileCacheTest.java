@@ -136,7 +136,7 @@ class FileCacheTest extends EngineTestBase {
   void scansATableLargerThanTheCache() throws IOException {
     insertLargeFile("id");
     warehouse.insert("f.t", row(5L, 1L, 2L, null));
-    delete("f.t", "id % 1000 = 1");
+    writeLegacyDelete("f.t", "c1 % 1000 = 1");
     String sql = "SELECT count(*), sum(a), sum(b), count(c) FROM f.t";
     String expected = query(sql);
     engine =

@@ -96,11 +96,11 @@ class HeapScanTest extends EngineTestBase {
   }
 
   @Test
-  void leavesAComplexPredicateToDuckDb() {
+  void leavesALegacyPredicateToDuckDb() {
     openHeapEngine();
     warehouse.createTable("f.t", "n INTEGER");
     warehouse.insert("f.t", row(1), row(2));
-    delete("f.t", "n % 2 = 0");
+    writeLegacyDelete("f.t", "c1 % 2 = 0");
 
     assertThat(query("FROM f.t")).isEqualTo("1");
     assertThat(engine.getMetrics().heapScanCount()).isZero();

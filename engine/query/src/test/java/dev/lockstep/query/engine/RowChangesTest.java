@@ -3,14 +3,12 @@ package dev.lockstep.query.engine;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.edit.ProvisionalSnapshots;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.ColumnType;
-import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
@@ -26,7 +24,6 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,7 +104,11 @@ class RowChangesTest extends EngineTestBase {
                 id ->
                     new EntryContent.PredicateDelete(
                         new RowPredicate(
-  Filter.and(List.of(Filter.equalTo(1, Value.ofLong(id)), id % 3 == 0 ? Filter.isNotNull(1) : Filter.all())), types)))
+                            Filter.and(
+                                List.of(
+                                    Filter.equalTo(1, Value.ofLong(id)),
+                                    id % 3 == 0 ? Filter.isNotNull(1) : Filter.all())),
+                            types)))
             .toArray(EntryContent[]::new));
     assertThat(query("SELECT count(*), min(id) FROM f.t")).isEqualTo("500,1500");
   }

@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
-import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.query.InternalSession;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,10 +26,21 @@ class StoredPredicateTest extends EngineTestBase {
   /** {@code @} stands for an operand, {@code ?} for a constant and {@code ~} for an operator. */
   private static final List<String> TEMPLATES =
       List.of(
-          "@ ~ ?", "? ~ @", "NOT @ ~ (?)", "@ IN (?, ?)", "@ NOT IN (?, ?)", "@ IN [?, ?]",
-          "@ NOT IN [?, ?]", "NOT @ = ANY([?, ?])", "@ BETWEEN ? AND ?", "@ NOT BETWEEN ? AND ?",
-          "@ IS DISTINCT FROM ?", "@ IS NOT DISTINCT FROM ?", "NOT (@ ~ ? OR @ IS NULL)",
-          "NOT (@ ~ ? AND @ ~ ?)", "@ ~ ? OR @ ~ ? AND 1 ~ 2");
+          "@ ~ ?",
+          "? ~ @",
+          "NOT @ ~ (?)",
+          "@ IN (?, ?)",
+          "@ NOT IN (?, ?)",
+          "@ IN [?, ?]",
+          "@ NOT IN [?, ?]",
+          "NOT @ = ANY([?, ?])",
+          "@ BETWEEN ? AND ?",
+          "@ NOT BETWEEN ? AND ?",
+          "@ IS DISTINCT FROM ?",
+          "@ IS NOT DISTINCT FROM ?",
+          "NOT (@ ~ ? OR @ IS NULL)",
+          "NOT (@ ~ ? AND @ ~ ?)",
+          "@ ~ ? OR @ ~ ? AND 1 ~ 2");
 
   private static final List<String> OPERATORS = List.of("=", "<>", "<", "<=", ">", ">=");
 
@@ -65,14 +73,16 @@ class StoredPredicateTest extends EngineTestBase {
     try (InternalSession session = engine.openSession(createContext())) {
       session.execute("CREATE TEMP TABLE t (v %s)".formatted(type));
       constants.forEach(
-          value -> session.execute("INSERT INTO t SELECT TRY_CAST(%s AS %s)".formatted(value, type)));
+          value ->
+              session.execute("INSERT INTO t SELECT TRY_CAST(%s AS %s)".formatted(value, type)));
       session.exposeRelation("t");
       for (int index = 0; index < CONDITION_COUNT; index++) {
         String condition =
             Pattern.compile("[@?~]")
                 .matcher(pickElement(random, TEMPLATES))
                 .replaceAll(
-                    match -> Matcher.quoteReplacement(pickElement(random, choices.get(match.group()))));
+                    match ->
+                        Matcher.quoteReplacement(pickElement(random, choices.get(match.group()))));
         Optional<RowPredicate> predicate =
             session.bindPredicate(
                 new TableName("f", "t"), warehouse.getTable("f.t").getSchema(), condition);
@@ -82,7 +92,8 @@ class StoredPredicateTest extends EngineTestBase {
               "SELECT c1::VARCHAR FROM %s WHERE expected <> %s"
                   .formatted(
                       session.bindSelect(
-                          "SELECT v AS c1, coalesce(%s, false) AS expected FROM t".formatted(condition),
+                          "SELECT v AS c1, coalesce(%s, false) AS expected FROM t"
+                              .formatted(condition),
                           List.of()),
                       session.renderPredicate(RowPredicate.fromProto(predicate.get().toProto())));
           assertThat(session.query(differences).readAllRows()).as(condition).isEmpty();
@@ -100,7 +111,8 @@ class StoredPredicateTest extends EngineTestBase {
   void translatesADayAndAPrefixToRanges() {
     warehouse.createTable("f.t", "ts TIMESTAMPTZ, name VARCHAR");
     assertThat(bindPredicate("f.t.TS::DATE = '1970-01-01'").orElseThrow().filter())
-        .isEqualTo(new Filter.Range(1, Value.ofLong(0), true, Value.ofLong(86_400_000_000L), false));
+        .isEqualTo(
+            new Filter.Range(1, Value.ofLong(0), true, Value.ofLong(86_400_000_000L), false));
     assertThat(bindPredicate("name LIKE 'a😀%'").orElseThrow().filter())
         .isEqualTo(new Filter.Range(2, Value.ofString("a😀"), true, Value.ofString("a😁"), false));
   }
@@ -110,20 +122,45 @@ class StoredPredicateTest extends EngineTestBase {
     warehouse.createTable("f.t", "id INTEGER, ts TIMESTAMPTZ, name VARCHAR, flag BOOLEAN");
     assertThat(
             List.of(
-                "", "nope = 1", "other.id = 1", "id = 'x'", "id = CAST(99999 AS SMALLINT)",
-                "ts < DATE '2027-13-01'", "ts = 2020-01-01", "sum(id) > 1", "id = sum(1)",
-                "id = unnest([1])", "id = 1 LIMIT 1", "id = 1; SELECT 1", "id = 1 UNION SELECT 1",
-                "id = 1) OR (id = 2", "id = $1", "id = id", "id + 1 = 2", "name::INT = 7",
-                "name = 7", "id < random()", "id IN (SELECT 1)", "id IN (VALUES (1), (2))",
-                "id NOT IN [1, NULL]", "name = 'a' COLLATE nocase", "name = ('a' COLLATE nocase)",
-                "name LIKE 'a_%'", "name LIKE 'a%' ESCAPE 'a'", "flag = NULL IS NULL",
-                "CASE WHEN flag OR id = 1 OR flag THEN false END", "NOT ".repeat(10_000) + "flag"))
+                "",
+                "nope = 1",
+                "other.id = 1",
+                "id = 'x'",
+                "id = CAST(99999 AS SMALLINT)",
+                "ts < DATE '2027-13-01'",
+                "ts = 2020-01-01",
+                "sum(id) > 1",
+                "id = sum(1)",
+                "id = unnest([1])",
+                "id = 1 LIMIT 1",
+                "id = 1; SELECT 1",
+                "id = 1 UNION SELECT 1",
+                "id = 1) OR (id = 2",
+                "id = $1",
+                "id = id",
+                "id + 1 = 2",
+                "name::INT = 7",
+                "name = 7",
+                "id < random()",
+                "id IN (SELECT 1)",
+                "id IN (VALUES (1), (2))",
+                "id NOT IN [1, NULL]",
+                "name = 'a' COLLATE nocase",
+                "name = ('a' COLLATE nocase)",
+                "name LIKE 'a_%'",
+                "name LIKE 'a%' ESCAPE 'a'",
+                "flag = NULL IS NULL",
+                "CASE WHEN flag OR id = 1 OR flag THEN false END",
+                "NOT ".repeat(10_000) + "flag"))
         .allSatisfy(condition -> assertThat(bindPredicate(condition)).isEmpty());
   }
 
   private Optional<RowPredicate> bindPredicate(String condition) {
     return engine.bindPredicate(
-        new TableName("f", "t"), warehouse.getTable("f.t").getSchema(), condition, /* foldsClock= */ true);
+        new TableName("f", "t"),
+        warehouse.getTable("f.t").getSchema(),
+        condition,
+        /* foldsClock= */ true);
   }
 
   @Test
@@ -131,7 +168,7 @@ class StoredPredicateTest extends EngineTestBase {
     warehouse.createTable("f.t", "k INTEGER, v VARCHAR");
     warehouse.insert("f.t", row(1, "abc"), row(0, "0"));
     warehouse.insert("f.t", row(2, "8"), row(3, "7"), row(4, null));
-    writeLegacyDelete("((c1 < 2) OR (CAST(c2 AS INTEGER) = 7))");
+    writeLegacyDelete("f.t", "((c1 < 2) OR (CAST(c2 AS INTEGER) = 7))");
     assertThat(query("SELECT k FROM f.t WHERE k <= 1")).isEqualTo("1");
     assertThat(query("SELECT k FROM f.t ORDER BY k")).isEqualTo("1;2;4");
   }
@@ -142,17 +179,15 @@ class StoredPredicateTest extends EngineTestBase {
     warehouse.insert(
         "f.t",
         IntStream.range(0, 5_000)
-            .mapToObj(index -> row(Instant.ofEpochSecond(index), index % 1_000 == 0 ? "it's\n\0😀" : "Europe/Paris"))
+            .mapToObj(
+                index ->
+                    row(
+                        Instant.ofEpochSecond(index),
+                        index % 1_000 == 0 ? "it's\n\0😀" : "Europe/Paris"))
             .toArray(Object[][]::new));
-    writeLegacyDelete("(timezone(c2, c1) < CAST('2026-06-01' AS TIMESTAMP))");
+    writeLegacyDelete("f.t", "(timezone(c2, c1) < CAST('2026-06-01' AS TIMESTAMP))");
     assertThat(query("SELECT count(*) FROM f.t")).isEqualTo("5");
-    writeLegacyDelete("(length(c2) = 7 AND epoch(c1) = 0)");
+    writeLegacyDelete("f.t", "(length(c2) = 7 AND epoch(c1) = 0)");
     assertThat(query("SELECT count(*) FROM f.t")).isEqualTo("4");
-  }
-
-  private void writeLegacyDelete(String sql) {
-    Map<Integer, ColumnType> types = new HashMap<>();
-    warehouse.getTable("f.t").getSchema().columns().forEach(column -> types.put(column.id(), column.type()));
-    warehouse.write("f.t", new EntryContent.PredicateDelete(new RowPredicate(Filter.all(), types, sql)));
   }
 }

@@ -37,13 +37,10 @@ class TpchTest extends EngineTestBase {
         loadTable(table, plain);
       }
       compareQueries(plain);
-      for (String[] delete :
-          new String[][] {
-            {"lineitem", "l_orderkey % 7 = 0"}, {"orders", "o_orderdate < DATE '1992-06-01'"}
-          }) {
-        delete("tpch." + delete[0], delete[1]);
-        Jdbc.execute(plain, "DELETE FROM " + delete[0] + " WHERE " + delete[1]);
-      }
+      writeLegacyDelete("tpch.lineitem", "c1 % 7 = 0");
+      Jdbc.execute(plain, "DELETE FROM lineitem WHERE l_orderkey % 7 = 0");
+      delete("tpch.orders", "o_orderdate < DATE '1992-06-01'");
+      Jdbc.execute(plain, "DELETE FROM orders WHERE o_orderdate < DATE '1992-06-01'");
       engine = openEngine(config -> config);
       compareQueries(plain);
       assertThat(engine.getMetrics().hotTableScanCount()).isPositive();

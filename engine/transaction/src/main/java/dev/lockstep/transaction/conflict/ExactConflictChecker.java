@@ -10,6 +10,7 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ConflictScreen;
 import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
@@ -92,6 +93,14 @@ public final class ExactConflictChecker implements ConflictChecker {
           .findConflictInFiles()
           .or(() -> checkRemovedRows(check, read, validatedVersion))
           .map(conflict -> "table %s: %s".formatted(table.getName(), conflict));
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL
+          || read.predicates().stream().allMatch(RowPredicate::hasExactFilter)) {
+        throw e;
+      }
+      return Optional.of(
+          "table %s: a condition of this commit fails on the rows that changed after version %d"
+              .formatted(table.getName(), validatedVersion));
     }
   }
 

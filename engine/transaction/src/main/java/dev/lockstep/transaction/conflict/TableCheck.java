@@ -158,8 +158,7 @@ final class TableCheck {
             .map(
                 entry ->
                     "WHEN %s THEN %d"
-                        .formatted(
-                            session.renderPredicate(getPredicate(entry)), entry.sequence()))
+                        .formatted(session.renderPredicate(getPredicate(entry)), entry.sequence()))
             .collect(joining(" ", "CASE ", " END"));
     return findConflict(
         "(FROM (SELECT *, %s AS %s FROM %s) WHERE %s IS NOT NULL)"

@@ -1,7 +1,7 @@
 package dev.lockstep.transaction.dml;
 
-import java.util.function.BiFunction;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.filter.RowPredicate.TransientSql;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.transaction.sql.DmlStatement;
@@ -18,6 +18,7 @@ import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +66,13 @@ public final class DmlExecutor {
     return execute(new Insert(new Target(table, null, null), List.of(), source, null), false);
   }
 
-  private long executeUpdate(
-      Update update, ChangeQuery query, TableSession session) {
+  private long executeUpdate(Update update, ChangeQuery query, TableSession session) {
     Optional<RowPredicate> predicate =
         findStoredPredicate(update.target(), update.from(), update.where(), session::bindPredicate);
+    Optional<TransientSql> rowCondition =
+        predicate.isPresent()
+            ? Optional.empty()
+            : findRowCondition(update.target(), update.from(), update.where(), session);
     String select = query.renderUpdateSelect(query.bindAssignments(update.assignments()));
     String changes = session.bindSelect(addTables(query, select, update.from(), update.where()));
     List<TableScan> scans = session.getScans();
@@ -76,7 +80,7 @@ public final class DmlExecutor {
     if (predicate.isPresent() && scans.size() == 1) {
       workspace.getReads().recordRead(query.table(), predicate.get());
     } else {
-      workspace.getReads().recordScans(scans);
+      session.recordScans(rowCondition);
     }
     ChangeApplier applier = new ChangeApplier(workspace, session, changes);
     return predicate.isPresent() && !query.table().schema().hasPrimaryKey()
@@ -88,8 +92,14 @@ public final class DmlExecutor {
     BoundTable table = workspace.resolveWritableTable(delete.target().table());
     if (!countsRows) {
       Optional<RowPredicate> predicate =
-          findStoredPredicate(delete.target(), delete.using(), delete.where(),
-              (name, condition) -> workspace.getEngine().bindPredicate(name, table.schema(), condition, /* foldsClock= */ true));
+          findStoredPredicate(
+              delete.target(),
+              delete.using(),
+              delete.where(),
+              (name, condition) ->
+                  workspace
+                      .getEngine()
+                      .bindPredicate(name, table.schema(), condition, /* foldsClock= */ true));
       if (predicate.isPresent()) {
         deleteBlindly(table, predicate.get());
         return OptionalLong.empty();
@@ -100,13 +110,18 @@ public final class DmlExecutor {
         (query, session) -> {
           Optional<RowPredicate> predicate =
               countsRows
-                  ? findStoredPredicate(delete.target(), delete.using(), delete.where(), session::bindPredicate)
+                  ? findStoredPredicate(
+                      delete.target(), delete.using(), delete.where(), session::bindPredicate)
                   : Optional.empty();
+          Optional<TransientSql> rowCondition =
+              predicate.isPresent()
+                  ? Optional.empty()
+                  : findRowCondition(delete.target(), delete.using(), delete.where(), session);
           String changes =
               session.bindSelect(
                   addTables(query, query.renderDeleteSelect(), delete.using(), delete.where()));
           if (predicate.isEmpty()) {
-            workspace.getReads().recordScans(session.getScans());
+            session.recordScans(rowCondition);
             return new ChangeApplier(workspace, session, changes).applyDeletions();
           }
           long rowCount = session.countRows(changes);
@@ -125,7 +140,9 @@ public final class DmlExecutor {
   }
 
   private static Optional<RowPredicate> findStoredPredicate(
-      Target target, @Nullable SqlFragment otherTables, @Nullable SqlFragment where,
+      Target target,
+      @Nullable SqlFragment otherTables,
+      @Nullable SqlFragment where,
       BiFunction<TableName, String, Optional<RowPredicate>> binder) {
     if (otherTables != null) {
       return Optional.empty();
@@ -133,7 +150,18 @@ public final class DmlExecutor {
     if (where == null) {
       return Optional.of(RowPredicate.ALL_ROWS);
     }
-    return binder.apply(new TableName(target.table().dataset(), target.getVisibleName()), where.toString());
+    return binder.apply(
+        new TableName(target.table().dataset(), target.getVisibleName()), where.toString());
+  }
+
+  private static Optional<TransientSql> findRowCondition(
+      Target target,
+      @Nullable SqlFragment otherTables,
+      @Nullable SqlFragment where,
+      TableSession session) {
+    return otherTables != null || where == null || target.withClause() != null
+        ? Optional.empty()
+        : session.bindRowCondition(target.getVisibleName(), where);
   }
 
   private static String addTables(

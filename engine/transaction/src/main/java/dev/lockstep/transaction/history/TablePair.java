@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.history;
 
-import dev.lockstep.query.scan.FilterSql;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -13,6 +12,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
+import dev.lockstep.query.scan.FilterSql;
 import dev.lockstep.transaction.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.lockstep.transaction.workspace;
 
-import dev.lockstep.query.scan.FilterSql;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.query.TableScan;
+import dev.lockstep.query.scan.FilterSql;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,11 +1,10 @@
 package dev.lockstep.transaction.workspace;
 
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.query.scan.FilterSql;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
@@ -13,6 +12,8 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.query.InternalSession;
@@ -20,7 +21,9 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.query.scan.FilterSql;
 import dev.lockstep.staging.StagedFile;
+import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.sql.SqlText;
 import dev.lockstep.transaction.sql.TrustedQueries;
 import java.util.ArrayList;
@@ -63,6 +66,41 @@ public final class TableSession implements AutoCloseable {
     return session.bindPredicate(visibleName, table.schema(), condition);
   }
 
+  /**
+   * Returns {@code condition} as an expression on one stored row, unless it depends on more than
+   * that row. Call it before any other user SQL is bound.
+   */
+  public Optional<RowPredicate.TransientSql> bindRowCondition(String alias, SqlFragment condition) {
+    if (condition.tokens().stream().anyMatch(token -> token.matches("SELECT"))) {
+      return Optional.empty();
+    }
+    List<Column> columns = table.schema().columns();
+    String sql =
+        bindSelect(
+            "SELECT CAST((%s) AS BOOLEAN) FROM (SELECT %s) AS %s (%s)"
+                .formatted(
+                    condition,
+                    listPhysicalNames(columns),
+                    Identifiers.quote(alias),
+                    joinColumns(columns, column -> Identifiers.quote(column.name()))));
+    return Optional.of(new RowPredicate.TransientSql(sql))
+        .filter(_ -> isDeterministic() && getScans().isEmpty());
+  }
+
+  /** Records the scans so far as reads. A lone scan read only the rows of {@code rowCondition}. */
+  public void recordScans(Optional<RowPredicate.TransientSql> rowCondition) {
+    List<TableScan> scans = getScans();
+    if (rowCondition.isEmpty() || scans.size() != 1) {
+      workspace.getReads().recordScans(scans);
+      return;
+    }
+    TableSchema schema = table.schema();
+    Filter filter = FilterSql.createCoveringPredicate(scans.getFirst().filter(), schema).filter();
+    Map<Integer, ColumnType> types =
+        Maps.toMap(schema.getColumnIds(), id -> schema.getColumn(id).type());
+    workspace.getReads().recordRead(table, new RowPredicate(filter, types, rowCondition.get()));
+  }
+
   /** Returns whether all user SQL so far has the same result whenever it runs on this version. */
   public boolean isDeterministic() {
     return session.isDeterministic();
@@ -82,8 +120,7 @@ public final class TableSession implements AutoCloseable {
   public String bindMatchingRows(RowPredicate predicate) {
     return "(FROM %s WHERE %s)"
         .formatted(
-            session.bindTable(storedTable, predicate.filter()),
-            session.renderPredicate(predicate));
+            session.bindTable(storedTable, predicate.filter()), session.renderPredicate(predicate));
   }
 
   public Filter computeValueFilter(String relation, List<Column> columns) {
@@ -104,7 +141,9 @@ public final class TableSession implements AutoCloseable {
    */
   public String exposeTable(Filter filter) {
     workspace.getRights().checkReadable(table.name().dataset());
-    workspace.getReads().recordRead(table, FilterSql.createCoveringPredicate(filter, table.schema()));
+    workspace
+        .getReads()
+        .recordRead(table, FilterSql.createCoveringPredicate(filter, table.schema()));
     return exposeRelation(
         "(SELECT %s FROM %s)"
             .formatted(

@@ -34,8 +34,7 @@ final class ValueFilters {
   private ValueFilters() {}
 
   /** Returns a filter on {@code columns} that every row of {@code relation} satisfies. */
-  static Filter computeFilter(
-      InternalSession session, String relation, List<Column> columns) {
+  static Filter computeFilter(InternalSession session, String relation, List<Column> columns) {
     List<List<@Nullable Object>> rows =
         session
             .query(

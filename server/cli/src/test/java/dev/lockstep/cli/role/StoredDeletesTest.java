@@ -53,7 +53,10 @@ final class StoredDeletesTest {
     }
     assertThat(recoveredRows)
         .containsExactly(
-            "[[2],[3],[5],[6]]", "[[2],[3],[5]]", "[[1],[2],[3],[4],[5],[6]]", "[[1],[2],[3],[4],[5]]");
+            "[[2],[3],[5],[6]]",
+            "[[2],[3],[5]]",
+            "[[1],[2],[3],[4],[5],[6]]",
+            "[[1],[2],[3],[4],[5]]");
   }
 
   @Test
@@ -81,7 +84,8 @@ final class StoredDeletesTest {
   private static JsonNode sendRequest(JsonNode exchange) throws Exception {
     String port = cluster.getProcessConfig("node-0").get("http-port");
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + exchange.path("path").asText()))
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + port + exchange.path("path").asText()))
             .header("Authorization", "Bearer " + cluster.readClusterFile().token())
             .header("Content-Type", "application/json")
             .header("Idempotency-Key", exchange.path("key").asText())

@@ -55,7 +55,8 @@ final class StoredWarehouseTest {
             .withNodeOptions(
                 Map.of("store", "s3://lockstep/copy", "duties", "query,ingest,sequencer"));
     LocalCluster backends = LocalCluster.start(directory, options);
-    try (ObjectStore target = openStore(backends); Stream<Path> paths = Files.walk(objectDirectory)) {
+    try (ObjectStore target = openStore(backends);
+        Stream<Path> paths = Files.walk(objectDirectory)) {
       paths
           .filter(Files::isRegularFile)
           .forEach(
@@ -63,12 +64,13 @@ final class StoredWarehouseTest {
     }
     runSuccessfully(directory, "catalog", "restore");
     backends.stopAll();
- runSuccessfully(directory, "cluster", "up", "--nodes=1");
+    runSuccessfully(directory, "cluster", "up", "--nodes=1");
     return LocalCluster.open(directory);
   }
 
   private static ObjectStore openStore(LocalCluster cluster) {
-    return S3ObjectStore.open(new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig())).createStoreConfig());
+    return S3ObjectStore.open(
+        new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig())).createStoreConfig());
   }
 
   @AfterAll

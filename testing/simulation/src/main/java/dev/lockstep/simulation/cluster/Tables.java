@@ -77,7 +77,7 @@ public final class Tables {
   private static RowPredicate createPredicate(Request request) {
     return request.partition() % 2 == 0
         ? new RowPredicate(Filter.equalTo(1, Value.ofLong(request.partition())), Map.of())
-        : new RowPredicate(Filter.all(), Map.of(), "c1 = " + request.partition());
+        : new RowPredicate(Filter.all(), Map.of(), new RowPredicate.TransientSql("TRUE"));
   }
 
   /** The bounds of the only column stand for the partitions of {@code rows}. */
