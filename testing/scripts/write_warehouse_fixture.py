@@ -52,7 +52,9 @@ def record_history(cluster_directory: Path) -> list[dict[str, Any]]:
     def send_request(path: str, request: dict[str, Any], method: str = "POST") -> Any:
         key = f"request-{len(exchanges)}"
         arguments = ["-H", f"Idempotency-Key: {key}", "--json", json.dumps(request), url + path]
-        response = json.loads(run_curl(f'oauth2-bearer = "{cluster["token"]}"', "-X", method, *arguments))
+        response = json.loads(
+            run_curl(f'oauth2-bearer = "{cluster["token"]}"', "-X", method, *arguments)
+        )
         if "results" in response:
             response = {"rows": response["results"][0]["rows"]}
         exchanges.append({"path": path, "key": key, "request": request, "response": response})
