@@ -296,7 +296,7 @@ final class DmlGenerator {
     return rows;
   }
 
-  /** Only SQL can store an infinite date or timestamp; input rows need a four-digit year. */
+  /** Infinite dates are written with SQL only, because not every build accepts them in rows. */
   private Value replaceInfiniteDate(Value value) {
     return String.valueOf(value.text()).endsWith("infinity")
         ? replaceInfiniteDate(value.type().drawValue(choices, 0))
