@@ -105,6 +105,6 @@ class ConditionMeaningTest extends WarehouseTestBase {
         new Operation.Sql(
             sql,
             List.of(parameters),
-            new Operation.SqlOptions("fleet", countsDeletedRows, new Cancellation())));
+            new Operation.SqlOptions("fleet", countsDeletedRows, new Cancellation(), null)));
   }
 }
