@@ -1,5 +1,8 @@
 package dev.lockstep.query.bind;
 
+import dev.lockstep.query.duckdb.Lane;
+import dev.lockstep.query.duckdb.Jdbc;
+import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
@@ -108,6 +111,31 @@ public final class StatementBinder {
     }
     Arguments arguments = new Arguments(parsed.literals(), parameters, now, defaultDataset);
     arguments.checkParameterCount(template.parameterCount());
+    return bindArguments(template, escapeBlobs(template, arguments, findings), inherited, findings);
+  }
+
+  private Arguments escapeBlobs(Template template, Arguments arguments, Findings findings) {
+    return HexLiterals.escapeBlobs(
+        arguments,
+        placeholders -> {
+          String sql =
+              bindArguments(template, placeholders, FilterBinder.Restriction.NONE, new Findings(findings.openViews))
+                  .render(BoundScan::renderEmpty);
+          try {
+            return execution.run(Lane.INTERACTIVE, connection -> Jdbc.describeParameters(connection, sql));
+          } catch (LockstepException e) {
+            if (e.getCode() != ErrorCode.INVALID_SQL) {
+              throw e;
+            }
+            // Some syntax takes a string but no parameter. Execution reports any other error.
+            return List.of();
+          }
+        });
+  }
+
+  private BoundStatement.Renderer bindArguments(
+      Template template, Arguments arguments, FilterBinder.Restriction inherited, Findings findings) {
+    String defaultDataset = arguments.defaultDataset();
     findings.deterministic &= template.deterministic();
     prefetchTables(template, defaultDataset);
     List<BoundStatement.Renderer> relations = new ArrayList<>();

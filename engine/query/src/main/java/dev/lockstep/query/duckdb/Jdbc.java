@@ -2,6 +2,7 @@ package dev.lockstep.query.duckdb;
 
 import static java.util.Objects.requireNonNull;
 
+import java.sql.ParameterMetaData;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.query.ResultColumn;
 import java.sql.Connection;
@@ -55,6 +56,19 @@ public final class Jdbc {
       }
     }
     return described;
+  }
+
+  /** Binds a query, and returns DuckDB's type of each parameter that occurs in it. */
+  public static List<String> describeParameters(Connection connection, String sql)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      ParameterMetaData metadata = statement.getParameterMetaData();
+      List<String> types = new ArrayList<>();
+      for (int position = 1; position <= metadata.getParameterCount(); position++) {
+        types.add(RowReader.normalizeType(metadata.getParameterTypeName(position)));
+      }
+      return types;
+    }
   }
 
   /** In a type name, the driver decodes the UTF-8 of a supplementary character as Latin-1. */

@@ -2,6 +2,9 @@ package dev.lockstep.query.duckdb;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
+import java.util.concurrent.TimeUnit;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.query.ResultColumn;
 import java.sql.Blob;
@@ -94,6 +97,13 @@ public final class RowReader {
       case TIMESTAMP_MS -> toTimestamp(value.getLong(), ChronoUnit.MILLIS);
       case TIMESTAMP_NS -> toTimestamp(value.getLong(), ChronoUnit.NANOS);
       case TIMESTAMP_WITH_TIME_ZONE -> toInstant(value.getLong());
+      case TIME -> {
+        if (value.getLong() == TimeUnit.DAYS.toMicros(1)) {
+          throw new LockstepException(
+              ErrorCode.INVALID_SQL, "a result cannot hold the TIME 24:00:00; cast it to text");
+        }
+        yield value.getObject();
+      }
       case LIST, ARRAY -> {
         List<@Nullable Object> elements = new ArrayList<>();
         for (DriverValue element : value.listChildren()) {

@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import java.util.Collections;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.ResultColumn;
@@ -72,24 +73,10 @@ final class StatementDescriber {
     List<String> placeholders =
         IntStream.rangeClosed(1, count).mapToObj(number -> "$" + number).toList();
     String sql = binder.bind(parsed, placeholders).renderer().render(BoundScan::renderEmpty);
-    return execution.run(
-        Lane.INTERACTIVE,
-        connection -> {
-          try (PreparedStatement statement = connection.prepareStatement(sql)) {
-            ParameterMetaData metadata = statement.getParameterMetaData();
-            List<Optional<String>> types = new ArrayList<>();
-            for (int number = 1; number <= count; number++) {
-              // The driver's positions are parameter numbers only if none is skipped.
-              String type =
-                  metadata.getParameterCount() == count
-                      ? metadata.getParameterTypeName(number)
-                      : "UNKNOWN";
-              types.add(
-                  Optional.of(RowReader.normalizeType(type))
-                      .filter(_ -> !UNRESOLVED_TYPES.contains(type)));
-            }
-            return types;
-          }
-        });
+    List<String> types =
+        execution.run(Lane.INTERACTIVE, connection -> Jdbc.describeParameters(connection, sql));
+    // The driver's positions are parameter numbers only if none is skipped.
+    return (types.size() == count ? types : Collections.nCopies(count, "UNKNOWN"))
+        .stream().map(type -> Optional.of(type).filter(_ -> !UNRESOLVED_TYPES.contains(type))).toList();
   }
 }

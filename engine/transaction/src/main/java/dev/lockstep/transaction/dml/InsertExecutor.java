@@ -5,6 +5,8 @@ import static dev.lockstep.format.schema.Identifiers.quote;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.query.sql.HexLiterals;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
@@ -74,13 +76,19 @@ final class InsertExecutor {
           case QuerySource source -> source.query().toString();
         };
     String relation = session.bindSelect(query.addWithClause(sql));
-    List<String> sourceNames = Lists.transform(session.describe(relation), ResultColumn::name);
+    List<ResultColumn> sourceColumns = session.describe(relation);
+    List<String> sourceNames = Lists.transform(sourceColumns, ResultColumn::name);
     if (insert.source() instanceof QuerySource source && source.byName()) {
       columns = query.resolveColumns(sourceNames);
     }
     List<String> positionalNames =
         IntStream.range(0, sourceNames.size()).mapToObj(i -> "s" + i).toList();
     Map<Column, String> values = query.pairValues(columns, positionalNames);
+    for (int i = 0; i < columns.size(); i++) {
+      if (columns.get(i).type().kind() == TypeKind.BLOB && sourceColumns.get(i).type().equals("VARCHAR")) {
+        values.put(columns.get(i), HexLiterals.renderEscaping(positionalNames.get(i)));
+      }
+    }
     String selectList =
         joinColumns(
             schema.columns(),

@@ -57,6 +57,9 @@ public final class Errors {
           new Rule("table \\S+ duplicate key", SqlState.UNIQUE_VIOLATION),
           new Rule(".*' is NOT NULL", SqlState.NOT_NULL_VIOLATION),
           new Rule("a table or view named .* already exists", SqlState.DUPLICATE_TABLE),
+          new Rule("table \\S+ column .* already exists", SqlState.DUPLICATE_COLUMN),
+          new Rule("table \\S+ has no column", SqlState.UNDEFINED_COLUMN),
+          new Rule("dataset .* does not exist", SqlState.INVALID_SCHEMA_NAME),
           new Rule("dataset .* already exists", SqlState.DUPLICATE_SCHEMA),
           new Rule("the statement exceeded its timeout", SqlState.QUERY_CANCELED));
 
@@ -105,7 +108,7 @@ public final class Errors {
           refineState(error, SqlState.INVALID_PARAMETER_VALUE);
       case UNAUTHENTICATED -> SqlState.INVALID_PASSWORD;
       case PERMISSION_DENIED -> SqlState.INSUFFICIENT_PRIVILEGE;
-      case TABLE_NOT_FOUND -> SqlState.UNDEFINED_TABLE;
+      case TABLE_NOT_FOUND -> refineState(error, SqlState.UNDEFINED_TABLE);
       case CONFLICT, ATTEMPT_DISCARDED -> SqlState.SERIALIZATION_FAILURE;
       case VERSION_EXPIRED -> SqlState.SNAPSHOT_TOO_OLD;
       case IDEMPOTENCY_KEY_REUSED -> SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
