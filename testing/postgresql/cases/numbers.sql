@@ -164,3 +164,34 @@ CASE WHEN n = 0 THEN NULL ELSE 10 / n END FROM events
 1.5 = '1.54'
 price = '1.104' FROM events
 coalesce(price, '1.005') FROM events
+
+-- Exact results with more than 15 digits
+extract(epoch FROM ts) * 1000000, (extract(epoch FROM ts) * 1000)::bigint FROM events
+floor(extract(epoch FROM ts) * 1000), extract(epoch FROM ts) + 0.5 FROM events
+extract(epoch FROM ts) - 1767225599 FROM events
+floor(extract(epoch FROM ts) / 0.5) * 0.5 FROM events
+floor(1772345730999999999 / 1000000000.0)
+(1772345730123456789::numeric / 1)::bigint
+floor(sum(v) / 10) FROM edge_int8 WHERE v > 0
+v::text::numeric FROM edge_numeric
+sum(v::text::numeric) FROM edge_int8
+('{"id": 1772345730123456789}'::json->>'id')::numeric
+sum(v::numeric) = 0.3 FROM (VALUES ('0.1'), ('0.2')) t (v)
+sum(v::numeric) FROM (VALUES (0.1::float8), (0.2), (-0.3)) t (v)
+sum(price / 10) FROM events WHERE id < 4
+100000.1 / 1 - 100000
+v::numeric - 52 FROM edge_float8 WHERE v > 52 AND v < 53
+round(avg(price), 1), avg(price) = 1.15 FROM events WHERE id < 3
+avg(v)::bigint FROM edge_int8 WHERE v = 9007199254740993
+coalesce(v, 1 / 3.0) FROM edge_int8
+v = 9007199254740992 / 1.0 FROM edge_int8
+v = ANY('{99999999999999.999998}') FROM edge_numeric
+v + v, v - 0.0000001, v * 1000 FROM edge_numeric
+v > 0.0000000000000000000000001, coalesce(0.0000000000000000000000001, v) FROM edge_int8
+SELECT 1e37 UNION ALL SELECT 0.001
+greatest(sum(id), 21.5), coalesce(0.001, sum(price)), CASE WHEN false THEN sum(customer_id) ELSE 0.5 END FROM events
+sum(price) + 0.001, sum(price) * 0.001, sum(price) = 1000022.241 FROM events
+ARRAY[sum(price), 0.001] FROM events
+SELECT sum(price) FROM events UNION ALL SELECT 0.001
+least(ratio, 16777217) FROM events
+nullif(id, 1.5) / 2 FROM events

@@ -100,3 +100,34 @@ nullif(id, '1.6') FROM events
 id BETWEEN '1.6' AND 3 FROM events
 id IS DISTINCT FROM '1.6' FROM events
 1 /* a /* nested */ comment */ + 1
+
+-- Names that resolve in more than one way
+SELECT * FROM (SELECT ts FROM events) a UNION SELECT * FROM (SELECT day FROM events) b
+SELECT *, ts FROM (SELECT id, ts FROM events) a UNION SELECT 1, NULL, '2026-07-01'
+DISTINCT ON (n) id / 2 AS n FROM events ORDER BY n
+n::float8 AS n, n / 2 FROM events
+id::float8 AS id FROM events WHERE id / 2 = 1
+(SELECT id / 2 FROM (SELECT 7.0 AS id) t), (SELECT id / 2) FROM events
+id / 2 FROM events AS t (n, id)
+count(*) FROM events GROUP BY 1 + 0
+id FROM events ORDER BY 1::int DESC, id
+id FROM events ORDER BY $1::int DESC, id <<< 1
+customer_id, count(*) FROM events GROUP BY DISTINCT ROLLUP (1), ROLLUP (1)
+id, code FROM events GROUP BY id
+t.* FROM (SELECT id, id, n AS id FROM events) t
+WITH t AS (SELECT count(*), count(n) FROM events) SELECT * FROM t
+e.count FROM events e
+name, (c).zone FROM customers c
+differential.events.id / 2 FROM differential.events
+pg_catalog.round(2.5::float8), 7 OPERATOR(pg_catalog./) 2, 7::pg_catalog.float8
+"round"(2.5::float8), 1.0049::"numeric"
+7 / 2, round(2.5::float8), count(*) FROM pg_catalog.pg_namespace WHERE nspname = 'differential'
+column_name, data_type FROM information_schema.columns WHERE table_name = 'edge_float8'
+pg_typeof(1 / 2)::text, pg_typeof(avg(n))::text, pg_typeof(sum(n))::text FROM events
+WITH RECURSIVE t (v) AS (SELECT 1.0 UNION ALL SELECT v * 0.5 FROM t WHERE v > 0.2) SELECT * FROM t
+WITH RECURSIVE t (i, v) AS (SELECT 1, 100::numeric UNION ALL SELECT i + 1, v / 3 FROM t WHERE i < 3) SELECT * FROM t
+id, lag(price, 1, 0.001) OVER (ORDER BY id) FROM events
+count(*) FROM (SELECT (random() * 10)::int::text::int AS v FROM generate_series(1, 100)) t WHERE v IS NULL
+count(DISTINCT v) <= 2 FROM (SELECT round(random()) AS v FROM generate_series(1, 200)) t
+id FROM events WHERE (customer_id, n) IN (SELECT customer_id, n FROM events)
+id FROM events TABLESAMPLE BERNOULLI (100)

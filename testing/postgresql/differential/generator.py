@@ -21,6 +21,7 @@ from differential.values import (
 
 SOURCES = {"f": "functions", "a": "aggregates", "w": "aggregates", "o": "operators", "c": "casts"}
 NULL_PROBABILITY = 0.06
+UNTYPED_PROBABILITY = 0.1
 MIN_CASES_PER_NAME = 12
 NESTED_CASE_COUNT = 1500
 
@@ -146,7 +147,12 @@ class Generator:
             values = EDGE_VALUES[type_name]
             if signature.name in EXPANDING_FUNCTIONS:
                 values = SMALL_VALUES.get(type_name, values)
-            operands.append(self._render_operand(type_name, self._choose_value(values), query))
+            value = self._choose_value(values)
+            if operands and self._random.random() < UNTYPED_PROBABILITY:
+                query.parameters.append(Parameter(value))
+                operands.append(f"${len(query.parameters)}")
+            else:
+                operands.append(self._render_operand(type_name, value, query))
         return signature.template.format(*operands)
 
     def _render_aggregate(self, signature: Signature, query: Query) -> str:

@@ -9,7 +9,10 @@ from differential.values import EDGE_VALUES
 
 CATALOG_QUERY = """
     WITH signatures (kind, name, types) AS (
-        SELECT prokind::text, proname::text, prorettype || proargtypes::oid[] FROM pg_proc
+        SELECT prokind::text, proname::text, prorettype || CASE provariadic
+            WHEN 0 THEN proargtypes::oid[]
+            ELSE trim_array(proargtypes::oid[], 1) || provariadic || provariadic END
+        FROM pg_proc
         WHERE provolatile <> 'v' AND pronamespace = 'pg_catalog'::regnamespace
           AND obj_description(oid, 'pg_proc') !~ ('^(implementation of|I/O|aggregate |hash$|'
             || 'less-equal|deprecated|window RANGE|larger of|smaller of|adjust |\\(internal|'
@@ -31,6 +34,7 @@ ELEMENT_TYPES = ("anyelement", "anynonarray", "anycompatible", "any")
 ARRAY_TYPES = ("anyarray", "anycompatiblearray")
 ORDERED_SET_AGGREGATES = ("mode", "percentile_cont", "percentile_disc")
 RANK_FUNCTIONS = ("rank", "dense_rank", "percent_rank", "cume_dist")
+MIXED_NUMBERS = ("int8 numeric", "numeric int4", "float4 numeric", "int4 float4")
 
 # Syntax that has no entry in the catalog: the name, the template, and the result and operand types.
 SYNTAX_SIGNATURES = [
@@ -56,7 +60,12 @@ SYNTAX_SIGNATURES = [
     *(
         (operator, f"({{}} {operator} {{}})", f"unknown {operands}")
         for operator in ("+", "*", "/", "=", "<")
-        for operands in ("int8 numeric", "numeric int4", "float4 numeric", "int4 float4")
+        for operands in MIXED_NUMBERS
+    ),
+    *(
+        (name, name + "({}, {})", f"unknown {operands}")
+        for name in ("coalesce", "nullif", "greatest")
+        for operands in (*MIXED_NUMBERS, "date timestamptz", "timestamptz timestamp")
     ),
 ]
 

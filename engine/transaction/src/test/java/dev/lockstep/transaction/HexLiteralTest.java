@@ -22,7 +22,7 @@ class HexLiteralTest extends WarehouseTestBase {
     execute("UPDATE fleet.digests SET b = #, s = # WHERE b IS NULL");
     warehouse.commit(
         BaseVersion.LATEST,
-        new Operation.Sql("INSERT INTO fleet.digests VALUES ($1, $1)", List.of(TEXT)));
+        Operation.Sql.of("INSERT INTO fleet.digests VALUES ($1, $1)", List.of(TEXT)));
 
     assertThat(warehouse.query("SELECT hex(b), s, count(*) FROM fleet.digests GROUP BY ALL"))
         .containsExactly("DEADBEEF|" + TEXT + "|4");
