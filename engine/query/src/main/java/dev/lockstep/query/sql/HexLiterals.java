@@ -48,18 +48,26 @@ public final class HexLiterals {
     List<String> values = new ArrayList<>(streamValues(arguments).toList());
     int[] indexes =
         IntStream.range(0, values.size()).filter(i -> isHexLiteral(values.get(i))).toArray();
-    List<String> placeholders = new ArrayList<>(values);
+    List<String> types = typeInferrer.apply(insertPlaceholders(arguments, indexes));
     for (int i = 0; i < indexes.length; i++) {
-      placeholders.set(indexes[i], "$" + (i + 1));
-    }
-    List<String> types = typeInferrer.apply(replaceValues(arguments, placeholders));
-    for (int i = 0; i < Math.min(indexes.length, types.size()); i++) {
-      if (types.get(i).equals("BLOB")) {
+      // DuckDB stops inferring at the first placeholder without a type.
+      boolean isInferred = i < types.size() && List.of("BLOB", "VARCHAR").contains(types.get(i));
+      if (isInferred
+          ? types.get(i).equals("BLOB")
+          : typeInferrer.apply(insertPlaceholders(arguments, indexes[i])).contains("BLOB")) {
         String literal = values.get(indexes[i]);
         String digits = literal.substring(PREFIX.length(), literal.length() - 1);
         values.set(
             indexes[i], PREFIX + String.join("\\x", Splitter.fixedLength(2).split(digits)) + "'");
       }
+    }
+    return replaceValues(arguments, values);
+  }
+
+  private static Arguments insertPlaceholders(Arguments arguments, int... indexes) {
+    List<String> values = new ArrayList<>(streamValues(arguments).toList());
+    for (int i = 0; i < indexes.length; i++) {
+      values.set(indexes[i], "$" + (i + 1));
     }
     return replaceValues(arguments, values);
   }
