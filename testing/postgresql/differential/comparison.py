@@ -1,8 +1,9 @@
 """Decides whether Lockstep's response to a statement is PostgreSQL's."""
 
+import csv
 import json
 import re
-from decimal import Decimal
+from decimal import Context, Decimal
 from enum import Enum
 
 from differential.session import Failure, Result, Row, get_type_name
@@ -47,14 +48,13 @@ def compare_responses(sql: str, expected: Result | Failure, actual: Result | Fai
 
 def has_same_rows(sql: str, expected: Result, actual: Result) -> bool:
     shapes = {(r.row_count, len(r.rows), len(r.type_oids)) for r in (expected, actual)}
-    is_inexact = INEXACT_OPERATION.search(sql) is not None
     return len(shapes) == 1 and all(
         is_same_value(
             expected_row[index],
             actual_row[index],
             get_type_name(expected.type_oids[index]),
             get_type_name(actual.type_oids[index]),
-            is_inexact,
+            sql,
         )
         for expected_row, actual_row in zip(
             order_rows(sql, expected), order_rows(sql, actual), strict=True
@@ -83,7 +83,7 @@ def is_same_value(
     actual: bytes | None,
     expected_type: str,
     actual_type: str,
-    is_inexact: bool,
+    sql: str,
 ) -> bool:
     """Ignores the trailing zeros of a number, and the whitespace and key order of JSON."""
     if expected is None or actual is None:
@@ -91,24 +91,37 @@ def is_same_value(
     types = {expected_type.removesuffix("[]"), actual_type.removesuffix("[]")}
     if types <= NUMBER_TYPES and expected.startswith(b"{") == actual.startswith(b"{"):
         left, right = (value.decode().strip("{}").split(",") for value in (expected, actual))
-        is_rounded = "float8" in expected_type or ("numeric" in expected_type and is_inexact)
         return len(left) == len(right) and all(
-            is_same_number(*pair, is_rounded) for pair in zip(left, right, strict=True)
+            is_same_number(*pair, expected_type, sql) for pair in zip(left, right, strict=True)
         )
     if {expected_type, actual_type} <= {"json", "jsonb"}:
         return expected == actual or parse_json(expected) == parse_json(actual)
+    if types <= {"json", "jsonb"}:
+        return parse_json_array(expected) == parse_json_array(actual)
     # A client converts these types, so the same text in another type is another value.
     is_converted = bool(types & {*NUMBER_TYPES, "bool", "date", "timestamp", "timestamptz"})
     return expected == actual and (len(types) == 1 or not is_converted)
 
 
-def is_same_number(expected_text: str, actual_text: str, is_rounded: bool) -> bool:
+def is_same_number(expected_text: str, actual_text: str, type_name: str, sql: str) -> bool:
     if {expected_text, actual_text} & {"", "NULL", "NaN", "Infinity", "-Infinity"}:
         return expected_text == actual_text
     expected, actual = Decimal(expected_text), Decimal(actual_text)
-    return expected == actual or (
-        is_rounded and abs(expected - actual) <= abs(expected) * DOUBLE_TOLERANCE
-    )
+    is_numeric = "numeric" in type_name
+    if (
+        is_numeric
+        and "stddev" in sql
+        and actual.quantize(expected, context=Context(99)) == expected
+    ):
+        # PostgreSQL rounds a standard deviation to the scale of the variance: about ten digits.
+        return True
+    is_rounded = "float8" in type_name or (is_numeric and INEXACT_OPERATION.search(sql))
+    return abs(expected - actual) <= (abs(expected) * DOUBLE_TOLERANCE if is_rounded else 0)
+
+
+def parse_json_array(text: bytes) -> list[object]:
+    elements = next(csv.reader([text.decode()[1:-1]], escapechar="\\"))
+    return [parse_json(element.encode()) for element in elements]
 
 
 def parse_json(text: bytes) -> object:

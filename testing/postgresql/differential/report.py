@@ -79,6 +79,6 @@ def write_report(outcomes: list[Outcome], absent_names: set[str], output_directo
         print(line.replace("\t", "\n    "))
     print_summary("Written", [outcome for outcome in compared if not outcome.case.subject])
     print_summary("Generated", [outcome for outcome in compared if outcome.case.subject])
-    print(f"{len(absent_names)} functions and operators are absent, and not counted above")
+    print(f"{len(absent_names)} functions and operators are always refused, and not counted above")
     print(f"{len(failures)} failures; details are in {output_directory}")
     return len(failures)

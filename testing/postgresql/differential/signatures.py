@@ -30,6 +30,7 @@ SERVER_FUNCTIONS = re.compile(
     r"_?pg_.*|has_.*|txid_.*|current_.*|inet_.*|.*_description|session_user|version|now|"
     r"(statement|transaction)_timestamp|getpgusername|format_type|row_security_active"
 )
+OBJECT_IDENTIFIER_TYPES = ("oid", "reg")
 ELEMENT_TYPES = ("anyelement", "anynonarray", "anycompatible", "any")
 ARRAY_TYPES = ("anyarray", "anycompatiblearray")
 ORDERED_SET_AGGREGATES = ("mode", "percentile_cont", "percentile_disc")
@@ -85,7 +86,8 @@ def read_signatures(postgresql: Session) -> Iterator[Signature]:
     for row in postgresql.fetch_rows(Statement(CATALOG_QUERY)):
         kind, name, declared_types = ((field or b"").decode() for field in row)
         is_hypothetical = kind == "a" and name in RANK_FUNCTIONS
-        if not SERVER_FUNCTIONS.fullmatch(name) and not is_hypothetical:
+        is_identifier = declared_types.startswith(OBJECT_IDENTIFIER_TYPES)
+        if not (SERVER_FUNCTIONS.fullmatch(name) or is_hypothetical or is_identifier):
             for result_type, *arguments in instantiate_types(declared_types):
                 template = create_template(kind, name, result_type, len(arguments))
                 yield Signature(kind, name, template, result_type, tuple(arguments))
@@ -113,6 +115,8 @@ def create_template(kind: str, name: str, result_type: str, argument_count: int)
         return f"({{}} {name} {{}})" if argument_count == 2 else f"({name} {{}})"
     if name in ORDERED_SET_AGGREGATES:
         return f"{name}({'{}' * (argument_count - 1)}) WITHIN GROUP (ORDER BY {{}})"
+    if name == "position":
+        return "position({} IN {})"
     if name == "extract":
         return "extract({} FROM {})"
     arguments = ", ".join(["{}"] * argument_count)
