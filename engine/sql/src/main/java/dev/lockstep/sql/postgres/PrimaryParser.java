@@ -125,7 +125,12 @@ final class PrimaryParser {
               () -> query.listColumns().getFirst().getType().toArrayType())
           .withLabel(keyword);
     } else if (cursor.accept("array")) {
-      return readArray();
+      Expression array = readArray();
+      if (array.getType().getElementType().kind() == SqlType.Kind.ARRAY) {
+        throw DialectException.createUnsupported(
+            "a multidimensional array", "omit ARRAY for a nested list, which is sent as json");
+      }
+      return array;
     } else if (cursor.accept("row", "(")) {
       return Expression.ofRow(cursor.readListUntil(")", expressions::readExpression));
     } else if (cursor.isAt("map", "{")) {

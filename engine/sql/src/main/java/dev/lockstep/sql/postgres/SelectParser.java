@@ -118,6 +118,12 @@ final class SelectParser {
     }
     int expansionCount = scope.getExpansionCount();
     Expression value = expressions.readExpression();
+    if (value.isRow()
+        || (value.getSql().equals(Cursor.quoteName(value.getLabel()))
+            && scope.findValue(value.getLabel()).filter(Scope.OPAQUE_COLUMNS::equals).isPresent())) {
+      throw DialectException.createUnsupported(
+          "a row as a column", "select its fields, or use row_to_json");
+    }
     if (cursor.accept("as") || cursor.isAtName()) {
       alias =
           cursor.peekToken(0).kind() == Token.Kind.STRING
