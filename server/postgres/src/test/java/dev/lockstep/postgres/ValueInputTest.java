@@ -2,6 +2,7 @@ package dev.lockstep.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Date;
 import java.io.IOException;
 import java.io.StringReader;
 import java.math.BigDecimal;
@@ -58,6 +59,13 @@ final class ValueInputTest extends EndpointTestBase {
     assertThat(query("SHOW TIME ZONE")).containsExactly(expectedName);
     assertThat(query("SELECT TIMESTAMPTZ '2026-07-01 12:00:00Z'"))
         .containsExactly("2026-07-01 " + expectedTime);
+  }
+
+  @Test
+  void ignoresTheOffsetThatSetDateAppends() throws SQLException {
+    Date date = Date.valueOf("2026-07-01");
+    insertParameter("DATE", date);
+    assertThat(query("SELECT v FROM t WHERE v = ?", date)).containsExactly("2026-07-01");
   }
 
   @Test
