@@ -2,6 +2,7 @@ package dev.lockstep.query.predicate;
 
 import static dev.lockstep.query.predicate.NotStorableException.checkStorable;
 
+import dev.lockstep.query.sql.HexLiterals;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
@@ -48,6 +49,7 @@ public final class PredicateCompiler {
   /** Returns empty if {@code condition} has to run as a query, which also reports its errors. */
   public Optional<RowPredicate> compile(String condition) {
     try {
+      checkStorable(!HexLiterals.occursIn(condition));
       Filter filter = parseCondition(new TokenRange(Lexer.tokenize(condition)), true, 0);
       return Optional.of(FilterSql.createCoveringPredicate(filter, schema))
           .filter(predicate -> predicate.filter().equals(filter));
