@@ -1,8 +1,5 @@
 package dev.lockstep.query.bind;
 
-import dev.lockstep.query.duckdb.Lane;
-import dev.lockstep.query.duckdb.Jdbc;
-import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
@@ -14,10 +11,13 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.duckdb.Execution;
+import dev.lockstep.query.duckdb.Jdbc;
+import dev.lockstep.query.duckdb.Lane;
 import dev.lockstep.query.sql.Arguments;
 import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Fragment;
+import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.query.sql.Scan;
 import dev.lockstep.query.sql.SessionKeywords;
 import dev.lockstep.query.sql.StatementParser;
@@ -119,10 +119,15 @@ public final class StatementBinder {
         arguments,
         placeholders -> {
           String sql =
-              bindArguments(template, placeholders, FilterBinder.Restriction.NONE, new Findings(findings.openViews))
+              bindArguments(
+                      template,
+                      placeholders,
+                      FilterBinder.Restriction.NONE,
+                      new Findings(findings.openViews))
                   .render(BoundScan::renderEmpty);
           try {
-            return execution.run(Lane.INTERACTIVE, connection -> Jdbc.describeParameters(connection, sql));
+            return execution.run(
+                Lane.INTERACTIVE, connection -> Jdbc.describeParameters(connection, sql));
           } catch (LockstepException e) {
             if (e.getCode() != ErrorCode.INVALID_SQL) {
               throw e;
@@ -134,7 +139,10 @@ public final class StatementBinder {
   }
 
   private BoundStatement.Renderer bindArguments(
-      Template template, Arguments arguments, FilterBinder.Restriction inherited, Findings findings) {
+      Template template,
+      Arguments arguments,
+      FilterBinder.Restriction inherited,
+      Findings findings) {
     String defaultDataset = arguments.defaultDataset();
     findings.deterministic &= template.deterministic();
     prefetchTables(template, defaultDataset);

@@ -2,10 +2,10 @@ package dev.lockstep.query.duckdb;
 
 import static java.util.Objects.requireNonNull;
 
-import java.sql.ParameterMetaData;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.query.ResultColumn;
 import java.sql.Connection;
+import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;

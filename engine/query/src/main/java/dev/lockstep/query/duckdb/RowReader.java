@@ -2,9 +2,8 @@ package dev.lockstep.query.duckdb;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.ErrorCode;
-import java.util.concurrent.TimeUnit;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.query.ResultColumn;
 import java.sql.Blob;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.duckdb.DuckDBStruct;
 import org.jspecify.annotations.Nullable;
 

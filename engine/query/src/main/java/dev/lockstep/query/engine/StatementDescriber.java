@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import java.util.Collections;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.ResultColumn;
@@ -11,12 +10,9 @@ import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.query.duckdb.Lane;
-import dev.lockstep.query.duckdb.RowReader;
 import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.query.sql.StatementParser;
-import java.sql.ParameterMetaData;
-import java.sql.PreparedStatement;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -77,6 +73,8 @@ final class StatementDescriber {
         execution.run(Lane.INTERACTIVE, connection -> Jdbc.describeParameters(connection, sql));
     // The driver's positions are parameter numbers only if none is skipped.
     return (types.size() == count ? types : Collections.nCopies(count, "UNKNOWN"))
-        .stream().map(type -> Optional.of(type).filter(_ -> !UNRESOLVED_TYPES.contains(type))).toList();
+        .stream()
+            .map(type -> Optional.of(type).filter(_ -> !UNRESOLVED_TYPES.contains(type)))
+            .toList();
   }
 }

@@ -2,7 +2,6 @@ package dev.lockstep.query.predicate;
 
 import static dev.lockstep.query.predicate.NotStorableException.checkStorable;
 
-import dev.lockstep.query.sql.HexLiterals;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
@@ -15,6 +14,7 @@ import dev.lockstep.query.scan.FilterSql;
 import dev.lockstep.query.sql.Constant;
 import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.ConstantFolder.Folded;
+import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;

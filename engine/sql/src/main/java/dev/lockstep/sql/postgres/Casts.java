@@ -1,27 +1,32 @@
 package dev.lockstep.sql.postgres;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** PostgreSQL's casts. */
 final class Casts {
-  private static final String ISO_DATE = "([1-9]\\d{3}|0[1-9]\\d\\d|00[1-9]\\d|000[1-9])-\\d\\d?-\\d\\d?";
+  private static final String ISO_DATE = "\\d{4}-\\d\\d?-\\d\\d?";
   private static final String ISO_TIME = "\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6}0*)?)?";
   private static final String ISO_OFFSET = "(Z| UTC|[-+]\\d\\d(:?\\d\\d)?)";
   private static final String ISO_TIMESTAMP =
       "-?infinity|" + ISO_DATE + "([ T]" + ISO_TIME + ISO_OFFSET + "?)?";
 
-  /** With the exponents that are inserted, no such number overflows or underflows. */
-  private static final String FLOAT_TEXT =
-      "(?i)[-+]?(nan|inf(inity)?|\\d{0,38}(\\.(0{0,37}[1-9]\\d*|0*))?|\\d{0,8}(\\.\\d{0,20})?e[-+]?0*(%s))";
-
   private static final String INTERVAL_TEXT =
       "(?i)@? *"
-          + Stream.of("y|years?", "mon(th)?s?", "w|weeks?", "d|days?", "h|hours?|hrs?", "m|min(ute)?s?", "s|sec(ond)?s?", "ms|milliseconds?", "us|microseconds?")
+          + Stream.of(
+                  "y|years?",
+                  "mon(th)?s?",
+                  "w|weeks?",
+                  "d|days?",
+                  "h|hours?|hrs?",
+                  "m|min(ute)?s?",
+                  "s|sec(ond)?s?",
+                  "ms|milliseconds?",
+                  "us|microseconds?")
               .map(unit -> "([-+]?[\\d.]+ *(" + unit + ") *)?")
               .collect(Collectors.joining())
           + "([-+]?\\d+(:\\d\\d(:[\\d.]+)?)?)?( *ago)?";
@@ -187,7 +192,6 @@ final class Casts {
       case ARRAY ->
           throw DialectException.createUnsupported(
               "a cast of computed text to an array", "use string_to_array");
-      case REAL, DOUBLE, NUMERIC -> parseNumber(context, value, target, invalid);
       case INTERVAL ->
           renderCast(
               checkFormat(
@@ -199,29 +203,6 @@ final class Casts {
       case JSON, JSONB -> renderCast(checkFormat(context, value, JSON_TEXT, invalid), target);
       default -> renderCast(value, target);
     };
-  }
-
-  private static Expression parseNumber(
-      Context context, Expression text, SqlType target, String invalid) {
-    String exponents = target.kind() == Kind.REAL ? "1?\\d|2[0-4]" : "[12]?\\d?\\d";
-    Expression number =
-        renderCast(
-            checkFormat(context, text, FLOAT_TEXT.formatted(exponents), invalid + ", or its exponent is too large"),
-            target);
-    if (!target.equals(SqlType.INEXACT_NUMERIC)) {
-      return number;
-    }
-    String digits = "trim(regexp_replace(%s, '[eE].*|\\D', '', 'g'), '0')";
-    return context.format(
-        target,
-        "CASE WHEN strlen(%1$s) > 15 AND "
-            + digits.formatted("%1$s")
-            + " <> "
-            + digits.formatted("CAST(TRY_CAST(%1$s AS DOUBLE) AS VARCHAR)")
-            + " THEN error('0A000: text with more than 15 digits needs a cast to numeric(p,s)')"
-            + " ELSE %2$s END",
-        text,
-        number);
   }
 
   private static Expression checkFormat(

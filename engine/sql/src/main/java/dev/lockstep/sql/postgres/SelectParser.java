@@ -120,7 +120,10 @@ final class SelectParser {
     Expression value = expressions.readExpression();
     if (value.isRow()
         || (value.getSql().equals(Cursor.quoteName(value.getLabel()))
-            && scope.findValue(value.getLabel()).filter(Scope.OPAQUE_COLUMNS::equals).isPresent())) {
+            && scope
+                .findValue(value.getLabel())
+                .filter(Scope.OPAQUE_COLUMNS::equals)
+                .isPresent())) {
       throw DialectException.createUnsupported(
           "a row as a column", "select its fields, or use row_to_json");
     }

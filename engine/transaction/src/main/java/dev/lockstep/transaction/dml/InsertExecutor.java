@@ -5,15 +5,15 @@ import static dev.lockstep.format.schema.Identifiers.quote;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static java.util.stream.Collectors.joining;
 
-import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.sql.HexLiterals;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.ResultColumn;
+import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.transaction.sql.DmlStatement.CopySourceRow;
 import dev.lockstep.transaction.sql.DmlStatement.DoNothing;
 import dev.lockstep.transaction.sql.DmlStatement.Insert;
@@ -85,7 +85,8 @@ final class InsertExecutor {
         IntStream.range(0, sourceNames.size()).mapToObj(i -> "s" + i).toList();
     Map<Column, String> values = query.pairValues(columns, positionalNames);
     for (int i = 0; i < columns.size(); i++) {
-      if (columns.get(i).type().kind() == TypeKind.BLOB && sourceColumns.get(i).type().equals("VARCHAR")) {
+      if (columns.get(i).type().kind() == TypeKind.BLOB
+          && sourceColumns.get(i).type().equals("VARCHAR")) {
         values.put(columns.get(i), HexLiterals.renderEscaping(positionalNames.get(i)));
       }
     }

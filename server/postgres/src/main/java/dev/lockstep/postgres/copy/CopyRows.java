@@ -96,7 +96,8 @@ public final class CopyRows implements RowSource {
       } catch (PostgresException e) {
         throw e.getState().createError("%s: %s", describePosition(), e.getMessage());
       } catch (InvalidInputException e) {
-        throw SqlState.BAD_COPY_FILE_FORMAT.createError("%s: %s", describePosition(), e.getMessage());
+        throw SqlState.BAD_COPY_FILE_FORMAT.createError(
+            "%s: %s", describePosition(), e.getMessage());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
