@@ -40,7 +40,8 @@ final class ArchitectureTest {
       input: staging
       client: input
       commit: format storage catalog
-      query: parquet storage
+      sql: common
+      query: parquet storage sql
       transaction: commit query input
       maintenance: commit query input
       cluster: commit

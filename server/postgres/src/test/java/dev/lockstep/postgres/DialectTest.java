@@ -65,6 +65,20 @@ class DialectTest extends EndpointTestBase {
   }
 
   @Test
+  void keepsQuotientOfViewNumeric() throws SQLException {
+    execute("CREATE VIEW v AS SELECT 5 / 2.0 AS half");
+    assertThat(query("SELECT half::int FROM v")).containsExactly("3");
+  }
+
+  @Test
+  void evaluatesSubjectOfCaseOnce() throws SQLException {
+    assertThat(
+            query(
+                "SELECT count(CASE random() < 0.5 WHEN true THEN 1 WHEN false THEN 0 END) FROM range(200)"))
+        .containsExactly("200");
+  }
+
+  @Test
   void translatesWrites() throws SQLException {
     execute("CREATE TABLE t (id int PRIMARY KEY, n int, x float, b bytea)");
     execute("INSERT INTO t VALUES (2, 7, 52.520008123, '\\xdeadbeef'), (4, 9, 0, NULL)");

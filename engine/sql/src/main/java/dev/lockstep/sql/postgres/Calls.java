@@ -13,12 +13,24 @@ final class Calls {
     return switch (call.name()) {
       case "coalesce", "greatest", "least" -> {
         List<Expression> values = context.unifyTypes(call.arguments());
-        yield call.render(call.name(), values).withType(Coercions.findCommonType(values));
+        SqlType type = Coercions.findCommonType(values);
+        if (!call.name().equals("coalesce")) {
+          Comparisons.checkComparable(type);
+        }
+        yield call.render(call.name(), values).withType(type);
       }
       case "nullif" -> {
         List<Expression> values =
             Comparisons.coerceOperands(context, List.of(call.getArgument(0), call.getArgument(1)));
         SqlType type = Coercions.findCommonType(values);
+        if (type.isDateOrTimestamp() && call.getArgumentType(0).isDateOrTimestamp()) {
+          yield context.format(
+              call.getArgumentType(0),
+              "CASE WHEN %s = %s THEN NULL ELSE %s END",
+              values.getFirst(),
+              values.getLast(),
+              call.getArgument(0));
+        }
         // Only integers, floats, and dates and timestamps have an equality across types.
         boolean isPromoted =
             type.isNumber()
@@ -33,6 +45,12 @@ final class Calls {
                 : values.getFirst();
         yield call.render("nullif", first, values.getLast())
             .withType(first.getKind() == Kind.UNKNOWN ? type : first.getType());
+      }
+      case "bool", "date", "float4", "float8", "int2", "int4", "int8", "text" -> {
+        if (call.arguments().size() != 1) {
+          throw call.createUndefinedError();
+        }
+        yield TypeName.fromInternalName(call.name()).castValue(context, call.getArgument(0));
       }
       case "generate_series" -> SetFunctions.translateSeries(call);
       default -> FunctionRules.findRule(call.name()).orElse(Call::render).translate(call);

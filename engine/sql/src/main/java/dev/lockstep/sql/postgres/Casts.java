@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 
 /** PostgreSQL's casts. */
 final class Casts {
-  private static final String ISO_DATE = "\\d{4}-\\d\\d?-\\d\\d?";
+  private static final String ISO_DATE =
+      "([1-9]\\d{3}|0[1-9]\\d\\d|00[1-9]\\d|000[1-9])-\\d\\d?-\\d\\d?";
   private static final String ISO_TIME = "\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6}0*)?)?";
   private static final String ISO_OFFSET = "(Z| UTC|[-+]\\d\\d(:?\\d\\d)?)";
   private static final String ISO_TIMESTAMP =
@@ -121,6 +122,14 @@ final class Casts {
       return renderCast(Numbers.formatSignificantDigits(context, value), target);
     }
     if (source.equals(SqlType.INEXACT_NUMERIC) && !target.isFloat()) {
+      if (target.kind() == Kind.BIGINT) {
+        return context.format(
+            target,
+            "CASE WHEN abs(%1$s) >= 9007199254740992 THEN %2$s ELSE CAST(round(%1$s) AS BIGINT) END",
+            value,
+            context.raiseError(
+                "22003", "a quotient of 2^53 or more is not exact; divide integers instead"));
+      }
       // A numeric rounds its decimal digits half away from zero, and a DOUBLE half to even.
       return renderCast(
           target.isInteger()
@@ -150,6 +159,8 @@ final class Casts {
     return switch (target.kind()) {
       case SMALLINT, INTEGER, BIGINT ->
           renderCast(checkFormat(context, value, "[-+]?\\d+", invalid), target);
+      case NUMERIC, REAL, DOUBLE ->
+          parseNumber(context, checkFormat(context, value, "[^_]*", invalid), target);
       case BOOLEAN ->
           context.format(
               target,
@@ -203,6 +214,30 @@ final class Casts {
       case JSON, JSONB -> renderCast(checkFormat(context, value, JSON_TEXT, invalid), target);
       default -> renderCast(value, target);
     };
+  }
+
+  /** DuckDB would read a number that {@code target} cannot hold as infinity, zero or a neighbor. */
+  private static Expression parseNumber(Context context, Expression text, SqlType target) {
+    Expression number = renderCast(text, target);
+    if (!target.isInexact()) {
+      return number;
+    }
+    String losesDigits =
+        target.isFloat()
+            ? ""
+            : " OR TRY_CAST(%1$s AS DECIMAL(38,18)) <> TRY_CAST(CAST(%2$s AS VARCHAR) AS DECIMAL(38,18))";
+    return context.format(
+        target,
+        "CASE WHEN ((isinf(%2$s) OR %2$s = 0) AND regexp_matches(%1$s, '^[^eE]*[1-9]'))"
+            + losesDigits
+            + " THEN %3$s ELSE %2$s END",
+        text,
+        number,
+        context.raiseError(
+            "22003",
+            target.isFloat()
+                ? "value out of range for type " + target.getDisplayName()
+                : "the text has more digits than a numeric without a precision holds; cast it to numeric(p,s)"));
   }
 
   private static Expression checkFormat(

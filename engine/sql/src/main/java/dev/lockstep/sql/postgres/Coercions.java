@@ -59,6 +59,14 @@ final class Coercions {
 
   /** Converts {@code value} to the result of {@link #findCommonType}. */
   static Expression coerceValue(Context context, Expression value, SqlType type) {
+    Expression operand = coerceOperand(context, value, type);
+    // At the maximum precision DuckDB would round the values with the larger scale.
+    boolean needsCast = type.isDecimal() && type.getPrecision() == SqlType.MAX_PRECISION;
+    return needsCast ? context.cast(operand, type) : operand;
+  }
+
+  /** Converts {@code value} for a comparison of values whose common type is {@code type}. */
+  static Expression coerceOperand(Context context, Expression value, SqlType type) {
     return type.kind() == Kind.TIMESTAMPTZ && !context.isUtc()
         ? context.cast(value, type)
         : resolveUnknown(context, value, type);

@@ -16,10 +16,7 @@ final class Comparisons {
   /** Converts values that are compared with each other. */
   static List<Expression> coerceOperands(Context context, List<Expression> values) {
     SqlType type = Coercions.findCommonType(values);
-    if (type.isJson()) {
-      throw DialectException.createUnsupported(
-          "a comparison of JSON values", "compare the text that ->> extracts");
-    }
+    checkComparable(type);
     // PostgreSQL compares a real with any other number in double precision.
     return values.stream()
         .map(
@@ -28,8 +25,15 @@ final class Comparisons {
                         && value.getType().isNumber()
                         && value.getKind() != Kind.REAL
                     ? context.cast(value, SqlType.DOUBLE)
-                    : Coercions.coerceValue(context, value, type))
+                    : Coercions.coerceOperand(context, value, type))
         .toList();
+  }
+
+  static void checkComparable(SqlType type) {
+    if (type.isJson()) {
+      throw DialectException.createUnsupported(
+          "a comparison of JSON values", "compare the text that ->> extracts");
+    }
   }
 
   static Expression compareValues(
@@ -150,7 +154,7 @@ final class Comparisons {
 
   static Expression compareWithArray(
       Context context, Expression value, String operator, boolean isAll, Expression operand) {
-    SqlType valueType = value.getKind() == Kind.NUMERIC ? SqlType.INEXACT_NUMERIC : value.getType();
+    SqlType valueType = value.getKind() == Kind.NUMERIC ? Numbers.WIDE_DECIMAL : value.getType();
     Expression array = context.resolveUnknown(operand, valueType.toArrayType());
     List<Expression> elements = array.getElements();
     if (array.getKind() == Kind.ARRAY && array.getType().getElementType().kind() == Kind.ARRAY) {

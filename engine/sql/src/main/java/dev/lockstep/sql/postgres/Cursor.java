@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /** A position in the tokens of a statement. It can move back, since FROM is read before SELECT. */
 final class Cursor {
-  private static final int MAX_DEPTH = 300;
+  private static final int MAX_DEPTH = 128;
 
   /** The words that cannot be a column name or an alias without quotes. */
   private static final ImmutableSet<String> RESERVED_WORDS =

@@ -41,11 +41,24 @@ final class DdlParser {
             ? " (" + String.join(",", cursor.readListUntil(")", this::readColumn)).strip() + ")"
             : "";
     String options = cursor.copyUntil(Set.of("as"));
-    String query =
-        cursor.accept("as")
-            ? " AS " + new QueryParser(cursor, context).readQuery(new Scope(null)).render()
-            : "";
+    String query = cursor.accept("as") ? " AS " + readStoredQuery() : "";
     return header + columns + options + query + cursor.copyUntil(Set.of());
+  }
+
+  /** Each numeric column becomes a DECIMAL, so that later statements read it as a numeric. */
+  private String readStoredQuery() {
+    Query query = new QueryParser(cursor, context).readQuery(new Scope(null));
+    return query.isValues()
+        ? query.render()
+        : query.render(
+            (_, value) ->
+                value.getKind() != Kind.NUMERIC || value.getType().isDecimal()
+                    ? value
+                    : context.cast(
+                        value,
+                        value.getType().isInexact()
+                            ? Numbers.WIDE_DECIMAL
+                            : SqlType.ofDecimal(SqlType.MAX_PRECISION, 0)));
   }
 
   private String readAlteration() {

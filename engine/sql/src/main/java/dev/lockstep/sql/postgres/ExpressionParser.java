@@ -91,6 +91,10 @@ final class ExpressionParser {
 
   private SortKey readSortKey() {
     Expression key = readExpression();
+    // A bare name can be an output column, whose type the scope does not have.
+    if (!key.getSql().startsWith("\"")) {
+      Comparisons.checkComparable(key.getType());
+    }
     boolean isDescending =
         !cursor.accept("asc")
             && !cursor.accept("using", "<")

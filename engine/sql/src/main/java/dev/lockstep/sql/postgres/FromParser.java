@@ -73,33 +73,43 @@ final class FromParser {
     if (kind.contains("semi") || kind.contains("anti")) {
       return new Source(sql, left.columns());
     }
-    if (isNatural || !names.isEmpty()) {
-      scope.markMergedColumns();
+    Source join =
+        new Source(
+            sql,
+            () -> {
+              List<Expression> first = left.columns().get();
+              List<Expression> second = right.columns().get();
+              return mergeColumns(
+                  first,
+                  second,
+                  isNatural
+                      ? first.stream()
+                          .map(Expression::getLabel)
+                          .filter(name -> Scope.findColumn(second, name).isPresent())
+                          .toList()
+                      : names);
+            });
+    if (!isNatural && names.isEmpty()) {
+      return join;
     }
-    return new Source(
-        sql,
-        () -> {
-          List<Expression> first = left.columns().get();
-          List<Expression> second = right.columns().get();
-          return mergeColumns(
-              first,
-              second,
-              isNatural
-                  ? first.stream()
-                      .map(Expression::getLabel)
-                      .filter(name -> Scope.findColumn(second, name).isPresent())
-                      .toList()
-                  : names);
-        });
+    scope.markMergedColumns();
+    List<Expression> columns = join.columns().get();
+    return new Source(sql, () -> columns);
   }
 
   /** PostgreSQL lists the columns of USING first, whereas DuckDB keeps their positions. */
-  private static List<Expression> mergeColumns(
+  private List<Expression> mergeColumns(
       List<Expression> left, List<Expression> right, List<String> names) {
     List<Expression> columns = new ArrayList<>();
     for (String name : names) {
       List<Expression> pair =
           Stream.of(left, right).flatMap(side -> Scope.findColumn(side, name).stream()).toList();
+      if (!context.isUtc()
+          && pair.stream().filter(column -> column.getType().equals(SqlType.TIMESTAMPTZ)).count()
+              == 1) {
+        throw DialectException.createUnsupported(
+            "USING on a timestamptz and a column of another type", "write the condition with ON");
+      }
       columns.add(
           Expression.of(Cursor.quoteName(name), () -> Coercions.findCommonType(pair))
               .withLabel(name));
@@ -141,7 +151,9 @@ final class FromParser {
           cursor.copyFrom(start).strip(), commonTable.orElse(context.createRelation(path)));
     }
     cursor.setPosition(start);
-    return readFunction(path.getLast());
+    Source function = readFunction(path.getLast());
+    scope.addFunctionValue();
+    return function;
   }
 
   private Source readFunction(String name) {

@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** Number literals, and PostgreSQL's numeric type in DuckDB's DECIMAL and DOUBLE. */
 final class Numbers {
+  /** Substitutes for a numeric without a scale where a DOUBLE would be read back as a float. */
+  static final SqlType WIDE_DECIMAL = SqlType.ofDecimal(SqlType.MAX_PRECISION, 18);
+
   private static final int MAX_LITERAL_LENGTH = 1_000;
 
   private Numbers() {}

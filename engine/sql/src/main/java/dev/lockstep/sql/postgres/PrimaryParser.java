@@ -34,7 +34,7 @@ final class PrimaryParser {
     if (cursor.accept("::")) {
       result = TypeName.read(cursor).castValue(context, value);
     } else if (cursor.accept("[")) {
-      result = readSubscript(value).withLabel(value.getLabel());
+      result = readSubscript(value).withDefaultLabel(value, value.getLabel());
     } else if (cursor.accept(".", "*")) {
       scope.countExpansion();
       result = Expression.of(value + ".*", SqlType.OPAQUE);
@@ -192,7 +192,7 @@ final class PrimaryParser {
     }
     int start = cursor.getPosition();
     if (!next.matches("(")
-        || (cursor.peekToken(2).kind() == Token.Kind.NUMBER
+        || (cursor.peekToken(2).text().matches("\\d{1,9}")
             && (cursor.peekKeyword(3).equals(")") || cursor.peekKeyword(3).equals(",")))) {
       TypeName name = TypeName.readScalar(cursor);
       if (cursor.peekToken(0).kind() == Token.Kind.STRING) {
@@ -238,10 +238,7 @@ final class PrimaryParser {
     List<Expression> results = new ArrayList<>();
     do {
       cursor.expect("when");
-      conditions.add(
-          subject == null
-              ? expressions.readCondition()
-              : context.applyOperator("=", subject, expressions.readExpression()));
+      conditions.add(subject == null ? expressions.readCondition() : expressions.readExpression());
       cursor.expect("then");
       results.add(expressions.readExpression());
     } while (cursor.isAt("when"));
@@ -250,6 +247,21 @@ final class PrimaryParser {
     results.add(fallback);
     List<Expression> values = context.unifyTypes(results);
     StringBuilder sql = new StringBuilder("CASE");
+    String suffix = " END";
+    if (subject != null && subject.isRow()) {
+      conditions.replaceAll(candidate -> context.applyOperator("=", subject, candidate));
+    } else if (subject != null) {
+      conditions.addFirst(subject);
+      conditions = new ArrayList<>(Comparisons.coerceOperands(context, conditions));
+      String subjectSql = conditions.removeFirst().getSql();
+      // DuckDB evaluates the subject again for each branch.
+      if (subjectSql.contains("random(")) {
+        sql.insert(0, "list_transform([" + subjectSql + "], lambda case_subject: ");
+        subjectSql = "case_subject";
+        suffix += ")[1]";
+      }
+      sql.append(' ').append(subjectSql);
+    }
     for (int index = 0; index < conditions.size(); index++) {
       sql.append(" WHEN ")
           .append(conditions.get(index).getBareSql())
@@ -257,7 +269,7 @@ final class PrimaryParser {
           .append(values.get(index));
     }
     return Expression.of(
-            sql + " ELSE " + values.getLast() + " END", Coercions.findCommonType(values))
+            sql + " ELSE " + values.getLast() + suffix, Coercions.findCommonType(values))
         .withDefaultLabel(fallback, "case");
   }
 

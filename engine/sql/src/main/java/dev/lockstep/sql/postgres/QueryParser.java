@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
 import java.util.Set;
@@ -111,17 +112,21 @@ final class QueryParser {
       throw DialectException.createUnsupported(
           "a write in WITH", "use separate statements in a transaction");
     }
+    List<Expression> anchorColumns = List.of();
     if (isRecursive && !cursor.isAt("with")) {
       // The first operand of the union gives the types that the recursive one reads.
       int start = cursor.getPosition();
       context.countRecursiveTable();
       Query anchor = readOperand(new Scope(scope));
+      anchorColumns = anchor.listColumns();
       scope.addCommonTable(
           new Scope.Relation(name, anchor::listColumns).withAlias(name, columnNames));
       cursor.setPosition(start);
     }
     Query query = readQuery(scope);
     cursor.expect(")");
+    Streams.forEachPair(
+        anchorColumns.stream(), query.listColumns().stream(), QueryParser::checkRecursiveColumn);
     scope.addCommonTable(new Scope.Relation(name, query::listColumns).withAlias(name, columnNames));
     return Cursor.quoteName(name)
         + Cursor.quoteNames(columnNames)
@@ -129,6 +134,18 @@ final class QueryParser {
         + " ("
         + query.render()
         + ")";
+  }
+
+  /** DuckDB rounds the rows of the recursive operand to the types of the first one. */
+  private static void checkRecursiveColumn(Expression anchor, Expression result) {
+    SqlType type = result.getType();
+    if (anchor.getType().isNumber()
+        && !anchor.getType().isInexact()
+        && (type.isInexact() || type.getScale() > anchor.getType().getScale())) {
+      throw DialectException.createUnsupported(
+          "a recursive column whose scale grows",
+          "cast it to the same numeric(p,s) or to double precision in both operands of the UNION");
+    }
   }
 
   private Query readIntersection(Scope commonScope, Scope firstScope) {

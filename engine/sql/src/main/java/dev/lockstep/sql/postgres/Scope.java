@@ -66,6 +66,7 @@ final class Scope {
   private final List<Relation> relations = new ArrayList<>();
   private final Map<String, Relation> commonTables = new HashMap<>();
   private final List<Expression> aliases = new ArrayList<>();
+  private final List<Expression> functionValues = new ArrayList<>();
   private Supplier<List<Expression>> outputs = List::of;
   private int expansionCount;
   private boolean hasMergedColumns;
@@ -80,6 +81,20 @@ final class Scope {
 
   void addRelations(Scope other) {
     relations.addAll(other.relations);
+    functionValues.addAll(other.functionValues);
+  }
+
+  /** Lets the name of the last relation, a function, refer to its only column. */
+  void addFunctionValue() {
+    Relation function = relations.getLast();
+    if (function.columns().get().size() == 1) {
+      functionValues.add(function.columns().get().getFirst().withLabel(function.name()));
+    }
+  }
+
+  private Optional<Expression> findFunctionValue(String name) {
+    return findColumn(functionValues, name)
+        .or(() -> parent == null ? Optional.empty() : parent.findFunctionValue(name));
   }
 
   /** Returns the scope of a lateral FROM item, which sees only the items before it. */
@@ -115,6 +130,10 @@ final class Scope {
   /** Returns a reference to a column. If there is none, only asking for its type fails. */
   Expression createReference(List<String> path) {
     String name = path.getLast();
+    Optional<Expression> functionValue = findFunctionValue(name);
+    if (functionValue.isPresent() && path.size() == 1 && findInputColumn(name).isEmpty()) {
+      return functionValue.get();
+    }
     Optional<Expression> column =
         path.size() == 1
             ? findValue(name)
@@ -180,11 +199,16 @@ final class Scope {
   }
 
   static Optional<Expression> findColumn(List<Expression> columns, String name) {
-    for (Expression column : columns) {
-      if (Ascii.equalsIgnoreCase(column.getLabel(), name)) {
-        return Optional.of(column);
-      }
+    List<Expression> matches =
+        columns.stream().filter(column -> Ascii.equalsIgnoreCase(column.getLabel(), name)).toList();
+    if (matches.size() > 1) {
+      throw new DialectException(
+          "42702",
+          "column reference \"%s\" is ambiguous; names compare without letter case"
+              .formatted(name));
     }
-    return Optional.of(OPAQUE_COLUMNS).filter(columns::contains);
+    return matches.stream()
+        .findFirst()
+        .or(() -> Optional.of(OPAQUE_COLUMNS).filter(columns::contains));
   }
 }

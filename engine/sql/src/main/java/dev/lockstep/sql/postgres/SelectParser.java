@@ -133,7 +133,7 @@ final class SelectParser {
               ? cursor.readToken().getUnquotedText()
               : cursor.readName();
     }
-    if (scope.getExpansionCount() > expansionCount) {
+    if (scope.getExpansionCount() > expansionCount && !value.getSql().contains(".*)")) {
       return new Item(
           Expression.of(
               value + (alias == null ? "" : " AS " + Cursor.quoteName(alias)), SqlType.OPAQUE),

@@ -110,6 +110,10 @@ final class SetFunctions {
         call.arguments().stream()
             .map(argument -> Coercions.coerceValue(context, argument, type))
             .toList();
+    if (arguments.size() > 2
+        && arguments.get(2).findNumber().filter(step -> step.signum() == 0).isPresent()) {
+      throw new DialectException("22023", "step size cannot equal zero");
+    }
     if (type.kind() != Kind.NUMERIC) {
       return new Series(
           call.render(call.name(), arguments),

@@ -33,13 +33,9 @@ final class TextOutput {
                 "\\1s");
         yield replacePattern(context, plural, "(-\\d+ [a-z]+ )(\\d)", "\\1+\\2");
       }
-      case JSONB -> {
-        if (value.findConstant().isEmpty()) {
+      case JSONB ->
           throw DialectException.createUnsupported(
-              "the text of a computed jsonb", "use ->> or the type json");
-        }
-        yield text;
-      }
+              "the text of a jsonb", "use ->> or the type json");
       case ARRAY -> formatArray(context, value);
       default -> text;
     };

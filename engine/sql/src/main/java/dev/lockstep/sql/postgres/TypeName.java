@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import dev.lockstep.sql.postgres.SqlType.Kind;
@@ -69,6 +71,10 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
     for (String spelling : spellings) {
       TYPES.put(spelling, new TypeName(spellings[0], type, List.of()));
     }
+  }
+
+  static TypeName fromInternalName(String name) {
+    return requireNonNull(TYPES.get(name));
   }
 
   static boolean isAtKnownType(Cursor cursor) {
@@ -160,6 +166,12 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
     Expression result;
     if (type.equals(SqlType.INEXACT_NUMERIC)) {
       result = context.castToNumeric(value);
+    } else if (name.equals("numeric") && modifiers.isEmpty()) {
+      result =
+          value.getElements().isEmpty()
+              ? context.cast(value, Numbers.WIDE_DECIMAL.toArrayType())
+              : ArrayOperators.createArray(
+                  context, value.getElements().stream().map(context::castToNumeric).toList());
     } else if (!TYPES.containsKey(name)) {
       result = Casts.renderCast(value, type);
     } else {

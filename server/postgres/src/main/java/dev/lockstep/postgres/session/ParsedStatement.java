@@ -48,7 +48,7 @@ final class ParsedStatement {
 
   /** Returns n for the token {@code $n}, and 0 for any other token. */
   private static int getParameterNumber(Token token) {
-    if (token.kind() != Token.Kind.PARAMETER) {
+    if (token.kind() != Token.Kind.PARAMETER || token.text().equals("?")) {
       return 0;
     }
     Integer number = token.text().startsWith("$") ? Ints.tryParse(token.text().substring(1)) : null;

@@ -84,7 +84,7 @@ final class QueryRunner {
       @Override
       public void writeResult(RowCursor cursor) {
         consumer.accept(
-            new Rows(cursor.getColumns(), cursor::readRow, () -> {}).restoreNumerics(translation));
+            new Rows(cursor.getColumns(), cursor::readRow, () -> {}).restoreResult(translation));
       }
     };
   }
@@ -112,7 +112,7 @@ final class QueryRunner {
         SqlStatement translated = new SqlStatement(translation.sql(), List.of());
         yield recordRead(
                 services.localExecutor().openResult(principal, context, translated), () -> {})
-            .restoreNumerics(translation);
+            .restoreResult(translation);
       }
       case Command.SystemQuery(CatalogQuery query) -> {
         QueryContext context = openContext(cancellation);
@@ -209,7 +209,7 @@ final class QueryRunner {
         .parameterTypes()
         .forEach((number, type) -> parameterTypes.set(number - 1, Constants.getWireTypeName(type)));
     return new StatementDescription(
-        Rows.restoreTypes(bound.columns(), translation), parameterTypes, bound.tables());
+        Rows.restoreColumns(bound.columns(), translation), parameterTypes, bound.tables());
   }
 
   private StatementDescription describeInContext(

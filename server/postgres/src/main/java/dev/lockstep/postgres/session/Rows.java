@@ -32,26 +32,26 @@ record Rows(
         () -> {});
   }
 
-  /** Returns {@code columns}, with numeric for each DOUBLE that is a numeric in PostgreSQL. */
-  static List<ResultColumn> restoreTypes(List<ResultColumn> columns, Translation translation) {
+  /** Returns {@code columns} with the names and types that they have in PostgreSQL. */
+  static List<ResultColumn> restoreColumns(List<ResultColumn> columns, Translation translation) {
     List<Expression> outputs = translation.outputs();
     return outputs.size() != columns.size()
         ? columns
-        : Streams.zip(
-                columns.stream(),
-                outputs.stream(),
-                (column, output) ->
-                    column.type().equals("DOUBLE")
-                            && output.getType().equals(SqlType.INEXACT_NUMERIC)
-                        ? new ResultColumn(
-                            column.name(), Constants.getWireTypeName(output.getType()))
-                        : column)
-            .toList();
+        : Streams.zip(columns.stream(), outputs.stream(), Rows::restoreColumn).toList();
   }
 
-  /** Returns this result with the types of {@link #restoreTypes}. */
-  Rows restoreNumerics(Translation translation) {
-    List<ResultColumn> restored = restoreTypes(columns, translation);
+  /** DuckDB numbers the duplicate names of a subquery, and holds some numerics in a DOUBLE. */
+  private static ResultColumn restoreColumn(ResultColumn column, Expression output) {
+    boolean isNumeric =
+        column.type().equals("DOUBLE") && output.getType().equals(SqlType.INEXACT_NUMERIC);
+    return new ResultColumn(
+        column.name().startsWith(output.getLabel() + "_") ? output.getLabel() : column.name(),
+        isNumeric ? Constants.getWireTypeName(output.getType()) : column.type());
+  }
+
+  /** Returns this result with the types of {@link #restoreColumns}. */
+  Rows restoreResult(Translation translation) {
+    List<ResultColumn> restored = restoreColumns(columns, translation);
     return restored.equals(columns)
         ? this
         : new Rows(restored, () -> convertRow(reader.get(), restored), closer);
@@ -66,7 +66,7 @@ record Rows(
     for (int index = 0; index < row.size(); index++) {
       if (row.get(index) instanceof Double number
           && Double.isFinite(number)
-          && !restored.get(index).equals(columns.get(index))) {
+          && !restored.get(index).type().equals(columns.get(index).type())) {
         BigDecimal value = BigDecimal.valueOf(number).stripTrailingZeros();
         converted.set(index, value.setScale(Math.max(0, value.scale())));
       }

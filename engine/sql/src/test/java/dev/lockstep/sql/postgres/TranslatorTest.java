@@ -1,0 +1,82 @@
+package dev.lockstep.sql.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The form and the cost of a translation. The differential test checks its values. */
+class TranslatorTest {
+  private final Translator translator = new Translator();
+  private final RecordingEnvironment environment = new RecordingEnvironment();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ==> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          n / 300 * 300 = 0 ==> (("n" // 300) * 300) = 0
+          n IN (1, 2) AND code = 'a' ==> "n" IN (1, 2) AND "code" = 'a'
+          code LIKE 'P0%' ==> "code" LIKE 'P0%'
+          ts >= '2026-03-01' ==> "ts" >= TIMESTAMPTZ '2026-03-01'
+          n BETWEEN 1 AND 2.5 ==> "n" BETWEEN 1 AND 2.5
+          """)
+  void keepsColumnsBare(String condition, String expectedSql) {
+    assertThat(translateCondition(condition)).isEqualTo("SELECT * FROM t WHERE " + expectedSql);
+  }
+
+  @Test
+  void bindsEachOperationOnceForAllLiterals() {
+    translateCondition("hash(n, 'a', 1) > 5");
+    translateCondition("hash(n, 'other', 2000) > 77");
+
+    assertThat(environment.queries).hasSize(1);
+  }
+
+  private String translateCondition(String condition) {
+    return translator.translate("SELECT * FROM t WHERE " + condition, List.of(), environment).sql();
+  }
+
+  private static final class RecordingEnvironment implements Environment {
+    final List<String> queries = new ArrayList<>();
+
+    @Override
+    public ZoneId getTimeZone() {
+      return ZoneId.of("Europe/Berlin");
+    }
+
+    @Override
+    public List<Column> describeRelation(List<String> name) {
+      return List.of(
+          new Column("n", SqlType.INTEGER),
+          new Column("code", SqlType.TEXT),
+          new Column("ts", SqlType.TIMESTAMPTZ));
+    }
+
+    @Override
+    public List<Column> describeTarget(List<String> name) {
+      return describeRelation(name);
+    }
+
+    @Override
+    public List<Column> describeQuery(String sql) {
+      queries.add(sql);
+      return List.of(new Column("result", SqlType.BIGINT));
+    }
+
+    @Override
+    public Expression parseLiteral(String text, SqlType type) {
+      return Expression.ofConstant(type.engineName() + " " + Expression.ofString(text), type, text);
+    }
+
+    @Override
+    public IntervalValue parseInterval(String text) {
+      return new IntervalValue(0, 0, 0);
+    }
+  }
+}

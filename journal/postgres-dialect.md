@@ -1,0 +1,56 @@
+# PostgreSQL's dialect on the PostgreSQL port
+
+## Problem
+
+The port announced PostgreSQL 14 and ran DuckDB's dialect. Of 59 dashboard expressions that were
+compared with a PostgreSQL server, 15 gave another value without an error. `epoch/300*300` did not
+bucket, and `DELETE ... WHERE id = $1` with `1.6` deleted id 2.
+
+## Options
+
+Only the last one was built. The others were rejected by reasoning, and nothing was timed.
+
+| Option | Verdict |
+|---|---|
+| DuckDB settings per connection | They cover division, NULL order and the zone, and nothing else. A view would change its meaning with the reader's port. |
+| Macros with PostgreSQL's names | They cannot change casts, literals or precedence, and they hide comparisons from pruning. |
+| Rewriting DuckDB's syntax tree | Its parser has already applied other precedence (`a > 0 AND p->'k' IS NULL`), and each new shape costs a call. |
+| A parser in Java that emits DuckDB's SQL | Chosen. Its cost is a second grammar, which must also accept DuckDB's additions. |
+
+## Types
+
+Most rules need operand types. Columns get theirs from a scope in Java, which never replaces a table or
+column name with another. For other operations, DuckDB binds a query without tables, once for each
+operation and operand types. That cache has no literals, schemas or zones in its key, so nothing invalidates
+it, and no cache of whole statements is needed to avoid DuckDB calls.
+
+## Which schemas
+
+- A write is translated inside its transaction, for each execution. The idempotency fingerprint is that of
+  the client's text, so a retry replays even after its table is dropped.
+- A lone query is translated on the entry node, which does not follow its tables. The first plan was to
+  open the latest version there and forward that exact version. That adds a barrier, a retention pin and
+  cold manifest reads to every query. Instead the entry node uses the schemas that it saw last and sends
+  their fingerprints. The executing node refuses a mismatch, and the entry node translates again.
+
+## Numeric
+
+DuckDB's DECIMAL has a static scale, and its quotient is a DOUBLE. `DECIMAL(38,18)` for every bare
+`numeric` would overflow on the first product and print 18 decimals. So a numeric without a scale is a
+DOUBLE that the translator knows to be numeric. Two corrections keep `floor` and `round` right. The operands
+of a division are scaled to whole numbers, since `0.3 / 0.1` is 2.9999999999999996 in binary. Later
+arithmetic is rounded to 15 digits, since `0.29 * 100` is 28.999999999999996. Cancellation still shows:
+`100000.1 / 1 - 100000` gives 0.100000000005821.
+
+## Wrong guesses
+
+- Division by zero seemed to need a CASE that repeats its operands. DuckDB's `//` on floats is an
+  ordinary division that fails on zero.
+- DuckDB's common type of `DECIMAL(38,2)` and `0.001` was assumed to keep the digits. It rounds to 0.00 in
+  COALESCE, UNION and lists, so those get an explicit cast.
+- A view first kept a quotient as DOUBLE, and its readers then rounded half to even.
+
+## Left as it is
+
+A check for floating-point overflow would put a CASE around every product of doubles, the most common
+arithmetic of a dashboard.
