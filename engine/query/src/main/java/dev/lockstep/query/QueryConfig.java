@@ -11,10 +11,8 @@ import java.util.function.Consumer;
  *
  * @param directory holds the cache and spill files of one engine, which empties it on start
  * @param threadCount the cores that statements may use
- * @param memoryLimitBytes DuckDB's memory, in-memory tables included; larger operators spill
- * @param hotTableBytes the share of {@code memoryLimitBytes} for in-memory tables; 0 disables them
+ * @param memoryLimitBytes DuckDB's memory; larger operators spill
  * @param decodedFileBytes heap for decoded columns; 0 leaves all merging to DuckDB
- * @param resultCacheBytes heap for cached results; 0 disables the result cache
  * @param pruningEnabled false reads every file; only for checking that pruning changes no result
  */
 public record QueryConfig(
@@ -22,22 +20,15 @@ public record QueryConfig(
     int threadCount,
     long memoryLimitBytes,
     long diskCacheBytes,
-    long hotTableBytes,
     long decodedFileBytes,
-    long resultCacheBytes,
     Duration defaultTimeout,
     boolean pruningEnabled) {
 
   public QueryConfig {
     checkArgument(threadCount > 0, "threadCount=%s is not positive", threadCount);
     checkArgument(diskCacheBytes > 0, "diskCacheBytes=%s is not positive", diskCacheBytes);
-    checkArgument(
-        hotTableBytes >= 0 && hotTableBytes < memoryLimitBytes,
-        "hotTableBytes=%s is not between 0 and memoryLimitBytes=%s",
-        hotTableBytes,
-        memoryLimitBytes);
+    checkArgument(memoryLimitBytes > 0, "memoryLimitBytes=%s is not positive", memoryLimitBytes);
     checkArgument(decodedFileBytes >= 0, "decodedFileBytes=%s is negative", decodedFileBytes);
-    checkArgument(resultCacheBytes >= 0, "resultCacheBytes=%s is negative", resultCacheBytes);
     checkArgument(defaultTimeout.isPositive(), "defaultTimeout=%s is not positive", defaultTimeout);
   }
 
@@ -48,9 +39,7 @@ public record QueryConfig(
         Runtime.getRuntime().availableProcessors(),
         2L << 30,
         8L << 30,
-        768L << 20,
         Runtime.getRuntime().maxMemory() / 8,
-        64L << 20,
         Duration.ofMinutes(5),
         true);
   }
@@ -59,29 +48,16 @@ public record QueryConfig(
     return copyWith(draft -> draft.threadCount = count);
   }
 
-  /** Also gives three eighths of {@code bytes} to in-memory tables, unless they are disabled. */
   public QueryConfig withMemoryLimitBytes(long bytes) {
-    return copyWith(
-        draft -> {
-          draft.memoryLimitBytes = bytes;
-          draft.hotTableBytes = hotTableBytes == 0 ? 0 : bytes / 8 * 3;
-        });
+    return copyWith(draft -> draft.memoryLimitBytes = bytes);
   }
 
   public QueryConfig withDiskCacheBytes(long bytes) {
     return copyWith(draft -> draft.diskCacheBytes = bytes);
   }
 
-  public QueryConfig withHotTableBytes(long bytes) {
-    return copyWith(draft -> draft.hotTableBytes = bytes);
-  }
-
   public QueryConfig withDecodedFileBytes(long bytes) {
     return copyWith(draft -> draft.decodedFileBytes = bytes);
-  }
-
-  public QueryConfig withResultCacheBytes(long bytes) {
-    return copyWith(draft -> draft.resultCacheBytes = bytes);
   }
 
   public QueryConfig withPruningEnabled(boolean enabled) {
@@ -96,9 +72,7 @@ public record QueryConfig(
         draft.threadCount,
         draft.memoryLimitBytes,
         draft.diskCacheBytes,
-        draft.hotTableBytes,
         draft.decodedFileBytes,
-        draft.resultCacheBytes,
         defaultTimeout,
         draft.pruningEnabled);
   }
@@ -108,9 +82,7 @@ public record QueryConfig(
     int threadCount = threadCount();
     long memoryLimitBytes = memoryLimitBytes();
     long diskCacheBytes = diskCacheBytes();
-    long hotTableBytes = hotTableBytes();
     long decodedFileBytes = decodedFileBytes();
-    long resultCacheBytes = resultCacheBytes();
     boolean pruningEnabled = pruningEnabled();
   }
 }

@@ -3,11 +3,8 @@ package dev.lockstep.query;
 /** Counters since the engine was opened, followed by the current sizes of its caches. */
 public record QueryMetrics(
     long statementCount,
-    long resultCacheHitCount,
-    long hotTableScanCount,
     long heapScanCount,
     long cacheHitCount,
     long cacheMissCount,
     long fetchedBytes,
-    long diskCacheBytes,
-    long hotTableBytes) {}
+    long diskCacheBytes) {}

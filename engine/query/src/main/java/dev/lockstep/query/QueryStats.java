@@ -7,17 +7,14 @@ import java.time.Duration;
  *
  * @param fileCount the data and delta files of the version that remain after pruning, cached or not
  * @param prunedFileCount the other data and delta files of the tables read
- * @param hotTableScanCount the scans that read an in-memory table instead of files
  * @param cacheMissCount the files, or row groups of large files, that came from the object store
  */
 public record QueryStats(
     long fileCount,
     long prunedFileCount,
-    int hotTableScanCount,
     long cacheHitCount,
     long cacheMissCount,
     long fetchedBytes,
-    boolean resultCacheHit,
     Timings timings) {
 
   /**
@@ -25,7 +22,7 @@ public record QueryStats(
    *
    * @param parse parsing and validation
    * @param plan name resolution and pruning
-   * @param fetch loading files and updating in-memory tables
+   * @param fetch loading files
    * @param queue waiting for admission
    * @param executeCpu the part of {@code execute} in which its thread had a core
    */

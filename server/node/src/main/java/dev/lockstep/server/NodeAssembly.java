@@ -220,13 +220,10 @@ final class NodeAssembly {
             .withThreadCount(resources.queryThreadCount())
             .withMemoryLimitBytes(resources.queryMemoryBytes())
             .withDiskCacheBytes(resources.cacheBytes());
-    if (!isEnabled(Optimization.RESULT_CACHE)) {
-      queryConfig = queryConfig.withResultCacheBytes(0);
-    }
     if (!isEnabled(Optimization.HEAP_SCANS)) {
       queryConfig = queryConfig.withDecodedFileBytes(0);
     }
-    return isEnabled(Optimization.HOT_TABLES) ? queryConfig : queryConfig.withHotTableBytes(0);
+    return queryConfig;
   }
 
   private CommitService startCommitService(Future<ConflictChecker> recoveryChecker) {

@@ -11,12 +11,8 @@ public enum Optimization {
   CHANGE_FEED,
   /** Sends small data files to the owners of their dataset before the commit. */
   FILE_PUSH,
-  /** Reuses the result of a deterministic statement while its tables are unchanged. */
-  RESULT_CACHE,
   /** Filters and merges decoded columns in Java, for queries and for compaction. */
   HEAP_SCANS,
-  /** Keeps frequently queried tables in memory. */
-  HOT_TABLES,
   /** Compiles code and fills caches before a starting node gets its share of the queries. */
   WARM_UP
 }

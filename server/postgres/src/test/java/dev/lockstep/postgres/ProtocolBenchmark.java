@@ -94,34 +94,32 @@ class ProtocolBenchmark {
     String sql =
         "SELECT date_trunc('hour', ts), count(*), avg(speed) FROM %s.events WHERE customer_id = %%s AND speed < %%s GROUP BY 1 ORDER BY 1"
             .formatted(dataset);
-    // The speed limit keeps all rows. A new one each time defeats the result cache.
-    for (boolean isCached : List.of(true, false)) {
-      LongSupplier limit = () -> isCached ? 1000 : 1000 + random.nextInt(1 << 30);
-      LongSupplier customer = () -> random.nextInt(isCached ? 10 : CUSTOMER_COUNT);
-      compare(
-          isCached ? "cached panel" : "panel",
-          PANEL_COUNT,
-          ImmutableMap.of(
-              "HTTP JSON",
-                  () ->
-                      assertThat(queryJson(sql.formatted(customer.getAsLong(), limit.getAsLong())))
-                          .isPositive(),
-              "simple",
-                  () ->
-                      assertThat(
-                              queryJdbc(
-                                  simple, sql.formatted(customer.getAsLong(), limit.getAsLong())))
-                          .isPositive(),
-              "prepared",
-                  () ->
-                      assertThat(
-                              queryJdbc(
-                                  prepared,
-                                  sql.formatted("?", "?"),
-                                  customer.getAsLong(),
-                                  limit.getAsLong()))
-                          .isPositive()));
-    }
+    // The speed limit keeps all rows.
+    LongSupplier limit = () -> 1000 + random.nextInt(1 << 30);
+    LongSupplier customer = () -> random.nextInt(CUSTOMER_COUNT);
+    compare(
+        "panel",
+        PANEL_COUNT,
+        ImmutableMap.of(
+            "HTTP JSON",
+                () ->
+                    assertThat(queryJson(sql.formatted(customer.getAsLong(), limit.getAsLong())))
+                        .isPositive(),
+            "simple",
+                () ->
+                    assertThat(
+                            queryJdbc(
+                                simple, sql.formatted(customer.getAsLong(), limit.getAsLong())))
+                        .isPositive(),
+            "prepared",
+                () ->
+                    assertThat(
+                            queryJdbc(
+                                prepared,
+                                sql.formatted("?", "?"),
+                                customer.getAsLong(),
+                                limit.getAsLong()))
+                        .isPositive()));
   }
 
   private void compareResults(Connection text, Connection binary) throws Exception {

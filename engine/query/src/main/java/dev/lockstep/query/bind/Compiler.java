@@ -5,8 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.Jdbc;
-import dev.lockstep.query.duckdb.Lane;
 import dev.lockstep.query.sql.ConstantEvaluator;
 import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.StatementParser;
@@ -53,9 +51,7 @@ public final class Compiler {
   List<ResultColumn> describeView(Execution execution, String sql) {
     List<ResultColumn> columns = viewColumns.getIfPresent(sql);
     if (columns == null) {
-      columns =
-          execution.run(
-              Lane.INTERACTIVE, connection -> Jdbc.describeColumns(connection, "FROM " + sql));
+      columns = execution.describeColumns("FROM " + sql);
       viewColumns.put(sql, columns);
     }
     return columns;

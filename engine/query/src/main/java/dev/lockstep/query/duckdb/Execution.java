@@ -4,6 +4,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.Cancellation;
+import dev.lockstep.query.ResultColumn;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -130,6 +131,31 @@ public final class Execution implements AutoCloseable {
   public RowBatch queryAll(String sql) {
     return run(
         Lane.INTERACTIVE, connection -> new RowReader(connection, sql).readBatch(Long.MAX_VALUE));
+  }
+
+  /**
+   * Runs {@code setupStatements} and then the query {@code sql} on one connection, in a transaction
+   * that is rolled back. So the temporary tables that they create are private to this call.
+   */
+  public RowBatch queryAll(List<String> setupStatements, String sql) {
+    return run(
+        Lane.INTERACTIVE,
+        connection -> {
+          Jdbc.execute(connection, "BEGIN");
+          try {
+            for (String statement : setupStatements) {
+              Jdbc.execute(connection, statement);
+            }
+            return new RowReader(connection, sql).readBatch(Long.MAX_VALUE);
+          } finally {
+            Jdbc.execute(connection, "ROLLBACK");
+          }
+        });
+  }
+
+  /** Binds a query without running it. */
+  public List<ResultColumn> describeColumns(String sql) {
+    return run(Lane.INTERACTIVE, connection -> Jdbc.describeColumns(connection, sql));
   }
 
   /** Waits for {@code future}, which keeps running if this execution is aborted. */

@@ -14,7 +14,6 @@ import dev.lockstep.query.duckdb.Database;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.heap.BackgroundDecoder;
 import dev.lockstep.query.heap.DecodedFiles;
-import dev.lockstep.query.hot.HotTables;
 import dev.lockstep.query.hot.LookupColumns;
 import dev.lockstep.query.hot.Prefetcher;
 import dev.lockstep.query.scan.TableTotals;
@@ -34,11 +33,8 @@ record Components(
     DecodedFiles decodedFiles,
     BackgroundDecoder decoder,
     LookupColumns lookupColumns,
-    HotTables hotTables,
     Prefetcher prefetcher,
-    ResultCache results,
     Cache<NodeRef, TableTotals> totals,
-    LongAdder hotTableScanCount,
     LongAdder heapScanCount) {
   private static final int MAX_CACHED_TOTALS = 20_000;
 
@@ -53,8 +49,6 @@ record Components(
     FileCache files = new FileCache(store, directory.resolve("files"), config.diskCacheBytes());
     DecodedFiles decodedFiles = new DecodedFiles(config.decodedFileBytes());
     LookupColumns lookupColumns = new LookupColumns();
-    HotTables hotTables =
-        new HotTables(database, files, lookupColumns, clock, config.hotTableBytes());
     return new Components(
         config,
         clock,
@@ -64,11 +58,8 @@ record Components(
         decodedFiles,
         new BackgroundDecoder(decodedFiles, database, files, config.threadCount()),
         lookupColumns,
-        hotTables,
-        new Prefetcher(hotTables, files, clock),
-        new ResultCache(config.resultCacheBytes()),
+        new Prefetcher(database, files, clock),
         Caffeine.newBuilder().maximumSize(MAX_CACHED_TOTALS).build(),
-        new LongAdder(),
         new LongAdder());
   }
 

@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs SQL on embedded DuckDB. Java owns names, versions, access control, pruning and all remote
- * I/O; DuckDB sees only generated SQL over local files and in-memory tables.
+ * I/O; DuckDB sees only generated SQL over local files and row sources.
  */
 public final class DuckDbQueryEngine implements QueryEngine {
   private static final Logger LOG = LoggerFactory.getLogger(DuckDbQueryEngine.class);
@@ -241,11 +241,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
     components.prefetcher().prefetch(snapshot, dataset, _ -> true);
   }
 
-  /** Returns whether a prefetch, or a load of an in-memory table, is running. */
+  /** Returns whether a prefetch or a decoding task is running. */
   public boolean hasBackgroundWork() {
-    return components.prefetcher().isBusy()
-        || components.hotTables().isBusy()
-        || components.decoder().isBusy();
+    return components.prefetcher().isBusy() || components.decoder().isBusy();
   }
 
   @Override
@@ -253,14 +251,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
     FetchCounters totals = components.files().getTotals();
     return new QueryMetrics(
         statementCount.sum(),
-        components.results().getHitCount(),
-        components.hotTableScanCount().sum(),
         components.heapScanCount().sum(),
         totals.getHitCount(),
         totals.getMissCount(),
         totals.getFetchedBytes(),
-        components.files().getUsedBytes(),
-        components.hotTables().getUsedBytes());
+        components.files().getUsedBytes());
   }
 
   @Override

@@ -59,19 +59,16 @@ record Explain(String statement, boolean analyze) {
     return run.wrapRows(new RowBatch(COLUMNS, rows, 0, true));
   }
 
-  static String describeScan(
-      BoundScan scan, ScanPlan plan, TableTotals totals, boolean hot, FileLoader loader) {
+  static String describeScan(BoundScan scan, ScanPlan plan, TableTotals totals, FileLoader loader) {
     List<DataFile> files = plan.listFiles();
-    String source = "memory";
-    if (!hot) {
-      List<Split> splits = new FileScan(plan, scan.columns(), loader).listSplits();
-      source =
-          "files splits=%d cached_splits=%d bytes=%d"
-              .formatted(
-                  splits.size(),
-                  splits.stream().filter(loader::isCached).count(),
-                  Split.sumBytes(splits));
-    }
+
+    List<Split> splits = new FileScan(plan, scan.columns(), loader).listSplits();
+    String source =
+        "files splits=%d cached_splits=%d bytes=%d"
+            .formatted(
+                splits.size(),
+                splits.stream().filter(loader::isCached).count(),
+                Split.sumBytes(splits));
     return "scan %s columns=%s file_count=%d pruned_file_count=%d predicate_deletes=%d source=%s"
         .formatted(
             scan.table().getName(),
@@ -85,7 +82,7 @@ record Explain(String statement, boolean analyze) {
   private static List<String> describeCost(long rowCount, QueryStats stats) {
     QueryStats.Timings timings = stats.timings();
     return List.of(
-        "result rows=%d result_cache_hit=%s".formatted(rowCount, stats.resultCacheHit()),
+        "result rows=%d".formatted(rowCount),
         "cache hits=%d misses=%d fetched_bytes=%d"
             .formatted(stats.cacheHitCount(), stats.cacheMissCount(), stats.fetchedBytes()),
         "time parse=%s plan=%s fetch=%s queue=%s execute=%s"

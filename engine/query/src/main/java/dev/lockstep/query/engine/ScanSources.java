@@ -2,34 +2,25 @@ package dev.lockstep.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.schema.Column;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.cache.FileLoader;
 import dev.lockstep.query.cache.Split;
 import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.duckdb.Lane;
-import dev.lockstep.query.heap.HeapRows;
 import dev.lockstep.query.heap.HeapScan;
-import dev.lockstep.query.hot.HotTable;
-import dev.lockstep.query.hot.HotTables;
 import dev.lockstep.query.hot.LookupColumns;
 import dev.lockstep.query.scan.FileScan;
 import dev.lockstep.query.scan.ScanPlan;
 import dev.lockstep.query.scan.StreamingReader;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -56,7 +47,6 @@ final class ScanSources {
   private final FileLoader loader;
   private final List<Split> pinnedSplits = new ArrayList<>();
   private long rowCount;
-  private final Set<BoundScan> hotScans = Sets.newIdentityHashSet();
 
   ScanSources(Components components, Execution execution, QueryContext context) {
     this.components = components;
@@ -79,19 +69,20 @@ final class ScanSources {
    */
   Function<BoundScan, String> open(Map<BoundScan, ScanPlan> plans, boolean mayRunInParallel) {
     Map<BoundScan, Supplier<String>> sources = new HashMap<>();
-    Set<BoundScan> pendingScans = mayRunInParallel ? openHeapScans(plans, sources) : Set.of();
-    openHotTables(
-        Maps.filterKeys(plans, scan -> !sources.containsKey(scan) && !pendingScans.contains(scan)),
-        sources);
+    if (!snapshot.isProvisional()) {
+      plans
+          .keySet()
+          .forEach(scan -> components.prefetcher().recordUse(scan.table(), scan.columns()));
+    }
+    if (mayRunInParallel) {
+      openHeapScans(plans, sources);
+    }
     List<BoundScan> remaining =
         plans.keySet().stream().filter(scan -> !sources.containsKey(scan)).toList();
     List<FileScan> fileScans = createFileScans(remaining, plans);
     if (mayRunInParallel
         && fileScans.stream().mapToLong(FileScan::getRowCount).sum() > MAX_SERIAL_ROWS) {
       execution.switchToParallel();
-      remaining = ImmutableList.copyOf(Iterables.concat(remaining, hotScans));
-      hotScans.clear();
-      fileScans = createFileScans(remaining, plans);
     }
     List<FileScan.Reader> readers = openFiles(Lists.transform(fileScans, FileScan::listSplits));
     for (int i = 0; i < remaining.size(); i++) {
@@ -112,15 +103,13 @@ final class ScanSources {
         .toList();
   }
 
-  /** Returns the scans that can run on the heap only once their splits have been decoded. */
-  private Set<BoundScan> openHeapScans(
+  private void openHeapScans(
       Map<BoundScan, ScanPlan> plans, Map<BoundScan, Supplier<String>> sources) {
     Map<BoundScan, ScanPlan> accepted =
         new LinkedHashMap<>(Maps.filterValues(plans, components.decodedFiles()::accepts));
     loader.loadFooters(
         accepted.values().stream().flatMap(plan -> plan.listFiles().stream()).toList());
     Map<BoundScan, HeapScan> readyScans = new LinkedHashMap<>();
-    Set<BoundScan> pendingScans = new HashSet<>();
     accepted.forEach(
         (scan, plan) -> {
           HeapScan heapScan = new HeapScan(plan, scan.columns(), components.decodedFiles(), loader);
@@ -132,9 +121,6 @@ final class ScanSources {
           }
           if (heapScan.prepareSplits(components.decoder())) {
             readyScans.put(scan, heapScan);
-          } else {
-            pendingScans.add(scan);
-            recordCheapUse(scan);
           }
         });
     // One pass for all scans fetches the files of one data pack with one request.
@@ -149,90 +135,11 @@ final class ScanSources {
                       String from = rows.register(execution);
                       sources.put(scan, () -> from);
                       components.heapScanCount().increment();
-                      recordCheapUse(scan);
                     }));
-    return pendingScans;
   }
 
   private static long getMaxHeapValues(ScanPlan plan) {
     return Math.min(MAX_HEAP_VALUES, (1L + plan.rows().size()) * HEAP_VALUES_PER_FILE);
-  }
-
-  private void recordCheapUse(BoundScan scan) {
-    if (!snapshot.isProvisional()) {
-      components.prefetcher().recordUse(scan.table(), scan.columns(), false);
-    }
-  }
-
-  private void openHotTables(
-      Map<BoundScan, ScanPlan> plans, Map<BoundScan, Supplier<String>> sources) {
-    if (snapshot.isProvisional()) {
-      return;
-    }
-    Map<HotTables.Request, BoundScan> scans = new LinkedHashMap<>();
-    plans.forEach(
-        (scan, plan) -> {
-          if (plan.rows().isEmpty() || openAppendedTable(scan, sources)) {
-            components.prefetcher().recordUse(scan.table(), scan.columns(), false);
-            return;
-          }
-          boolean cheap = plan.isCheap();
-          components.prefetcher().recordUse(scan.table(), scan.columns(), !cheap);
-          boolean prefersFiles = cheap && plan.listFiles().stream().allMatch(loader::isCachedWhole);
-          scans.put(
-              new HotTables.Request(
-                  scan.table(),
-                  scan.filter(),
-                  components.getTotals(snapshot, scan.table()),
-                  prefersFiles),
-              scan);
-        });
-    components
-        .hotTables()
-        .acquire(List.copyOf(scans.keySet()), execution, loader)
-        .forEach(
-            (request, hot) -> {
-              BoundScan scan = requireNonNull(scans.get(request));
-              sources.put(scan, () -> hot.render(request.table().getContentVersion()));
-              countHotScan(scan, hot);
-            });
-  }
-
-  /**
-   * Reads an in-memory table as it is and the rows appended since from the heap, which costs less
-   * than an update. Returns false if that is not possible.
-   */
-  private boolean openAppendedTable(BoundScan scan, Map<BoundScan, Supplier<String>> sources) {
-    HotTables.Appended appended =
-        components.hotTables().findAppended(scan.table(), scan.filter(), execution).orElse(null);
-    if (appended == null || !components.decodedFiles().acceptsInline(appended.plan())) {
-      return false;
-    }
-    HeapRows rows =
-        new HeapScan(appended.plan(), scan.columns(), components.decodedFiles(), loader)
-            .readRows(getMaxHeapValues(appended.plan()))
-            .orElse(null);
-    if (rows == null) {
-      return false;
-    }
-    String older = appended.hot().render(appended.version());
-    String from =
-        rows.isEmpty()
-            ? older
-            : "(SELECT %s FROM %s UNION ALL FROM %s)"
-                .formatted(
-                    String.join(", ", Lists.transform(scan.columns(), Column::getPhysicalName)),
-                    older,
-                    rows.register(execution));
-    sources.put(scan, () -> from);
-    countHotScan(scan, appended.hot());
-    return true;
-  }
-
-  private void countHotScan(BoundScan scan, HotTable hot) {
-    rowCount += hot.getRowCount();
-    hotScans.add(scan);
-    components.hotTableScanCount().increment();
   }
 
   /**
@@ -281,18 +188,10 @@ final class ScanSources {
     return rowCount > MAX_INTERACTIVE_ROWS ? Lane.HEAVY : shortWorkLane;
   }
 
-  int getHotTableScanCount() {
-    return hotScans.size();
-  }
-
-  boolean isHot(BoundScan scan) {
-    return hotScans.contains(scan);
-  }
-
   /**
    * DuckDB moves no expression past an OFFSET, so none of a user's is evaluated on a deleted row.
    */
   String getBarrier(BoundScan scan, ScanPlan plan) {
-    return isHot(scan) || !plan.hasDeletes() ? "" : " OFFSET 0";
+    return !plan.hasDeletes() ? "" : " OFFSET 0";
   }
 }

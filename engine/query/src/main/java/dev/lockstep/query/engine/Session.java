@@ -188,11 +188,9 @@ final class Session implements InternalSession {
             new QueryStats(
                 0,
                 0,
-                sources.getHotTableScanCount(),
                 counters.getHitCount(),
                 counters.getMissCount(),
                 counters.getFetchedBytes(),
-                false,
                 untimed));
   }
 

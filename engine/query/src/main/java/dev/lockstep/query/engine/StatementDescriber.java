@@ -8,7 +8,6 @@ import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.query.duckdb.Lane;
 import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.query.sql.StatementParser;
@@ -58,7 +57,7 @@ final class StatementDescriber {
 
   private List<ResultColumn> describeColumns(BoundStatement statement) {
     String sql = statement.renderer().render(BoundScan::renderEmpty);
-    return execution.run(Lane.INTERACTIVE, connection -> Jdbc.describeColumns(connection, sql));
+    return execution.describeColumns(sql);
   }
 
   private List<Optional<String>> inferParameterTypes() {

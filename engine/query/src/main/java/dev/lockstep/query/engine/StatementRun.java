@@ -13,7 +13,6 @@ import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.cache.FetchCounters;
 import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.query.duckdb.Lane;
 import dev.lockstep.query.duckdb.RowBatch;
 import dev.lockstep.query.scan.ScanPlan;
@@ -27,7 +26,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,7 +51,6 @@ final class StatementRun {
   private Duration executeTime = Duration.ZERO;
   private Duration executeCpuTime = Duration.ZERO;
   private Duration queueTime = Duration.ZERO;
-  private boolean resultCacheHit;
 
   /** Parses, binds and prunes. It reads no data file. */
   StatementRun(
@@ -96,19 +93,9 @@ final class StatementRun {
     prunedFileCount -= fileCount;
   }
 
-  /** Returns the rows, from the result cache if possible. The result closes the execution. */
+  /** Returns the rows. The result closes the execution. */
   QueryResult openResult() {
-    Optional<String> key = components.results().findKey(context.snapshot(), statement);
-    Optional<RowBatch> cached = key.flatMap(components.results()::find);
-    if (cached.isPresent()) {
-      resultCacheHit = true;
-      statement
-          .scans()
-          .forEach(scan -> components.prefetcher().recordUse(scan.table(), scan.columns(), false));
-      return wrapRows(cached.get());
-    }
     RowCursor cursor = start(RowCursor::open);
-    key.ifPresent(found -> components.results().offer(found, cursor.getFirstBatch()));
     return new BatchedResult(
         cursor.getFirstBatch(),
         () -> runTask(_ -> cursor.readBatch()),
@@ -187,12 +174,9 @@ final class StatementRun {
     return statement.scans().stream()
         .map(
             scan -> {
-              boolean hot =
-                  !context.snapshot().isProvisional()
-                      && components.hotTables().canServe(scan.table(), scan.filter());
               TableTotals totals = components.getTotals(context.snapshot(), scan.table());
               return Explain.describeScan(
-                  scan, requireNonNull(plans.get(scan)), totals, hot, sources.getLoader());
+                  scan, requireNonNull(plans.get(scan)), totals, sources.getLoader());
             })
         .toList();
   }
@@ -202,11 +186,9 @@ final class StatementRun {
     return new QueryStats(
         fileCount,
         prunedFileCount,
-        sources.getHotTableScanCount(),
         counters.getHitCount(),
         counters.getMissCount(),
         counters.getFetchedBytes(),
-        resultCacheHit,
         new QueryStats.Timings(
             parseTime, planTime, fetchTime, queueTime, executeTime, executeCpuTime));
   }
@@ -214,6 +196,6 @@ final class StatementRun {
   /** Has DuckDB check names and types, over empty tables. */
   void validate() {
     String sql = statement.renderer().render(BoundScan::renderEmpty);
-    execution.run(Lane.INTERACTIVE, connection -> Jdbc.describeColumns(connection, sql));
+    execution.describeColumns(sql);
   }
 }

@@ -13,10 +13,14 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.cache.FileCache;
 import dev.lockstep.query.cache.FileLoader;
 import dev.lockstep.query.cache.Split;
+import dev.lockstep.query.duckdb.Database;
 import dev.lockstep.query.duckdb.Execution;
+import dev.lockstep.query.scan.FileSet;
+import dev.lockstep.query.scan.ReadColumn;
 import dev.lockstep.query.scan.ScanPlan;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +30,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +43,7 @@ public final class Prefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
 
-  /**
-   * A table that a scan needed in memory in this many consecutive intervals between commits applies
-   * each commit at once, since a query would do so anyway. Other tables apply commits in batches.
-   */
-  private static final int MIN_QUERIED_INTERVALS_FOR_EAGER_UPDATE = 2;
-
-  private static final int LAZY_BATCH_COMMITS = HotTables.MAX_COMMITS_PER_READ / 2;
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int MAX_FILES_PER_TABLE = 256;
 
   /**
@@ -61,16 +58,12 @@ public final class Prefetcher {
   private static final class Watch {
     volatile long lastUseNanos;
     final Set<Integer> columnIds = ConcurrentHashMap.newKeySet();
-    final AtomicBoolean queried = new AtomicBoolean();
-    final AtomicInteger queriedIntervalCount = new AtomicInteger();
-    volatile long fetchedVersion;
     volatile long listedVersion;
     volatile long lastListingNanos;
 
-    Watch(long fetchedVersion, long lastListingNanos) {
-      this.listedVersion = fetchedVersion;
+    Watch(long listedVersion, long lastListingNanos) {
+      this.listedVersion = listedVersion;
       this.lastListingNanos = lastListingNanos;
-      this.fetchedVersion = fetchedVersion;
     }
   }
 
@@ -84,15 +77,15 @@ public final class Prefetcher {
     boolean running;
   }
 
-  private final HotTables hotTables;
+  private final Database database;
   private final FileCache files;
   private final MonotonicClock clock;
   private final Cache<String, Feed> feeds =
       Caffeine.newBuilder().expireAfterAccess(MAX_IDLE_TIME).build();
   private final AtomicInteger runningCount = new AtomicInteger();
 
-  public Prefetcher(HotTables hotTables, FileCache files, MonotonicClock clock) {
-    this.hotTables = hotTables;
+  public Prefetcher(Database database, FileCache files, MonotonicClock clock) {
+    this.database = database;
     this.files = files;
     this.clock = clock;
   }
@@ -101,8 +94,8 @@ public final class Prefetcher {
     return runningCount.get() > 0;
   }
 
-  /** Notes a scan of {@code table}; {@code needsMemory} is false if it is cheap on files too. */
-  public void recordUse(Table table, List<Column> columns, boolean needsMemory) {
+  /** Notes a scan of {@code table}. */
+  public void recordUse(Table table, List<Column> columns) {
     Feed feed = feeds.get(Identifiers.normalize(table.getName().dataset()), _ -> new Feed());
     Watch watch =
         feed.watches.computeIfAbsent(
@@ -110,9 +103,6 @@ public final class Prefetcher {
     watch.lastUseNanos = clock.getNanos();
     columns.forEach(column -> watch.columnIds.add(column.id()));
     watch.columnIds.addAll(table.getSchema().primaryKey());
-    if (needsMemory) {
-      watch.queried.set(true);
-    }
   }
 
   /** Fetches the scanned columns of {@code newFiles}, if {@code table} is watched. */
@@ -122,7 +112,7 @@ public final class Prefetcher {
     if (watch == null) {
       return;
     }
-    try (Execution execution = hotTables.openExecution()) {
+    try (Execution execution = database.openExecution(TIMEOUT, new Cancellation())) {
       FileLoader loader = files.createLoader(execution, _ -> Optional.empty());
       loader.loadFooters(newFiles);
       List<Split> splits =
@@ -172,7 +162,7 @@ public final class Prefetcher {
           return;
         }
       }
-      try (Execution execution = hotTables.openExecution()) {
+      try (Execution execution = database.openExecution(TIMEOUT, new Cancellation())) {
         prefetchTables(feed, snapshot, names, files.createLoader(execution, _ -> Optional.empty()));
       } catch (RuntimeException e) {
         LOG.debug("Prefetching {} at version {} failed", names, snapshot.getVersion(), e);
@@ -183,7 +173,6 @@ public final class Prefetcher {
   private void prefetchTables(
       Feed feed, Snapshot snapshot, List<TableName> names, FileLoader loader) {
     snapshot.prefetchTables(names);
-    List<HotTables.Update> updates = new ArrayList<>();
     List<Split> splits = new ArrayList<>();
     for (TableName name : names) {
       Watch watch = feed.watches.get(name);
@@ -191,40 +180,17 @@ public final class Prefetcher {
       if (watch == null || table == null) {
         continue;
       }
-      long previousVersion = watch.fetchedVersion;
-      watch.fetchedVersion = snapshot.getVersion();
       if (table.getBacklog() <= MAX_BACKLOG_FOR_EAGER_LISTING
           || clock.hasElapsed(watch.lastListingNanos, MIN_LISTING_INTERVAL)) {
         splits.addAll(listNewPackedFiles(table, watch.listedVersion, loader));
         watch.listedVersion = snapshot.getVersion();
         watch.lastListingNanos = clock.getNanos();
       }
-      if (table.getContentVersion() <= previousVersion) {
-        continue;
-      }
-      boolean queried = watch.queried.getAndSet(false);
-      boolean eager =
-          watch.queriedIntervalCount.updateAndGet(count -> queried ? count + 1 : 0)
-              >= MIN_QUERIED_INTERVALS_FOR_EAGER_UPDATE;
-      hotTables
-          .planUpdate(table)
-          .filter(
-              update ->
-                  eager
-                      || update.entries().stream()
-                              .map(FileEntry::getAddedVersion)
-                              .distinct()
-                              .count()
-                          >= LAZY_BATCH_COMMITS)
-          .ifPresent(updates::add);
     }
-    hotTables.applyUpdates(updates, loader);
     loader.load(splits);
   }
 
-  /**
-   * Includes the output of compaction, which a scan of files needs and an in-memory table does not.
-   */
+  /** Includes the output of compaction. */
   private static List<Split> listNewPackedFiles(Table table, long version, FileLoader loader) {
     List<FileEntry> entries =
         table.listEntries(
@@ -243,6 +209,6 @@ public final class Prefetcher {
         entries.stream()
             .filter(entry -> !(entry.isBacklog() && loader.isCachedWhole(ScanPlan.getFile(entry))))
             .toList();
-    return HotTableSql.selectFiles(table.getSchema(), lasting, loader).listSplits();
+    return FileSet.create(loader, lasting, ReadColumn.of(table.getSchema().columns())).listSplits();
   }
 }

@@ -35,9 +35,6 @@ public record ScanPlan(
     List<FileEntry> keyDeletes,
     List<FileEntry> predicateDeletes) {
 
-  private static final int MAX_CHEAP_ENTRIES = 12;
-  private static final long MAX_CHEAP_ROWS = 50_000;
-
   /** Plans a scan of the rows that satisfy {@code filter}. */
   public static ScanPlan create(Table table, Filter filter) {
     List<FileEntry> entries = table.listEntries(filter);
@@ -125,12 +122,6 @@ public record ScanPlan(
 
   public static DataFile getFile(FileEntry entry) {
     return entry.content().findFile().orElseThrow();
-  }
-
-  /** Returns whether the scan costs less than applying a commit to an in-memory table does. */
-  public boolean isCheap() {
-    return rows.size() + keyDeletes.size() + predicateDeletes.size() <= MAX_CHEAP_ENTRIES
-        && listFiles().stream().mapToLong(DataFile::rowCount).sum() <= MAX_CHEAP_ROWS;
   }
 
   public boolean hasDeletes() {

@@ -53,9 +53,7 @@ abstract class EngineTestBase {
 
   @BeforeEach
   void openFileEngine() {
-    engine =
-        openEngine(
-            config -> config.withHotTableBytes(0).withDecodedFileBytes(0).withResultCacheBytes(0));
+    engine = openEngine(config -> config.withDecodedFileBytes(0));
   }
 
   @AfterEach
@@ -148,7 +146,7 @@ abstract class EngineTestBase {
     LockstepException error = assertThrows(LockstepException.class, action::run);
     assertThat(error.getCode()).as(error.getMessage()).isEqualTo(code);
     assertThat(error.getMessage())
-        .doesNotContain("query-cache", "__lockstep_slot", "__lockstep_hot", "read_parquet(");
+        .doesNotContain("query-cache", "__lockstep_slot", "read_parquet(");
     return error;
   }
 

@@ -139,10 +139,7 @@ class FileCacheTest extends EngineTestBase {
     writeLegacyDelete("f.t", "c1 % 1000 = 1");
     String sql = "SELECT count(*), sum(a), sum(b), count(c) FROM f.t";
     String expected = query(sql);
-    engine =
-        openEngine(
-            config ->
-                config.withDecodedFileBytes(0).withDiskCacheBytes(1 << 20).withHotTableBytes(0));
+    engine = openEngine(config -> config.withDecodedFileBytes(0).withDiskCacheBytes(1 << 20));
 
     assertThat(query(sql)).isEqualTo(expected).startsWith("199800,");
     assertThat(query("SELECT count(*) FROM (FROM f.t LIMIT 3)")).isEqualTo("3");
@@ -151,7 +148,7 @@ class FileCacheTest extends EngineTestBase {
 
   @Test
   void joinsALargeScanWithATableThatIsInMemory() throws InterruptedException {
-    engine = openEngine(config -> config.withDecodedFileBytes(0).withResultCacheBytes(0));
+    engine = openEngine(config -> config.withDecodedFileBytes(0));
     DataFile file = insertLargeFile();
     warehouse.write(
         "f.t", Collections.nCopies(10, new EntryContent.Rows(file)).toArray(EntryContent[]::new));
@@ -201,17 +198,8 @@ class FileCacheTest extends EngineTestBase {
     assertThat(query(withoutBlob)).isEqualTo(expectedWithoutBlob);
     assertThat(engine.getMetrics().heapScanCount()).isOne();
     assertThat(query(sql)).isEqualTo(expected);
-    engine =
-        openEngine(
-            config ->
-                config.withDecodedFileBytes(0).withDiskCacheBytes(16 << 10).withHotTableBytes(0));
+    engine = openEngine(config -> config.withDecodedFileBytes(0).withDiskCacheBytes(16 << 10));
     assertThat(query(sql)).isEqualTo(expected);
-    engine = openEngine(config -> config.withDecodedFileBytes(0).withResultCacheBytes(0));
-    query(sql);
-    query(sql);
-    awaitBackgroundWork(engine);
-    assertThat(query(sql)).isEqualTo(expected);
-    assertThat(engine.getMetrics().hotTableScanCount()).isOne();
   }
 
   @Test
@@ -346,7 +334,7 @@ class FileCacheTest extends EngineTestBase {
             return bytes;
           }
         };
-    engine = openEngine(config -> config.withDecodedFileBytes(0).withHotTableBytes(0), faulty);
+    engine = openEngine(config -> config.withDecodedFileBytes(0), faulty);
     String sql = large ? "SELECT count(a) FROM f.t WHERE id = 1" : "SELECT count(v) FROM f.t";
 
     assertFails(ErrorCode.DATA_CORRUPTED, () -> query(sql));

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapScanTest extends EngineTestBase {
   private void openHeapEngine() {
-    engine = openEngine(config -> config.withResultCacheBytes(0));
+    engine = openEngine(config -> config);
   }
 
   @ParameterizedTest
@@ -65,7 +65,7 @@ class HeapScanTest extends EngineTestBase {
 
   @Test
   void needsNoFileOnceItsColumnsAreDecoded() {
-    engine = openEngine(config -> config.withResultCacheBytes(0).withDiskCacheBytes(16 << 10));
+    engine = openEngine(config -> config.withDiskCacheBytes(16 << 10));
     List<String> tables = IntStream.range(0, 100).mapToObj(i -> "f.t" + i).toList();
     for (String table : tables) {
       warehouse.createTable(table, "n INTEGER");
@@ -123,7 +123,7 @@ class HeapScanTest extends EngineTestBase {
   }
 
   @Test
-  void readsAppendedRowsBesideATableInMemory() throws InterruptedException {
+  void readsFilesWhenTooManyRowsMatchForTheHeap() throws InterruptedException {
     openHeapEngine();
     warehouse.createTable("f.t", "n INTEGER");
     warehouse.insert(
@@ -139,7 +139,6 @@ class HeapScanTest extends EngineTestBase {
     warehouse.insert("f.t", row(1));
     assertThat(query(sql)).isEqualTo("3");
     assertThat(query(beforeDelete, sql)).isEqualTo("150002");
-    assertThat(engine.getMetrics().hotTableScanCount()).isEqualTo(3);
   }
 
   @Test
@@ -173,7 +172,6 @@ class HeapScanTest extends EngineTestBase {
 
     assertThat(query(sql)).isEqualTo(expected).contains("20500,-0.01,;").doesNotContain(",20000,");
     assertThat(engine.getMetrics().heapScanCount()).isOne();
-    assertThat(engine.getMetrics().hotTableBytes()).isZero();
     assertThat(warehouse.store.getRequestCount()).isZero();
 
     // With two of its three row groups decoded, a scan decodes the third itself.

@@ -48,14 +48,9 @@ class RandomHistoryTest extends EngineTestBase {
   void matchesASerialModel(long seed, boolean hasPrimaryKey) throws Exception {
     random = new Random(seed);
     keyed = hasPrimaryKey;
-    DuckDbQueryEngine cachingEngine = openEngine(config -> config.withDecodedFileBytes(0));
     DuckDbQueryEngine heapEngine = openEngine(config -> config);
     List<DuckDbQueryEngine> readers =
-        List.of(
-            engine,
-            cachingEngine,
-            heapEngine,
-            openEngine(config -> config.withPruningEnabled(false).withHotTableBytes(0)));
+        List.of(engine, heapEngine, openEngine(config -> config.withPruningEnabled(false)));
     warehouse.createTable(
         TABLE,
         "k INTEGER, n INTEGER, d DOUBLE, s VARCHAR",
@@ -68,16 +63,15 @@ class RandomHistoryTest extends EngineTestBase {
         commitRandomChange();
         Jdbc.execute(model, "CREATE TABLE v" + i + " AS FROM t");
         versions.add(new Version(warehouse.getSnapshot(), "v" + i));
-        // Skipping reads makes the in-memory table apply several commits at once.
+        // Skipping reads makes a reader apply several commits at once.
         if (random.nextBoolean()) {
           checkRead(readers, versions.getLast(), "true");
           checkRead(readers, versions.getLast(), createPredicate());
           checkRead(readers, versions.get(Math.max(0, i - random.nextInt(10))), createPredicate());
-          awaitBackgroundWork(cachingEngine);
+          awaitBackgroundWork(heapEngine);
         }
       }
     }
-    assertThat(cachingEngine.getMetrics().hotTableScanCount()).isPositive();
     assertThat(heapEngine.getMetrics().heapScanCount()).isPositive();
   }
 

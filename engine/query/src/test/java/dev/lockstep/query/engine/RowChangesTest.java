@@ -26,8 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RowChangesTest extends EngineTestBase {
   @Test
@@ -113,13 +111,8 @@ class RowChangesTest extends EngineTestBase {
     assertThat(query("SELECT count(*), min(id) FROM f.t")).isEqualTo("500,1500");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void joinsPredicatesOfOneShape(boolean inMemory) throws InterruptedException {
-    engine =
-        inMemory
-            ? openEngine(config -> config.withDecodedFileBytes(0).withResultCacheBytes(0))
-            : engine;
+  @Test
+  void joinsPredicatesOfOneShape() {
     warehouse.createTable("f.t", "id INTEGER, day DATE, name VARCHAR");
     LocalDate day = LocalDate.of(2027, 1, 7);
     Object[][] rows =
@@ -128,9 +121,6 @@ class RowChangesTest extends EngineTestBase {
             .toArray(Object[][]::new);
     warehouse.insert("f.t", rows);
     warehouse.insert("f.t", row(null, null, null));
-    query("FROM f.t");
-    query("FROM f.t");
-    awaitBackgroundWork(engine);
     QueryContext afterFirstRound = null;
     for (int i = 0; i < 5; i++) {
       delete("f.t", "id IN (%d, -5) OR id = 99".formatted(i - 5));
@@ -144,7 +134,6 @@ class RowChangesTest extends EngineTestBase {
 
     assertThat(query("SELECT id FROM f.t ORDER BY id")).isEqualTo("-5;0;16;23;30;37;44;null");
     assertThat(query(afterFirstRound, "SELECT count(*), min(id) FROM f.t")).isEqualTo("43,-4");
-    assertThat(engine.getMetrics().hotTableScanCount()).isEqualTo(inMemory ? 2 : 0);
   }
 
   @Test

@@ -104,7 +104,7 @@ class SandboxTest extends EngineTestBase {
   }
 
   @Test
-  void checksAccessBeforeTheResultCache() {
+  void checksAccessOfARepeatedStatement() {
     engine = openEngine(config -> config);
     query("FROM secret.t");
     assertFails(

@@ -43,7 +43,6 @@ class TpchTest extends EngineTestBase {
       Jdbc.execute(plain, "DELETE FROM orders WHERE o_orderdate < DATE '1992-06-01'");
       engine = openEngine(config -> config);
       compareQueries(plain);
-      assertThat(engine.getMetrics().hotTableScanCount()).isPositive();
     }
   }
 

@@ -7,7 +7,6 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.AccessPolicy;
-import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.engine.DuckDbQueryEngine;
@@ -60,14 +59,12 @@ class SerialModelTest {
   @BeforeEach
   void openWarehouse(@TempDir Path directory) {
     warehouse = new TestWarehouse(directory);
-    prunedEngine = new DuckDbQueryEngine(createUncachedConfig("pruned"), warehouse.getStore());
+    prunedEngine =
+        new DuckDbQueryEngine(warehouse.createQueryConfig("pruned"), warehouse.getStore());
     unprunedEngine =
         new DuckDbQueryEngine(
-            createUncachedConfig("unpruned").withPruningEnabled(false), warehouse.getStore());
-  }
-
-  private QueryConfig createUncachedConfig(String directoryName) {
-    return warehouse.createQueryConfig(directoryName).withHotTableBytes(0).withResultCacheBytes(0);
+            warehouse.createQueryConfig("unpruned").withPruningEnabled(false),
+            warehouse.getStore());
   }
 
   @AfterEach
@@ -100,7 +97,7 @@ class SerialModelTest {
       } else {
         runCommit();
       }
-      // This engine keeps in-memory tables, which follow the history as it grows.
+      // This engine has caches that follow the history as it grows.
       checkVersion(warehouse.getEngine(), versions.size() - 1);
     }
 

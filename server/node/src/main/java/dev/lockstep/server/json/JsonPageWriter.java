@@ -103,11 +103,9 @@ public final class JsonPageWriter implements PageWriter {
     json.writeObjectFieldStart("stats");
     json.writeNumberField("file_count", stats.fileCount());
     json.writeNumberField("pruned_file_count", stats.prunedFileCount());
-    json.writeNumberField("hot_table_scan_count", stats.hotTableScanCount());
     json.writeNumberField("cache_hit_count", stats.cacheHitCount());
     json.writeNumberField("cache_miss_count", stats.cacheMissCount());
     json.writeNumberField("fetched_bytes", stats.fetchedBytes());
-    json.writeBooleanField("result_cache_hit", stats.resultCacheHit());
     json.writeObjectFieldStart("timing_ms");
     writeMillis("parse", stats.timings().parse());
     writeMillis("plan", stats.timings().plan());

@@ -43,12 +43,6 @@ public final class ComponentMetrics {
   public static void registerEngine(NodeMetrics metrics, QueryEngine engine) {
     metrics.addCounter("statements", "Statements run", () -> engine.getMetrics().statementCount());
     metrics.addCounter(
-        "result_cache.hits", "Reused results", () -> engine.getMetrics().resultCacheHitCount());
-    metrics.addCounter(
-        "hot_table.scans",
-        "Scans of in-memory tables",
-        () -> engine.getMetrics().hotTableScanCount());
-    metrics.addCounter(
         "heap_scans", "Scans that were merged in Java", () -> engine.getMetrics().heapScanCount());
     metrics.addCounter(
         "file_cache.hits", "Cached file reads", () -> engine.getMetrics().cacheHitCount());
@@ -60,8 +54,6 @@ public final class ComponentMetrics {
         "file_cache.fetched.bytes", "Bytes fetched", () -> engine.getMetrics().fetchedBytes());
     metrics.addGauge(
         "file_cache.bytes", "Bytes on disk", () -> engine.getMetrics().diskCacheBytes());
-    metrics.addGauge(
-        "hot_table.bytes", "Bytes in memory", () -> engine.getMetrics().hotTableBytes());
   }
 
   public static void registerMaintenance(NodeMetrics metrics, MaintenanceMetrics source) {

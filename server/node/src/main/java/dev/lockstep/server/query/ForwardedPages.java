@@ -85,11 +85,9 @@ final class ForwardedPages {
     return StatsMessage.newBuilder()
         .setFileCount(stats.fileCount())
         .setPrunedFileCount(stats.prunedFileCount())
-        .setHotTableScanCount(stats.hotTableScanCount())
         .setCacheHitCount(stats.cacheHitCount())
         .setCacheMissCount(stats.cacheMissCount())
         .setFetchedBytes(stats.fetchedBytes())
-        .setResultCacheHit(stats.resultCacheHit())
         .setParseNanos(stats.timings().parse().toNanos())
         .setPlanNanos(stats.timings().plan().toNanos())
         .setFetchNanos(stats.timings().fetch().toNanos())
@@ -103,11 +101,9 @@ final class ForwardedPages {
     return new QueryStats(
         message.getFileCount(),
         message.getPrunedFileCount(),
-        message.getHotTableScanCount(),
         message.getCacheHitCount(),
         message.getCacheMissCount(),
         message.getFetchedBytes(),
-        message.getResultCacheHit(),
         new QueryStats.Timings(
             Duration.ofNanos(message.getParseNanos()),
             Duration.ofNanos(message.getPlanNanos()),

@@ -513,11 +513,9 @@ components:
                 properties:
                   file_count: {type: integer}
                   pruned_file_count: {type: integer}
-                  hot_table_scan_count: {type: integer}
                   cache_hit_count: {type: integer}
                   cache_miss_count: {type: integer}
                   fetched_bytes: {type: integer}
-                  result_cache_hit: {type: boolean}
                   timing_ms:
                     type: object
                     additionalProperties: false

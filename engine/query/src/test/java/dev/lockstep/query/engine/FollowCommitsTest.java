@@ -10,8 +10,6 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.QueryStats;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -19,23 +17,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class HotTableTest extends EngineTestBase {
-  @BeforeEach
-  void openHotEngine() {
-    engine = openEngine(config -> config.withDecodedFileBytes(0).withResultCacheBytes(0));
-  }
-
-  /** A table is loaded after its second statement. */
-  private void warmUp(String sql) throws InterruptedException {
-    query(sql);
-    query(sql);
-    awaitBackgroundWork(engine);
-    assertThat(getStats(sql).hotTableScanCount()).isOne();
-  }
-
+class FollowCommitsTest extends EngineTestBase {
   @Test
   void sortsByTheColumnThatMostScansLookUp() {
     warehouse.createTable("f.t", "tenant INTEGER, created TIMESTAMP");
@@ -55,37 +39,19 @@ class HotTableTest extends EngineTestBase {
   }
 
   @Test
-  void dropsAnIdleTableInsteadOfUpdatingIt() throws InterruptedException {
-    warehouse.createTable("f.t", "k INTEGER");
-    warehouse.insert("f.t", row(1));
-    warmUp("FROM f.t");
-    clockNanos.addAndGet(Duration.ofMinutes(1).toNanos());
-
-    warehouse.insert("f.t", row(2));
-    engine.prefetch(warehouse.getSnapshot(), "f");
-    awaitBackgroundWork(engine);
-
-    assertThat(engine.getMetrics().hotTableBytes()).isZero();
-    assertThat(query("SELECT sum(k) FROM f.t")).isEqualTo("3");
-  }
-
-  @Test
-  void followsCommitsAndIgnoresCompaction() throws InterruptedException {
+  void readsOlderVersionsAfterCompaction() throws InterruptedException {
     warehouse.createTable("f.t", "k INTEGER, v VARCHAR", "k");
     warehouse.insert("f.t", row(1, "a"));
     QueryContext beforeLoad = createContext();
     warehouse.insert("f.t", row(2, "b"));
-    warmUp("FROM f.t");
+    query("FROM f.t");
     QueryContext atLoad = createContext();
     warehouse.insert("f.t", row(1, "A"));
     warehouse.compact(engine, "f.t");
-    warehouse.store.resetCounts();
 
     assertThat(query("FROM f.t ORDER BY k")).isEqualTo("1,A;2,b");
     assertThat(query(atLoad, "FROM f.t ORDER BY k")).isEqualTo("1,a;2,b");
-    assertThat(engine.getMetrics().hotTableScanCount()).isEqualTo(3);
     assertThat(query(beforeLoad, "FROM f.t")).isEqualTo("1,a");
-    assertThat(warehouse.store.getRequestCount()).isZero();
   }
 
   @Test
@@ -93,7 +59,7 @@ class HotTableTest extends EngineTestBase {
     warehouse.createTable("f.t", "v INTEGER");
     warehouse.createTable("f.unread", "v INTEGER");
     warehouse.insert("f.t", row(1));
-    warmUp("FROM f.t");
+    query("FROM f.t");
     for (int round = 0; round < 2; round++) {
       warehouse.insert("f.t", row(2));
       warehouse.insert("f.unread", row(2));
@@ -108,67 +74,21 @@ class HotTableTest extends EngineTestBase {
     warehouse.compact(openEngine(config -> config.withDecodedFileBytes(0)), "f.t");
     engine.prefetch(warehouse.getSnapshot(), "f");
     awaitBackgroundWork(engine);
-    // A scan of one small file is cheaper than an update of the table in memory.
-    assertThat(getStats("FROM f.t"))
-        .extracting(QueryStats::hotTableScanCount, QueryStats::cacheMissCount)
-        .containsExactly(0, 0L);
+    assertThat(getStats("FROM f.t").cacheMissCount()).isZero();
     assertThat(query("SELECT sum(v) FROM f.t")).isEqualTo("5");
-  }
-
-  @Test
-  void keepsOnlyTheRecentRowsOfALargeTable() throws InterruptedException {
-    engine =
-        openEngine(
-            config ->
-                config.withDecodedFileBytes(0).withResultCacheBytes(0).withHotTableBytes(2 << 20));
-    warehouse.createTable("f.t", "k INTEGER, ts TIMESTAMPTZ", "k");
-    warehouse.insert(
-        "f.t",
-        IntStream.range(0, 20_000)
-            .mapToObj(k -> row(k, NOW.minus(Duration.ofDays(2))))
-            .toArray(Object[][]::new));
-    warehouse.insert("f.t", row(1, NOW), row(2, NOW));
-    String recent = "SELECT k FROM f.t WHERE ts > now() - INTERVAL 1 HOUR ORDER BY k";
-    warmUp(recent);
-
-    warehouse.insert("f.t", row(1, NOW.minus(Duration.ofDays(3))), row(2, null), row(3, NOW));
-
-    assertThat(query(recent)).isEqualTo("3");
-    assertThat(engine.getMetrics().hotTableScanCount()).isEqualTo(2);
-    assertThat(query("SELECT count(*) FROM f.t WHERE ts > now() - INTERVAL 1 HOUR OR ts IS NULL"))
-        .isEqualTo("2");
-    assertThat(query("SELECT count(*) FROM f.t WHERE ts > now() - INTERVAL 9 DAY"))
-        .isEqualTo("19999");
-    assertThat(engine.getMetrics().hotTableBytes()).isLessThan(200_000);
   }
 
   @Test
   void readsFilesWhenACommitsFileIsGone() throws InterruptedException {
     warehouse.createTable("f.t", "v INTEGER");
     warehouse.insert("f.t", row(1));
-    warmUp("FROM f.t");
+    query("FROM f.t");
     warehouse.insert("f.t", row(2));
     String pack = warehouse.getLastFileLocation("f.t").objectKey();
     warehouse.compact(openEngine(config -> config.withDecodedFileBytes(0)), "f.t");
     warehouse.objects.deleteObjects(List.of(pack));
 
     assertThat(query("SELECT sum(v) FROM f.t")).isEqualTo("3");
-  }
-
-  @Test
-  void evictsIdleTablesToStayWithinItsCapacity() throws InterruptedException {
-    engine =
-        openEngine(
-            config ->
-                config.withDecodedFileBytes(0).withResultCacheBytes(0).withHotTableBytes(200_000));
-    for (int i = 0; i < 6; i++) {
-      warehouse.createTable("f.t" + i, "v INTEGER");
-      warehouse.insert("f.t" + i, row(i));
-      clockNanos.addAndGet(Duration.ofMinutes(1).toNanos());
-      warmUp("FROM f.t" + i);
-    }
-    assertThat(engine.getMetrics().hotTableBytes()).isLessThanOrEqualTo(200_000);
-    assertThat(query("FROM f.t0")).isEqualTo("0");
   }
 
   @Test
@@ -208,12 +128,10 @@ class HotTableTest extends EngineTestBase {
     }
     done.set(true);
     readers.forEach(Futures::await);
-    assertThat(engine.getMetrics().hotTableScanCount()).isPositive();
   }
 
   @Test
   void neverServesADroppedTableOrColumn() throws InterruptedException {
-    engine = openEngine(config -> config.withDecodedFileBytes(0));
     warehouse.createTable("f.t", "k INTEGER, v VARCHAR");
     warehouse.insert("f.t", row(1, "old"));
     query("FROM f.t LIMIT 1");
@@ -226,38 +144,5 @@ class HotTableTest extends EngineTestBase {
     warehouse.commit(new Change.DropTable(TableTarget.of(warehouse.getTable("f.t"))));
     warehouse.createTable("f.t", "k INTEGER, v VARCHAR");
     assertThat(query("FROM f.t")).isEmpty();
-  }
-
-  @Test
-  void cachesResultsOnlyWhileTheirInputsAreUnchanged() {
-    engine = openEngine(config -> config.withDecodedFileBytes(0));
-    warehouse.createTable("f.t", "v INTEGER");
-    warehouse.insert("f.t", row(1));
-    warehouse.insert("f.t", row(2));
-    warehouse.createView("f.v", "SELECT sum(v) + 1 AS total FROM t");
-    String sql = "SELECT total * $1 FROM f.v";
-
-    assertThat(query(sql, 1)).isEqualTo("4");
-    warehouse.compact(engine, "f.t");
-    assertThat(getStats(sql, 1))
-        .extracting(QueryStats::resultCacheHit, QueryStats::fileCount)
-        .containsExactly(true, 1L);
-    assertThat(query(sql, 2)).isEqualTo("8");
-    warehouse.createView("f.v", "SELECT sum(v) + 2 AS total FROM t");
-    assertThat(query(sql, 1)).isEqualTo("5");
-    warehouse.insert("f.t", row(3));
-    assertThat(query(sql, 1)).isEqualTo("8");
-    for (String expression :
-        List.of(
-            "random()",
-            "now()",
-            "current_date",
-            "uuid()",
-            "current_time",
-            "(FROM f.t USING SAMPLE 1)")) {
-      query("SELECT " + expression);
-      query("SELECT " + expression);
-    }
-    assertThat(engine.getMetrics().resultCacheHitCount()).isOne();
   }
 }
