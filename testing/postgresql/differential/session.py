@@ -96,7 +96,7 @@ class Session:
         if result.status == pq.ExecStatus.FATAL_ERROR:
             state = result.error_field(pq.DiagnosticField.SQLSTATE) or b"08006"
             message = result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY) or b"connection lost"
-            return Failure(state.decode(), message.decode().partition("\n")[0])
+            return Failure(state.decode(), message.decode(errors="replace").partition("\n")[0])
         columns = range(result.nfields)
         return Result(
             tuple((result.fname(column) or b"").decode() for column in columns),

@@ -107,12 +107,10 @@ final class SetFunctions {
             ? SqlType.INTEGER
             : commonType;
     List<Expression> arguments =
-        call.arguments().stream()
-            .map(argument -> Coercions.coerceValue(context, argument, type))
-            .toList();
-    if (arguments.size() > 2
-        && arguments.get(2).findNumber().filter(step -> step.signum() == 0).isPresent()) {
-      throw new DialectException("22023", "step size cannot equal zero");
+        new ArrayList<>(call.arguments());
+    arguments.replaceAll(argument -> Coercions.coerceValue(context, argument, type));
+    if (arguments.size() > 2) {
+      arguments.set(2, checkStep(context, arguments.get(2)));
     }
     if (type.kind() != Kind.NUMERIC) {
       return new Series(
@@ -131,6 +129,16 @@ final class SetFunctions {
         index -> context.applyOperator("+", start, context.applyOperator("*", index, step)));
   }
 
+  /** DuckDB returns no rows for a step of zero. */
+  private static Expression checkStep(Context context, Expression step) {
+    return step.isUnboundParameter() || step.findConstant().filter(text -> text.matches(".*[1-9].*")).isPresent()
+        ? step
+        : context.format(
+            step.getType(),
+            "CASE WHEN %1$s = %1$s * 0 THEN error('22023: step size cannot equal zero') ELSE %1$s END",
+            step);
+  }
+
   private static Series createTimeSeries(Call call) {
     Context context = call.context();
     SqlType type =
@@ -139,7 +147,7 @@ final class SetFunctions {
             : SqlType.TIMESTAMPTZ;
     Expression start = context.cast(call.getArgument(0), type);
     Expression stop = context.cast(call.getArgument(1), type);
-    Expression step = context.resolveUnknown(call.getArgument(2), SqlType.INTERVAL);
+    Expression step = checkStep(context, context.resolveUnknown(call.getArgument(2), SqlType.INTERVAL));
     Optional<IntervalValue> interval = context.findInterval(step);
     if (type.kind() == Kind.TIMESTAMP
         || context.isUtc()

@@ -163,6 +163,9 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
 
   /** Returns the explicit cast of {@code value} to this type. */
   Expression castValue(Context context, Expression value) {
+    if (name.equals("bpchar")) {
+      throw DialectException.createUnsupported("a cast to character", "use left(value, 1)");
+    }
     Expression result;
     if (type.equals(SqlType.INEXACT_NUMERIC)) {
       result = context.castToNumeric(value);

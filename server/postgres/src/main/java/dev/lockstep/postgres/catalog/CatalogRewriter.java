@@ -169,7 +169,8 @@ public final class CatalogRewriter {
 
   private void rewriteType(int index, String name) {
     if (!OID_ALIAS_TYPES.contains(name)) {
-      pieces[index] = ENGINE_TYPES.get(name);
+      // Without quotes, char is character(1) and not the type of catalog columns.
+      pieces[index] = tokens.get(index).matches("char") ? name : ENGINE_TYPES.get(name);
       return;
     }
     usesCatalog = true;
