@@ -8,6 +8,7 @@ import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.duckdb.Execution;
+import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.query.duckdb.Lane;
 import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.query.sql.StatementParser;
