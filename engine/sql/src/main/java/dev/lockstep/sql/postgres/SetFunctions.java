@@ -106,8 +106,7 @@ final class SetFunctions {
         commonType.kind() == Kind.TEXT || commonType.kind() == Kind.SMALLINT
             ? SqlType.INTEGER
             : commonType;
-    List<Expression> arguments =
-        new ArrayList<>(call.arguments());
+    List<Expression> arguments = new ArrayList<>(call.arguments());
     arguments.replaceAll(argument -> Coercions.coerceValue(context, argument, type));
     if (arguments.size() > 2) {
       arguments.set(2, checkStep(context, arguments.get(2)));
@@ -131,7 +130,8 @@ final class SetFunctions {
 
   /** DuckDB returns no rows for a step of zero. */
   private static Expression checkStep(Context context, Expression step) {
-    return step.isUnboundParameter() || step.findConstant().filter(text -> text.matches(".*[1-9].*")).isPresent()
+    return step.isUnboundParameter()
+            || step.findConstant().filter(text -> text.matches(".*[1-9].*")).isPresent()
         ? step
         : context.format(
             step.getType(),
@@ -147,7 +147,8 @@ final class SetFunctions {
             : SqlType.TIMESTAMPTZ;
     Expression start = context.cast(call.getArgument(0), type);
     Expression stop = context.cast(call.getArgument(1), type);
-    Expression step = checkStep(context, context.resolveUnknown(call.getArgument(2), SqlType.INTERVAL));
+    Expression step =
+        checkStep(context, context.resolveUnknown(call.getArgument(2), SqlType.INTERVAL));
     Optional<IntervalValue> interval = context.findInterval(step);
     if (type.kind() == Kind.TIMESTAMP
         || context.isUtc()
