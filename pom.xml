@@ -22,6 +22,7 @@
     <module>core/commit</module>
     <module>engine/ingest</module>
     <module>engine/sql</module>
+    <module>engine/scan</module>
     <module>engine/query</module>
     <module>engine/transaction</module>
     <module>engine/maintenance</module>

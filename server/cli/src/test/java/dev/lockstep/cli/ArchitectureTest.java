@@ -41,7 +41,9 @@ final class ArchitectureTest {
       client: input
       commit: format storage catalog
       sql: common
-      query: parquet storage sql
+      scan: parquet storage
+      executor: scan sql
+      query: executor
       transaction: commit query input
       maintenance: commit query input
       cluster: commit
