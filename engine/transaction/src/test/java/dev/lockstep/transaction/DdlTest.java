@@ -17,7 +17,7 @@ class DdlTest extends WarehouseTestBase {
             warehouse.execute(
                 """
                 create table lockstep.fleet.t (
-                  a int8, b text not null, c double precision null, d numeric(10, 2), e decimal,
+                  a int8, b text not null, c double precision null, d numeric(10, 2), e decimal(18, 3),
                   f timestamp with time zone, g datetime, h bytea, i varchar(20) default null,
                   constraint t_key primary key (B, a),
                 ) cluster by (g, a)

@@ -29,6 +29,39 @@ class QueryApiTest extends SingleNodeTest {
   }
 
   @Test
+  void showsPendingWritesOnlyUnderTheKeyOfTheirOpenAttempt() {
+    String attempt =
+        client
+            .send("POST", "/v1/intents", "{}", "Idempotency-Key", "owner")
+            .expectOk()
+            .path("attempt")
+            .asText();
+    String query =
+        """
+    {"sql": "SELECT count(*) FROM %1$s", "pending": {"attempt": "%2$s", "operations": [
+      {"op": "append", "table": "%1$s", "rows": [{"id": 1}]}]}}
+    """
+            .formatted(events, attempt);
+
+    assertThat(
+            client
+                .send("POST", "/v1/query", query, "Idempotency-Key", "owner")
+                .expectOk()
+                .at("/results/0/rows"))
+        .hasToString("[[1]]");
+    client
+        .send("POST", "/v1/query", query, "Idempotency-Key", "other")
+        .expectError(ErrorCode.ATTEMPT_DISCARDED);
+  }
+
+  @Test
+  void refusesADecimalColumnWithoutAScale() {
+    client
+        .commitSql("ALTER TABLE %s ADD COLUMN rate NUMERIC".formatted(events))
+        .expectError(ErrorCode.INVALID_SQL, "precision");
+  }
+
+  @Test
   void answersAPageWithColumnsRowsAndStats() {
     client.append(events, "[{\"id\": 1, \"amount\": 5}]").expectOk();
     long version = client.append(events, "[{\"id\": 100, \"amount\": 7}]").expectVersion();

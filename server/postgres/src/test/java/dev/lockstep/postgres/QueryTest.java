@@ -166,6 +166,23 @@ class QueryTest extends EndpointTestBase {
   }
 
   @Test
+  void makesTheDriverPrepareAgainAfterColumnsAreReordered() throws SQLException {
+    execute("CREATE TABLE t AS SELECT 1 AS trips, 500 AS distance");
+    try (Connection client = connect("prepareThreshold=1");
+        PreparedStatement select = client.prepareStatement("SELECT * FROM t")) {
+      for (int i = 0; i < 3; i++) {
+        readRows(select.executeQuery());
+      }
+
+      execute("CREATE OR REPLACE TABLE t AS SELECT distance, trips FROM t");
+
+      ResultSet result = select.executeQuery();
+      assertThat(result.next()).isTrue();
+      assertThat(result.getInt("trips")).isOne();
+    }
+  }
+
+  @Test
   void interleavesTwoPortalsAndAWrite() throws SQLException {
     execute("CREATE TABLE t AS SELECT i FROM range(50000) r(i)");
     connection.setAutoCommit(false);

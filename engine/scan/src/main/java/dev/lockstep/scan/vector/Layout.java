@@ -9,8 +9,9 @@ public enum Layout {
   /** FLOAT and DOUBLE. */
   DOUBLES,
   /**
-   * VARCHAR and JSON as {@code String}, BLOB as {@code ByteString}, and {@code UUID}. Also a HUGEINT
-   * or an unscaled DECIMAL as {@code BigInteger}, in a vector in which one value exceeds 64 bits.
+   * VARCHAR and JSON as {@code String}, BLOB as {@code ByteString}, and {@code UUID}. Also a
+   * HUGEINT or an unscaled DECIMAL as {@code BigInteger}, in a vector in which one value exceeds 64
+   * bits.
    */
   OBJECTS;
 

@@ -14,8 +14,7 @@ import java.util.Optional;
 
 /** Parses column types, with the aliases that DuckDB and PostgreSQL users write. */
 public final class TypeParser {
-  private static final int DEFAULT_DECIMAL_PRECISION = 18;
-  private static final int DEFAULT_DECIMAL_SCALE = 3;
+
   private static final int TIMESTAMP_PRECISION = 6;
 
   /** A spelling precedes every spelling that is a prefix of it. */
@@ -82,7 +81,9 @@ public final class TypeParser {
 
   private static ColumnType createDecimal(List<Integer> arguments) {
     if (arguments.isEmpty()) {
-      return ColumnType.ofDecimal(DEFAULT_DECIMAL_PRECISION, DEFAULT_DECIMAL_SCALE);
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "a DECIMAL or NUMERIC column needs a precision and scale, such as DECIMAL(18,3), because values are rounded to the scale");
     }
     try {
       return ColumnType.ofDecimal(arguments.get(0), arguments.size() == 2 ? arguments.get(1) : 0);

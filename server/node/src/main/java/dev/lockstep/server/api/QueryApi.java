@@ -3,6 +3,8 @@ package dev.lockstep.server.api;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
@@ -68,6 +70,19 @@ final class QueryApi {
     CommitRequest writes =
         pending.toRequest(
             "", principal, new UploadedParts(services.uploadDirectory()), services.snapshots());
+    // The attempt's id decides which objects the query may read.
+    String attemptId = writes.clientAttemptId();
+    if (attemptId != null) {
+      principal.grants().checkWriteAny();
+      if (!services
+          .commits()
+          .getCommitter()
+          .renewAttempt(OutcomeJson.getKey(exchange), attemptId)) {
+        throw new LockstepException(
+            ErrorCode.ATTEMPT_DISCARDED,
+            "attempt=%s is not open under the request's Idempotency-Key".formatted(attemptId));
+      }
+    }
     VersionSelector base =
         writes.base() instanceof BaseVersion.Numbered(long version)
             ? new VersionSelector.Exact(version)

@@ -30,7 +30,7 @@ final class ParsedStatement {
   private final String sql;
   private final int[] parameterOids;
   private Command command;
-  private @Nullable List<PostgresType> describedTypes;
+  private @Nullable RowShape describedShape;
 
   /** Parses {@code text}. {@code declaredOids} may omit parameters at the end. */
   ParsedStatement(String text, int[] declaredOids) {
@@ -151,11 +151,11 @@ final class ParsedStatement {
   }
 
   /** Returns the result types that the client last received, or null if it has received none. */
-  @Nullable List<PostgresType> getDescribedTypes() {
-    return describedTypes;
+  @Nullable RowShape getDescribedShape() {
+    return describedShape;
   }
 
-  void setDescribedTypes(List<PostgresType> types) {
-    describedTypes = types;
+  void setDescribedShape(RowShape shape) {
+    describedShape = shape;
   }
 }

@@ -100,11 +100,11 @@ final class Portal {
     return sender.sendRows(
         result,
         maxRowCount,
-        Objects.requireNonNullElse(statement.getDescribedTypes(), sender.getTypes()));
+        Objects.requireNonNullElse(statement.getDescribedShape(), sender.getShape()));
   }
 
   private void sendDescription(RowSender sender) {
     sender.sendDescription();
-    statement.setDescribedTypes(sender.getTypes());
+    statement.setDescribedShape(sender.getShape());
   }
 }

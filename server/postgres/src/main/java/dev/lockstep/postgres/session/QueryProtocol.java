@@ -153,7 +153,7 @@ final class QueryProtocol {
           RowSender sender =
               new RowSender(writer, description.columns(), Formats.TEXT, queries.getTimeZone());
           sender.sendDescription();
-          statement.setDescribedTypes(sender.getTypes());
+          statement.setDescribedShape(sender.getShape());
         });
   }
 

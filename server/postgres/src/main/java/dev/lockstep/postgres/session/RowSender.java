@@ -49,8 +49,8 @@ final class RowSender {
     this.zone = zone;
   }
 
-  List<PostgresType> getTypes() {
-    return types;
+  RowShape getShape() {
+    return new RowShape(columns.stream().map(ResultColumn::name).toList(), types);
   }
 
   void sendDescription() {
@@ -68,10 +68,10 @@ final class RowSender {
   /**
    * Sends up to {@code maxRowCount} rows and returns their number.
    *
-   * @param expectedTypes the types as which the client will decode the values
+   * @param expected the names and types with which the client will decode the values
    */
-  long sendRows(Rows rows, long maxRowCount, List<PostgresType> expectedTypes) {
-    if (expectedTypes.size() != types.size()) {
+  long sendRows(Rows rows, long maxRowCount, RowShape expected) {
+    if (!expected.names().equals(getShape().names())) {
       throw createTypeChangeError();
     }
     Deque<CompletableFuture<byte[]>> pendingBatches = new ArrayDeque<>();
@@ -79,7 +79,7 @@ final class RowSender {
     Batch batch;
     do {
       batch = readBatch(rows, maxRowCount - rowCount);
-      checkTypes(batch, expectedTypes);
+      checkTypes(batch, expected.types());
       rowCount += batch.rows().size();
       Batch current = batch;
       // A small result never leaves this thread.
