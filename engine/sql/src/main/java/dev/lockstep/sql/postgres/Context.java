@@ -88,6 +88,11 @@ public final class Context {
     return values.stream().map(value -> Coercions.coerceValue(this, value, type)).toList();
   }
 
+  /** Returns the fields of a struct type. */
+  public List<Column> describeFields(SqlType type) {
+    return environment.describeQuery("SELECT unnest(CAST(NULL AS " + type.engineName() + "))");
+  }
+
   /** Returns the fields of {@code value} if it is an interval constant. */
   public Optional<IntervalValue> findInterval(Expression value) {
     return value

@@ -183,7 +183,23 @@ final class Scope {
   Optional<Expression> findValue(String name) {
     return findInputColumn(name)
         .or(() -> findAlias(name))
-        .or(() -> findRelation(name).map(_ -> OPAQUE_COLUMNS));
+        .or(
+            () ->
+                findRelation(name).map(relation -> Expression.of("*", () -> getRowType(relation))));
+  }
+
+  private static SqlType getRowType(Relation relation) {
+    List<Expression> columns = relation.columns().get();
+    if (columns.stream().anyMatch(column -> column.getType().equals(SqlType.OPAQUE))
+        || columns.stream().map(column -> Ascii.toLowerCase(column.getLabel())).distinct().count()
+            < columns.size()) {
+      return SqlType.OPAQUE;
+    }
+    return SqlType.fromEngineName(
+        columns.stream()
+            .map(
+                column -> Cursor.quoteName(column.getLabel()) + " " + column.getType().engineName())
+            .collect(joining(", ", "STRUCT(", ")")));
   }
 
   private Optional<Expression> findAlias(String name) {

@@ -21,6 +21,13 @@ final class TextOutput {
             ? text
             : replacePattern(context, text, "^(-?)\\.", "\\10.");
       }
+      case JSON -> {
+        if (value.getSql().matches("(?s).*\\bjson_(object|array|strip_nulls)\\(.*")) {
+          throw DialectException.createUnsupported(
+              "the text of constructed JSON", "select the JSON value without a cast");
+        }
+        yield text;
+      }
       case BYTEA -> context.format(SqlType.TEXT, "('\\x' || lower(hex(%s)))", value);
       case DATE, TIMESTAMP -> moveEra(context, text);
       case TIMESTAMPTZ -> moveEra(context, context.isUtc() ? text : formatInstant(context, value));

@@ -1,0 +1,213 @@
+package dev.lockstep.sql.postgres.function;
+
+import static dev.lockstep.sql.postgres.Expression.ofString;
+import static dev.lockstep.sql.postgres.SqlType.BIGINT;
+import static dev.lockstep.sql.postgres.SqlType.BOOLEAN;
+import static dev.lockstep.sql.postgres.SqlType.DOUBLE;
+import static dev.lockstep.sql.postgres.SqlType.INEXACT_NUMERIC;
+import static dev.lockstep.sql.postgres.SqlType.INTEGER;
+import static dev.lockstep.sql.postgres.SqlType.INTERVAL;
+import static dev.lockstep.sql.postgres.SqlType.REAL;
+import static dev.lockstep.sql.postgres.SqlType.TEXT;
+import static dev.lockstep.sql.postgres.function.Templates.castArgument;
+import static dev.lockstep.sql.postgres.function.Templates.castResult;
+import static dev.lockstep.sql.postgres.function.Templates.expandTemplate;
+import static dev.lockstep.sql.postgres.function.Templates.renderResolved;
+import static dev.lockstep.sql.postgres.function.Templates.resolveArgument;
+
+import dev.lockstep.sql.postgres.Call;
+import dev.lockstep.sql.postgres.DialectException;
+import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.SortKey;
+import dev.lockstep.sql.postgres.SqlType;
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Aggregates and window functions. */
+final class AggregateRules {
+  private AggregateRules() {}
+
+  static void addRules(RuleTable rules) {
+    rules.addRule("count row_number rank dense_rank", call -> renderPlain(call).withType(BIGINT));
+    rules.addRule("percent_rank cume_dist", call -> renderPlain(call).withType(DOUBLE));
+    rules.addEquivalent("bool_and bool_or", BOOLEAN);
+    rules.addRule("every", call -> call.render("bool_and", resolveArgument(call, 0, BOOLEAN)));
+    rules.addEquivalent("bit_and bit_or bit_xor");
+    rules.addEquivalent(
+        "covar_pop covar_samp regr_avgx regr_avgy regr_intercept regr_r2 regr_sxx regr_sxy regr_syy",
+        DOUBLE,
+        DOUBLE);
+    // DuckDB divides by a variance of zero.
+    rules.addRule(
+        "corr regr_slope",
+        call ->
+            expandTemplate(
+                DOUBLE, "nullif(%s, CAST('NaN' AS DOUBLE))", renderResolved(call, DOUBLE, DOUBLE)));
+    rules.addWithResultCast("regr_count", BIGINT, DOUBLE, DOUBLE);
+    rules.addWithResultCast("ntile", INTEGER, INTEGER);
+    rules.addRule(
+        "min max first_value last_value",
+        call -> call.arguments().size() == 1 ? renderWithArgumentType(call) : call.render());
+    rules.addRule("nth_value", AggregateRules::translateNthValue);
+    rules.addRule("lag lead", AggregateRules::translateOffset);
+    rules.addRule("sum", AggregateRules::translateSum);
+    rules.addRule(
+        "avg stddev stddev_pop stddev_samp var_pop var_samp variance",
+        AggregateRules::translateStatistic);
+    rules.addRule("array_agg", call -> sortDistinct(call).render());
+    rules.addRule("string_agg", AggregateRules::translateStringAggregate);
+    rules.addRule("percentile_cont percentile_disc", AggregateRules::translatePercentile);
+    rules.addRule(
+        "mode",
+        call ->
+            call.clauses().withinGroup().isEmpty()
+                ? call.render()
+                : call.render()
+                    .withType(call.clauses().withinGroup().getFirst().expression().getType()));
+  }
+
+  /** PostgreSQL removes duplicates by sorting, and queries rely on the resulting order. */
+  static Call sortDistinct(Call call) {
+    Call.Clauses clauses = call.clauses();
+    return clauses.isDistinct() && clauses.orderBy().isEmpty() && clauses.window() == null
+        ? replaceSortKeys(call, List.of(new SortKey(call.getArgument(0), false, false)), List.of())
+        : call;
+  }
+
+  private static Call replaceSortKeys(Call call, List<SortKey> orderBy, List<SortKey> withinGroup) {
+    Call.Clauses clauses = call.clauses();
+    return call.withClauses(
+        new Call.Clauses(
+            clauses.isDistinct(),
+            orderBy,
+            clauses.nullTreatment(),
+            withinGroup,
+            clauses.filter(),
+            clauses.window()));
+  }
+
+  private static Expression renderPlain(Call call) {
+    if (!call.clauses().withinGroup().isEmpty()) {
+      throw DialectException.createUnsupported(
+          call.name() + " WITHIN GROUP", "use count(*) FILTER (WHERE ...)");
+    }
+    return call.render();
+  }
+
+  private static Expression renderWithArgumentType(Call call) {
+    return Expression.of(
+        renderResolved(call, TEXT, INTEGER).getSql(),
+        () -> resolveArgument(call, 0, TEXT).getType());
+  }
+
+  private static Expression translateNthValue(Call call) {
+    if (resolveArgument(call, 1, INTEGER)
+        .findNumber()
+        .filter(index -> index.signum() <= 0)
+        .isPresent()) {
+      throw new DialectException("22016", "argument of nth_value must be greater than zero");
+    }
+    return renderWithArgumentType(call);
+  }
+
+  /** DuckDB casts the default to the type of the value, and PostgreSQL both to a common type. */
+  private static Expression translateOffset(Call call) {
+    if (call.arguments().size() != 3) {
+      return renderWithArgumentType(call);
+    }
+    SqlType type =
+        call.context().callFunction("coalesce", call.getArgument(0), call.getArgument(2)).getType();
+    return call.render(
+            call.name(),
+            castArgument(call, 0, type),
+            resolveArgument(call, 1, INTEGER),
+            castArgument(call, 2, type))
+        .withType(type);
+  }
+
+  private static Expression translateSum(Call call) {
+    SqlType type = call.getArgumentType(0);
+    return switch (type.kind()) {
+      case SMALLINT, INTEGER -> castResult(call.render(), BIGINT);
+      case REAL -> castResult(call.render(), REAL);
+      case INTERVAL -> sumIntervals(call);
+      default -> type.equals(INEXACT_NUMERIC) ? call.render().withType(type) : call.render();
+    };
+  }
+
+  private static Expression sumIntervals(Call call) {
+    if (call.clauses().isDistinct()) {
+      throw DialectException.createUnsupported(
+          "sum(DISTINCT interval)", "select the distinct values in a subquery");
+    }
+    return expandTemplate(
+        INTERVAL,
+        "(to_months(CAST(%s AS INTEGER)) + to_days(CAST(%s AS INTEGER)) + to_microseconds(CAST(%s AS BIGINT)))",
+        Stream.of(
+                "(year(%1$s) * 12 + month(%1$s))",
+                "day(%s)",
+                "(hour(%1$s) * 3600000000 + minute(%1$s) * 60000000 + microsecond(%1$s))")
+            .map(field -> call.render("sum", expandTemplate(BIGINT, field, call.getArgument(0))))
+            .toArray(Expression[]::new));
+  }
+
+  private static Expression translateStatistic(Call call) {
+    SqlType type = call.getArgumentType(0);
+    if (type.kind() == Kind.INTERVAL) {
+      return call.context()
+          .applyOperator(
+              "/",
+              sumIntervals(call),
+              expandTemplate(BIGINT, "nullif(%s, 0)", call.render("count", call.arguments())));
+    }
+    return type.isNumber()
+        ? call.render().withType(type.isFloat() ? DOUBLE : INEXACT_NUMERIC)
+        : call.render();
+  }
+
+  private static Expression translateStringAggregate(Call call) {
+    if (call.arguments().size() != 2) {
+      return call.render();
+    }
+    if (call.getArgument(0).getKind() == Kind.BYTEA) {
+      throw DialectException.createUnsupported(
+          "string_agg of bytea", "aggregate encode(value, 'hex')");
+    }
+    String separator = call.getArgument(1).isNull() ? "" : call.requireConstant(1, "");
+    return sortDistinct(call)
+        .render("string_agg", call.getArgument(0), ofString(separator))
+        .withType(TEXT);
+  }
+
+  private static Expression translatePercentile(Call call) {
+    if (call.clauses().withinGroup().size() != 1) {
+      throw call.createUndefinedError();
+    }
+    Expression fraction = resolveArgument(call, 0, DOUBLE);
+    // DuckDB reads a negative fraction as a descending order.
+    if (fraction
+        .findNumber()
+        .filter(value -> value.signum() < 0 || value.compareTo(BigDecimal.ONE) > 0)
+        .isPresent()) {
+      throw new DialectException(
+          "22003",
+          "percentile value " + fraction.findConstant().orElseThrow() + " is not between 0 and 1");
+    }
+    SortKey key = call.clauses().withinGroup().getFirst();
+    SqlType type = key.expression().getType();
+    if (call.name().equals("percentile_disc")) {
+      Expression result = call.render(call.name(), fraction);
+      return fraction.getKind() == Kind.ARRAY ? result : result.withType(type);
+    }
+    if (type.kind() == Kind.INTERVAL) {
+      throw DialectException.createUnsupported(
+          "percentile_cont of intervals", "order by extract(epoch FROM value)");
+    }
+    Expression value =
+        type.isNumber() ? call.context().cast(key.expression(), DOUBLE) : key.expression();
+    return replaceSortKeys(call, List.of(), List.of(new SortKey(value, key.isDescending(), false)))
+        .render(call.name(), fraction);
+  }
+}

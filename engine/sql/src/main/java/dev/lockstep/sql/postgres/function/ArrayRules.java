@@ -1,0 +1,157 @@
+package dev.lockstep.sql.postgres.function;
+
+import static dev.lockstep.sql.postgres.SqlType.INTEGER;
+import static dev.lockstep.sql.postgres.SqlType.TEXT;
+import static dev.lockstep.sql.postgres.function.Templates.expandTemplate;
+import static dev.lockstep.sql.postgres.function.Templates.resolveArgument;
+
+import dev.lockstep.sql.postgres.Call;
+import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.SqlType;
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.util.List;
+
+/** Functions of arrays. An empty array has no dimensions in PostgreSQL. */
+final class ArrayRules {
+  private ArrayRules() {}
+
+  static void addRules(RuleTable rules) {
+    rules.addRule("array_append", call -> addElement(call, 0, 1));
+    rules.addRule("array_prepend", call -> addElement(call, 1, 0));
+    rules.addRule(
+        "array_cat",
+        call -> {
+          List<Expression> arrays =
+              call.context().unifyTypes(List.of(call.getArgument(0), call.getArgument(1)));
+          return expandTemplate(
+              call.render("list_concat", arrays).getType(),
+              "CASE WHEN %1$s IS NOT NULL OR %2$s IS NOT NULL THEN list_concat(%1$s, %2$s) END",
+              arrays.getFirst(),
+              arrays.getLast());
+        });
+    rules.addRule(
+        "array_length array_upper",
+        call -> describeDimension(call, "CAST(nullif(len(%1$s), 0) AS INTEGER)"));
+    rules.addRule(
+        "array_lower", call -> describeDimension(call, "CASE WHEN len(%1$s) > 0 THEN 1 END"));
+    rules.addRule(
+        "generate_subscripts",
+        call ->
+            call.arguments().size() != 2
+                ? call.render()
+                : expandTemplate(
+                    INTEGER,
+                    "unnest(CAST(generate_series(1, %s) AS INTEGER[]))",
+                    describeDimension(call, "len(%1$s)")));
+    rules.addRule(
+        "cardinality",
+        call ->
+            call.getArgument(0).getKind() == Kind.ARRAY
+                ? expandTemplate(
+                    INTEGER, "CAST(len(%s) AS INTEGER)", flattenArray(call.getArgument(0)))
+                : call.render());
+    rules.addRule(
+        "unnest",
+        call ->
+            call.arguments().size() == 1 && isNested(call.getArgument(0))
+                ? call.render("unnest", flattenArray(call.getArgument(0)))
+                : call.render());
+    rules.addRule(
+        "array_position",
+        call ->
+            call.arguments().size() == 2
+                ? call.render("list_position", call.getArgument(0), resolveElement(call, 0, 1))
+                : call.render());
+    rules.addRule(
+        "array_remove",
+        call ->
+            expandTemplate(
+                call.getArgumentType(0),
+                "list_filter(%s, lambda array_element: array_element IS DISTINCT FROM %s)",
+                call.getArgument(0),
+                resolveElement(call, 0, 1)));
+    rules.addRule("array_to_string", ArrayRules::translateJoin);
+    rules.addRule("string_to_array", ArrayRules::translateSplit);
+    rules.addRule(
+        "string_to_table", call -> expandTemplate(TEXT, "unnest(%s)", translateSplit(call)));
+  }
+
+  private static boolean isNested(Expression array) {
+    return array.getKind() == Kind.ARRAY && array.getType().getElementType().kind() == Kind.ARRAY;
+  }
+
+  private static Expression flattenArray(Expression array) {
+    return isNested(array)
+        ? flattenArray(expandTemplate(array.getType().getElementType(), "flatten(%s)", array))
+        : array;
+  }
+
+  private static Expression resolveElement(Call call, int arrayIndex, int elementIndex) {
+    SqlType type = call.getArgumentType(arrayIndex);
+    return resolveArgument(
+        call, elementIndex, type.kind() == Kind.ARRAY ? type.getElementType() : TEXT);
+  }
+
+  private static Expression addElement(Call call, int arrayIndex, int elementIndex) {
+    Expression element = resolveElement(call, arrayIndex, elementIndex);
+    Expression array = resolveArgument(call, arrayIndex, element.getType().toArrayType());
+    return call.render(
+        call.name(), arrayIndex == 0 ? List.of(array, element) : List.of(element, array));
+  }
+
+  private static Expression describeDimension(Call call, String template) {
+    Expression dimension = resolveArgument(call, 1, INTEGER);
+    if (call.getArgument(0).getKind() != Kind.ARRAY) {
+      throw call.createUndefinedError();
+    }
+    StringBuilder branches = new StringBuilder();
+    int index = 0;
+    for (SqlType type = call.getArgumentType(0);
+        type.kind() == Kind.ARRAY;
+        type = type.getElementType()) {
+      branches.append(
+          " WHEN "
+              + (index + 1)
+              + " THEN "
+              + template.replace("%1$s", "(%1$s)" + "[1]".repeat(index)));
+      index++;
+    }
+    return expandTemplate(INTEGER, "CASE %2$s" + branches + " END", call.getArgument(0), dimension);
+  }
+
+  private static Expression translateJoin(Call call) {
+    Expression array = flattenArray(resolveArgument(call, 0, TEXT.toArrayType()));
+    if (array.getKind() != Kind.ARRAY) {
+      throw call.createUndefinedError();
+    }
+    Expression text =
+        call.context()
+            .callFunction(
+                "concat", Expression.of("array_element", array.getType().getElementType()));
+    return expandTemplate(
+        TEXT,
+        "CASE WHEN %1$s IS NOT NULL AND %2$s IS NOT NULL THEN coalesce(array_to_string(list_transform(%1$s, lambda array_element: if(array_element IS NULL, %3$s, "
+            + text.getSql().replace("%", "%%")
+            + ")), %2$s), '') END",
+        array,
+        resolveArgument(call, 1, TEXT),
+        call.arguments().size() > 2 ? resolveArgument(call, 2, TEXT) : Expression.NULL);
+  }
+
+  private static Expression translateSplit(Call call) {
+    SqlType type = TEXT.toArrayType();
+    Expression parts =
+        expandTemplate(
+            type,
+            "CASE WHEN %1$s = '' THEN [] WHEN %2$s = '' AND %1$s IS NOT NULL THEN [%1$s] ELSE string_split(%1$s, coalesce(%2$s, '')) END",
+            resolveArgument(call, 0, TEXT),
+            resolveArgument(call, 1, TEXT));
+    return call.arguments().size() == 2
+        ? parts
+        : expandTemplate(
+            type,
+            "list_transform(%s, lambda text_part: nullif(text_part, %s))",
+            parts,
+            resolveArgument(call, 2, TEXT));
+  }
+}

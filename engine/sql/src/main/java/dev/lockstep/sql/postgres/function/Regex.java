@@ -1,0 +1,214 @@
+package dev.lockstep.sql.postgres.function;
+
+import static dev.lockstep.sql.postgres.Expression.ofString;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import dev.lockstep.sql.postgres.DialectException;
+import dev.lockstep.sql.postgres.Expression;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * A PostgreSQL regular expression in the syntax of RE2, which DuckDB uses.
+ *
+ * @param flags RE2's inline flags
+ * @param tokens the atoms and operators
+ */
+record Regex(String flags, List<String> tokens) {
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "(?s)\\[\\^?+]?+(?:\\[:\\w+:]|\\\\.|[^]])*+]|\\\\u\\p{XDigit}{4}|\\\\.|\\(\\?<?.|(?:[*+?]|\\{\\d+,?\\d*})\\??|.");
+  private static final Pattern BRACKET_ITEM =
+      Pattern.compile("(?s)\\[:\\w+:]|\\[[.=]|\\\\u\\p{XDigit}{4}|\\\\.");
+  private static final Pattern INLINE_FLAGS = Pattern.compile("\\(\\?([a-z]+)\\)");
+  private static final Pattern QUANTIFIER = Pattern.compile("[*+?].*|\\{.+");
+  private static final String ALPHANUMERIC = "\\pL\\p{Nd}";
+  private static final String SPACE =
+      "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
+
+  static Regex parsePattern(String pattern, String flags) {
+    Matcher inline = INLINE_FLAGS.matcher(pattern);
+    boolean hasInlineFlags = inline.lookingAt();
+    boolean ignoresCase = false;
+    boolean isMultiline = false;
+    String allFlags = flags + (hasInlineFlags ? inline.group(1) : "");
+    for (int index = 0; index < allFlags.length(); index++) {
+      char flag = allFlags.charAt(index);
+      switch (flag) {
+        case 'i', 'c' -> ignoresCase = flag == 'i';
+        case 'n', 'm', 's' -> isMultiline = flag != 's';
+        default ->
+            throw DialectException.createUnsupported(
+                "the regular expression flag " + flag + " here", "use i, c, n, m or s");
+      }
+    }
+    List<String> tokens = new ArrayList<>();
+    Matcher matcher = TOKEN.matcher(pattern.substring(hasInlineFlags ? inline.end() : 0));
+    while (matcher.find()) {
+      tokens.add(convertToken(requireNonNull(matcher.group()), isMultiline));
+    }
+    return new Regex("(?" + (ignoresCase ? "i" : "") + (isMultiline ? "m" : "s") + ")", tokens);
+  }
+
+  private static String convertToken(String token, boolean isMultiline) {
+    if (token.startsWith("[")) {
+      String items =
+          BRACKET_ITEM
+              .matcher(token.substring(1))
+              .replaceAll(item -> Matcher.quoteReplacement(convertItem(item.group())));
+      return "["
+          + (isMultiline
+              ? items.replaceFirst("^\\^(?=[]-])", "^\\\\").replaceFirst("^\\^", "^\\\\n")
+              : items);
+    }
+    return switch (token) {
+      case "\\w", "\\s" -> "[" + convertItem(token) + "]";
+      case "\\W", "\\S" -> "[^" + convertItem(Ascii.toLowerCase(token)) + "]";
+      case "\\y" -> "\\b";
+      case "\\Y" -> "\\B";
+      case "\\Z" -> "\\z";
+      case "\\A", "(?:" -> token;
+      default -> convertItem(token);
+    };
+  }
+
+  private static String convertItem(String item) {
+    return switch (item) {
+      case "\\w", "[:word:]" -> ALPHANUMERIC + "_";
+      case "\\s", "[:space:]" -> SPACE;
+      case "[:alnum:]" -> ALPHANUMERIC;
+      case "[:alpha:]" -> "\\pL";
+      case "[:upper:]" -> "\\p{Lu}";
+      case "[:lower:]" -> "\\p{Ll}";
+      case "\\b" -> "\\x08";
+      case "\\B" -> "\\\\";
+      case "\\d", "\\D", "\\a", "\\f", "\\n", "\\r", "\\t", "\\v" -> item;
+      default -> {
+        if (item.matches("\\\\\\p{Alnum}|\\(\\?.+|\\[[.=]")) {
+          throw DialectException.createUnsupported(
+              item + " in a regular expression",
+              "use a bracket expression, a capture group or a second condition");
+        }
+        yield item.startsWith("\\u") ? "\\x{" + item.substring(2) + "}" : item;
+      }
+    };
+  }
+
+  Expression toLiteral() {
+    return ofString(flags + String.join("", tokens));
+  }
+
+  int countGroups() {
+    return (int) tokens.stream().filter("("::equals).count();
+  }
+
+  /** RE2 has only ASCII word boundaries. */
+  boolean hasWordBoundary() {
+    return tokens.contains("\\b") || tokens.contains("\\B");
+  }
+
+  /**
+   * Refuses a pattern where RE2's first match can differ from PostgreSQL's longest one: with
+   * alternatives that can match at the same index, or with both greedy and lazy quantifiers.
+   */
+  void checkMatchLength() {
+    long preferenceCount =
+        tokens.stream()
+            .filter(token -> isQuantifier(token) && !token.matches("\\{\\d+}"))
+            .map(token -> token.length() > 1 && token.endsWith("?"))
+            .distinct()
+            .count();
+    if (preferenceCount > 1) {
+      throw DialectException.createUnsupported(
+          "mixing greedy and non-greedy quantifiers",
+          "replace .*? with a negated bracket expression such as [^,]*");
+    }
+    Deque<List<Integer>> branchStarts = new ArrayDeque<>();
+    branchStarts.push(new ArrayList<>(List.of(0)));
+    for (int index = 0; index < tokens.size(); index++) {
+      String token = tokens.get(index);
+      int next = index + 1;
+      if (token.startsWith("(")) {
+        branchStarts.push(new ArrayList<>(List.of(next)));
+      } else if (token.equals(")") && branchStarts.size() > 1) {
+        branchStarts.pop();
+      } else if (token.equals("|")) {
+        if (!branchStarts.getFirst().stream().allMatch(start -> isOrderIrrelevant(start, next))) {
+          throw DialectException.createUnsupported(
+              "extracting text with alternatives that can match at the same index",
+              "put the longer alternative first, or start each with a different character");
+        }
+        branchStarts.getFirst().add(next);
+      }
+    }
+  }
+
+  /** Returns whether the branches exclude each other, or the later one is no longer. */
+  private boolean isOrderIrrelevant(int earlierStart, int laterStart) {
+    int earlier = skipAnchor(earlierStart);
+    int later = skipAnchor(laterStart);
+    boolean isAligned = true;
+    while (!isBranchEnd(later)) {
+      if (isBranchEnd(earlier)) {
+        return false;
+      }
+      if (!tokens.get(earlier).equals(tokens.get(later))) {
+        return isAligned && (excludesAtom(earlier, later) || excludesAtom(later, earlier));
+      }
+      isAligned &= !isQuantifier(tokens.get(later));
+      earlier++;
+      later++;
+    }
+    return true;
+  }
+
+  private int skipAnchor(int index) {
+    return getToken(index).equals("^") ? index + 1 : index;
+  }
+
+  private boolean isBranchEnd(int index) {
+    return getToken(index).matches("[|)$]");
+  }
+
+  /**
+   * Returns whether both atoms are required, and no character of an ASCII atom matches the other.
+   */
+  private boolean excludesAtom(int asciiIndex, int otherIndex) {
+    String atom = tokens.get(asciiIndex);
+    String other = tokens.get(otherIndex);
+    if (IntStream.of(asciiIndex, otherIndex)
+        .anyMatch(
+            index ->
+                getToken(index + 1).matches("[*?].*|\\{0.*")
+                    || isQuantifier(tokens.get(index))
+                    || tokens.get(index).matches("[(^{\\[\\\\]|\\(.*|\\\\[bBAz]|.+\\[.*"))) {
+      return false;
+    }
+    Pattern otherPattern = Pattern.compile("(?u)" + flags + other);
+    if (atom.matches("[^.]")) {
+      return !otherPattern.matcher(atom).matches();
+    }
+    Pattern atomPattern = Pattern.compile(flags + atom);
+    return CharMatcher.ascii().matchesAllOf(atom)
+        && !atom.matches("\\.|\\[\\^.*|.*\\\\[pxD].*")
+        && IntStream.range(0, 128)
+            .mapToObj(Character::toString)
+            .filter(atomPattern.asMatchPredicate())
+            .noneMatch(otherPattern.asMatchPredicate());
+  }
+
+  private String getToken(int index) {
+    return index < tokens.size() ? tokens.get(index) : ")";
+  }
+
+  private static boolean isQuantifier(String token) {
+    return QUANTIFIER.matcher(token).matches();
+  }
+}
