@@ -173,7 +173,7 @@ class CatalogTest extends EndpointTestBase {
   void leavesUsersNamesAlone() throws SQLException {
     execute("CREATE TABLE pg_class AS SELECT 1 AS pg_type, 2 AS version, 'it''s %I' AS name");
 
-    assertThat(query("SELECT pg_type, version, format('{}', name) FROM " + dataset + ".pg_class"))
+    assertThat(query("SELECT pg_type, version, format('%s', name) FROM " + dataset + ".pg_class"))
         .containsExactly("1|2|it's %I");
   }
 }
