@@ -23,6 +23,7 @@
     <module>engine/ingest</module>
     <module>engine/sql</module>
     <module>engine/scan</module>
+    <module>engine/duckdb</module>
     <module>engine/query</module>
     <module>engine/transaction</module>
     <module>engine/maintenance</module>

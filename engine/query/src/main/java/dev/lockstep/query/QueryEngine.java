@@ -6,6 +6,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.sql.ResultColumn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Collection;

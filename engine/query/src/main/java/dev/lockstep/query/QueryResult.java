@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import dev.lockstep.sql.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

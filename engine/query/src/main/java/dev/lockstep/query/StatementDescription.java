@@ -1,6 +1,7 @@
 package dev.lockstep.query;
 
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.sql.ResultColumn;
 import java.util.List;
 import java.util.Set;
 

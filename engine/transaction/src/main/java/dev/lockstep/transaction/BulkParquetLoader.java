@@ -5,7 +5,7 @@ import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.query.InternalSession;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;

@@ -4,7 +4,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.ddl.DdlExecutor;
 import dev.lockstep.transaction.dml.DmlExecutor;

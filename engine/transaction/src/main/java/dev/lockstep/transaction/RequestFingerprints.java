@@ -3,7 +3,7 @@ package dev.lockstep.transaction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lockstep.commit.outcome.Fingerprint;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

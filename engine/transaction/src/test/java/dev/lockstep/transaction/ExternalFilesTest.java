@@ -10,7 +10,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.JsonRows;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.RequestType;

@@ -13,7 +13,7 @@ import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.InputFormat;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.maintenance.verification.Verifier;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

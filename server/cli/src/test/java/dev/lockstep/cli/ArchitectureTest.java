@@ -40,10 +40,11 @@ final class ArchitectureTest {
       input: staging
       client: input
       commit: format storage catalog
-      sql: common
       scan: parquet storage
       executor: scan sql
-      query: executor
+      sql: format
+      duckdb: scan sql
+      query: duckdb executor
       transaction: commit query input
       maintenance: commit query input
       cluster: commit
@@ -88,7 +89,7 @@ final class ArchitectureTest {
   void sdksStayInTheirAdapters() {
     checkOnlyUsedIn("org.apache.zookeeper..", "catalog.zookeeper", "catalogserver");
     checkOnlyUsedIn("software.amazon.awssdk..", "storage.s3");
-    checkOnlyUsedIn("org.duckdb..", "query", "benchmark", "differential");
+    checkOnlyUsedIn("org.duckdb..", "duckdb", "query", "benchmark", "differential");
     checkOnlyUsedIn("org.apache.iceberg..", "iceberg");
     checkOnlyUsedIn("picocli..", "cli", "differential");
     checkOnlyUsedIn("ch.qos.logback..", "cli");

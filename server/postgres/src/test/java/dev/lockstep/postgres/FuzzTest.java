@@ -20,7 +20,7 @@ import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.type.TextEncoder;
 import dev.lockstep.postgres.wire.PostgresException;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.RowReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

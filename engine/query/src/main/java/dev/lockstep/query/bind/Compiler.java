@@ -2,12 +2,12 @@ package dev.lockstep.query.bind;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.ResultColumn;
-import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.sql.ConstantEvaluator;
 import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.StatementParser;
+import dev.lockstep.sql.ResultColumn;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;

@@ -2,11 +2,11 @@ package dev.lockstep.query.bind;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.duckdb.RowSource;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.RowSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.query.duckdb.Jdbc;
+import dev.lockstep.duckdb.Jdbc;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -1,10 +1,10 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
-import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.query.duckdb.RowBatch;
+import dev.lockstep.sql.ResultColumn;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

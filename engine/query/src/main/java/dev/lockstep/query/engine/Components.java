@@ -3,15 +3,16 @@ package dev.lockstep.query.engine;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.duckdb.Database;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.Compiler;
 import dev.lockstep.query.cache.FileCache;
-import dev.lockstep.query.duckdb.Database;
-import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.heap.BackgroundDecoder;
 import dev.lockstep.query.heap.DecodedFiles;
 import dev.lockstep.query.hot.LookupColumns;
@@ -64,9 +65,13 @@ record Components(
   }
 
   Execution openExecution(QueryContext context) {
-    return database.openExecution(
-        Objects.requireNonNullElse(context.timeout(), config.defaultTimeout()),
-        context.cancellation());
+    Execution execution =
+        database.openExecution(
+            Objects.requireNonNullElse(context.timeout(), config.defaultTimeout()));
+    Runnable listener = () -> execution.abort(new QueryCancelledException());
+    execution.register(() -> context.cancellation().removeListener(listener));
+    context.cancellation().addListener(listener);
+    return execution;
   }
 
   TableTotals getTotals(Snapshot snapshot, Table table) {

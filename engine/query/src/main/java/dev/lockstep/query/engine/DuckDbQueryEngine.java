@@ -7,13 +7,13 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
@@ -21,15 +21,14 @@ import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryMetrics;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
-import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.bind.Compiler;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.cache.FetchCounters;
-import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.ConstantFolder;
+import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -194,9 +193,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
   public Optional<RowPredicate> bindPredicate(
       TableName table, TableSchema schema, String condition, boolean foldsClock) {
     try (Execution execution =
-        components
-            .database()
-            .openExecution(components.config().defaultTimeout(), new Cancellation())) {
+        components.database().openExecution(components.config().defaultTimeout())) {
       Compiler compiler = components.compiler();
       ConstantFolder folder =
           compiler.createFolder(execution, foldsClock ? compiler.readClock() : null);

@@ -1,18 +1,18 @@
 package dev.lockstep.query.engine;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
-import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.cache.FileLoader;
 import dev.lockstep.query.cache.Split;
-import dev.lockstep.query.duckdb.RowBatch;
 import dev.lockstep.query.scan.FileScan;
 import dev.lockstep.query.scan.ScanPlan;
 import dev.lockstep.query.scan.TableTotals;
+import dev.lockstep.sql.ResultColumn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,7 +1,7 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.duckdb.RowBatch;
-import dev.lockstep.query.duckdb.RowReader;
+import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.duckdb.RowReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.duckdb.Lane;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.cache.FileLoader;
 import dev.lockstep.query.cache.Split;
-import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.Lane;
 import dev.lockstep.query.heap.HeapScan;
 import dev.lockstep.query.hot.LookupColumns;
 import dev.lockstep.query.scan.FileScan;

@@ -3,13 +3,12 @@ package dev.lockstep.query.heap;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.lockstep.duckdb.Database;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.cache.FileCache;
 import dev.lockstep.query.cache.FileLoader;
 import dev.lockstep.query.cache.Split;
-import dev.lockstep.query.duckdb.Database;
-import dev.lockstep.query.duckdb.Execution;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -90,7 +89,7 @@ public final class BackgroundDecoder implements AutoCloseable {
 
   private void decodeSplit(Split split, List<Column> columns) {
     valueLimiter.acquire(Math.clamp(split.rowCount() * columns.size(), 1, Integer.MAX_VALUE));
-    try (Execution execution = database.openExecution(TIMEOUT, new Cancellation())) {
+    try (Execution execution = database.openExecution(TIMEOUT)) {
       FileLoader loader = files.createLoader(execution, _ -> Optional.empty());
       columns.forEach(new DecodedSplit(split, decodedFiles, loader)::getVector);
     }

@@ -2,13 +2,13 @@ package dev.lockstep.query.heap;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.duckdb.RowSource;
+import dev.lockstep.duckdb.VectorWriter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.RowSource;
-import dev.lockstep.query.duckdb.SqlLiterals;
-import dev.lockstep.query.duckdb.VectorWriter;
+import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.duckdb.Database;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
@@ -13,12 +15,9 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.cache.FileCache;
 import dev.lockstep.query.cache.FileLoader;
 import dev.lockstep.query.cache.Split;
-import dev.lockstep.query.duckdb.Database;
-import dev.lockstep.query.duckdb.Execution;
 import dev.lockstep.query.scan.FileSet;
 import dev.lockstep.query.scan.ReadColumn;
 import dev.lockstep.query.scan.ScanPlan;
@@ -112,7 +111,7 @@ public final class Prefetcher {
     if (watch == null) {
       return;
     }
-    try (Execution execution = database.openExecution(TIMEOUT, new Cancellation())) {
+    try (Execution execution = database.openExecution(TIMEOUT)) {
       FileLoader loader = files.createLoader(execution, _ -> Optional.empty());
       loader.loadFooters(newFiles);
       List<Split> splits =
@@ -162,7 +161,7 @@ public final class Prefetcher {
           return;
         }
       }
-      try (Execution execution = database.openExecution(TIMEOUT, new Cancellation())) {
+      try (Execution execution = database.openExecution(TIMEOUT)) {
         prefetchTables(feed, snapshot, names, files.createLoader(execution, _ -> Optional.empty()));
       } catch (RuntimeException e) {
         LOG.debug("Prefetching {} at version {} failed", names, snapshot.getVersion(), e);

@@ -4,12 +4,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
+import dev.lockstep.duckdb.LegacyPredicates;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.query.duckdb.LegacyPredicates;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

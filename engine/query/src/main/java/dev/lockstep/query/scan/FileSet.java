@@ -12,7 +12,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.cache.FileLoader;
 import dev.lockstep.query.cache.Split;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -3,7 +3,7 @@ package dev.lockstep.query.scan;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.duckdb.ErrorTranslator;
 import java.util.Set;
 import java.util.TreeSet;
 

@@ -2,12 +2,12 @@ package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import dev.lockstep.duckdb.ErrorTranslator;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.duckdb.ErrorTranslator;
-import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.SqlLiterals;
 import dev.lockstep.query.sql.Condition.ColumnName;
 import dev.lockstep.query.sql.Condition.Operator;
+import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,12 +1,12 @@
 package dev.lockstep.query.sql;
 
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.lockstep.query.sql;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
-import dev.lockstep.query.duckdb.ErrorTranslator;
+import dev.lockstep.duckdb.ErrorTranslator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;

@@ -2,7 +2,7 @@ package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Optional;

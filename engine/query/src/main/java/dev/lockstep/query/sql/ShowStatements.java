@@ -2,9 +2,9 @@ package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.duckdb.Execution;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import java.util.Set;
 
 /** Answers SHOW from {@code information_schema}, since DuckDB's catalog holds no user table. */

@@ -1,6 +1,6 @@
 package dev.lockstep.query.sql;
 
-import dev.lockstep.query.duckdb.ErrorTranslator;
+import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;

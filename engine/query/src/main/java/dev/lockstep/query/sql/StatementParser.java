@@ -7,7 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.query.duckdb.Execution;
+import dev.lockstep.duckdb.Execution;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

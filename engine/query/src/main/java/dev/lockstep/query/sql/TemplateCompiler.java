@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
+import dev.lockstep.duckdb.ErrorTranslator;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.duckdb.ErrorTranslator;
-import dev.lockstep.query.duckdb.Execution;
 import java.util.IdentityHashMap;
 import java.util.List;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
+import dev.lockstep.duckdb.Jdbc;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Bounds;
@@ -16,7 +17,6 @@ import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.query.InternalSession;
-import dev.lockstep.query.duckdb.Jdbc;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RequestType;

@@ -17,7 +17,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.storage.RequestType;
 import java.nio.file.Path;
 import java.time.LocalDate;

@@ -6,13 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.duckdb.Jdbc;
+import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.duckdb.RowReader;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryResult;
-import dev.lockstep.query.ResultColumn;
 import dev.lockstep.query.StatementDescription;
-import dev.lockstep.query.duckdb.Jdbc;
-import dev.lockstep.query.duckdb.RowBatch;
-import dev.lockstep.query.duckdb.RowReader;
+import dev.lockstep.sql.ResultColumn;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Connection;

@@ -31,7 +31,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import java.io.IOException;

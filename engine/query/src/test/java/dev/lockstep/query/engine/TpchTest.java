@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
+import dev.lockstep.duckdb.Jdbc;
+import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.duckdb.RowReader;
 import dev.lockstep.query.QueryResult;
-import dev.lockstep.query.duckdb.Jdbc;
-import dev.lockstep.query.duckdb.RowBatch;
-import dev.lockstep.query.duckdb.RowReader;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;

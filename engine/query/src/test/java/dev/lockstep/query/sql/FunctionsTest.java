@@ -2,7 +2,7 @@ package dev.lockstep.query.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.query.duckdb.RowReader;
+import dev.lockstep.duckdb.RowReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

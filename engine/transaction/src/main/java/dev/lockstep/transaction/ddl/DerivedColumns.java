@@ -5,7 +5,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.transaction.sql.DdlStatement.ColumnDefinition;
 import java.util.List;
 import java.util.Optional;

@@ -5,7 +5,7 @@ import com.google.common.collect.Sets;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.DmlStatement.Merge;
 import dev.lockstep.transaction.sql.SqlFragment;

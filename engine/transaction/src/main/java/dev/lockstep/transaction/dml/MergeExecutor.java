@@ -7,7 +7,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.transaction.sql.DmlStatement.CopySourceRow;
 import dev.lockstep.transaction.sql.DmlStatement.DeleteRow;
 import dev.lockstep.transaction.sql.DmlStatement.DoNothing;

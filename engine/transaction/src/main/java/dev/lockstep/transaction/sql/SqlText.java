@@ -3,7 +3,7 @@ package dev.lockstep.transaction.sql;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import java.util.List;
 import java.util.function.Function;
 

@@ -2,7 +2,7 @@ package dev.lockstep.transaction.model;
 
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.transaction.model.ModelTable.ModelColumn;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -7,7 +7,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.MemoryRows;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RowInput;
 import dev.lockstep.transaction.model.ModelCommit.Read;

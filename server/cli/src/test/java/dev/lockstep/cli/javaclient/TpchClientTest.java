@@ -9,7 +9,7 @@ import com.google.common.io.Resources;
 import dev.lockstep.client.Query;
 import dev.lockstep.client.Transaction;
 import dev.lockstep.input.MemoryRows;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.RowSource;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;

@@ -18,7 +18,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;

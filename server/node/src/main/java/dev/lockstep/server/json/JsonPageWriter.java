@@ -2,12 +2,12 @@ package dev.lockstep.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lockstep.query.QueryStats;
-import dev.lockstep.query.ResultColumn;
 import dev.lockstep.server.query.PageSummary;
 import dev.lockstep.server.query.PageWriter;
 import dev.lockstep.server.query.RowCursor;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.server.service.MemoryBudget;
+import dev.lockstep.sql.ResultColumn;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

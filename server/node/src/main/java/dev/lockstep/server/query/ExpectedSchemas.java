@@ -7,7 +7,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import java.util.List;
 import java.util.Map;
 

@@ -1,11 +1,11 @@
 package dev.lockstep.server.query;
 
 import dev.lockstep.query.QueryStats;
-import dev.lockstep.query.ResultColumn;
 import dev.lockstep.server.proto.ForwardedPage;
 import dev.lockstep.server.proto.ForwardedResult;
 import dev.lockstep.server.proto.StatsMessage;
 import dev.lockstep.server.proto.ValueList;
+import dev.lockstep.sql.ResultColumn;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.lockstep.server.query;
 
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.lockstep.postgres.catalog;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.query.InternalSession;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import java.util.Set;
 
 /**

@@ -6,7 +6,7 @@ import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.ScalarType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.type.TextEncoder;
-import dev.lockstep.query.duckdb.SqlLiterals;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import java.math.BigDecimal;

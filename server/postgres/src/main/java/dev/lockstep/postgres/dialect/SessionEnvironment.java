@@ -1,7 +1,7 @@
 package dev.lockstep.postgres.dialect;
 
 import dev.lockstep.postgres.type.TextDecoder;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.postgres.Column;
 import dev.lockstep.sql.postgres.Environment;
 import dev.lockstep.sql.postgres.Expression;

@@ -1,13 +1,13 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.duckdb.RowReader;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextEncoder;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
-import dev.lockstep.query.ResultColumn;
-import dev.lockstep.query.duckdb.RowReader;
+import dev.lockstep.sql.ResultColumn;
 import java.io.ByteArrayOutputStream;
 import java.time.ZoneId;
 import java.util.ArrayDeque;

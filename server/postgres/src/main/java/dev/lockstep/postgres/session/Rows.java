@@ -2,7 +2,7 @@ package dev.lockstep.postgres.session;
 
 import com.google.common.collect.Streams;
 import dev.lockstep.postgres.dialect.Constants;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.Translation;

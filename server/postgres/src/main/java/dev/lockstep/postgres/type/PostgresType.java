@@ -1,7 +1,7 @@
 package dev.lockstep.postgres.type;
 
 import com.google.common.collect.Maps;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;

@@ -1,4 +1,4 @@
-package dev.lockstep.query;
+package dev.lockstep.sql;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,11 +1,11 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Timestamps;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import java.sql.Blob;
 import java.sql.Connection;
 import java.sql.ResultSet;

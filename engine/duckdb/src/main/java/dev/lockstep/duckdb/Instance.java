@@ -1,5 +1,6 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
+import dev.lockstep.sql.SqlLiterals;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -1,9 +1,7 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.query.Cancellation;
-import dev.lockstep.query.QueryCancelledException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -64,15 +62,12 @@ public final class Database implements AutoCloseable {
   }
 
   /** Starts the clock of a unit of work. The caller must close it. */
-  public Execution openExecution(Duration timeout, Cancellation cancellation) {
+  public Execution openExecution(Duration timeout) {
     Execution execution = new Execution(this, timeout);
     executions.add(execution);
     execution.register(() -> executions.remove(execution));
     Future<?> expiry = timer.schedule(execution::expire, timeout.toMillis(), TimeUnit.MILLISECONDS);
     execution.register(() -> expiry.cancel(false));
-    Runnable listener = () -> execution.abort(new QueryCancelledException());
-    execution.register(() -> cancellation.removeListener(listener));
-    cancellation.addListener(listener);
     return execution;
   }
 

@@ -1,4 +1,4 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
 import dev.lockstep.format.schema.Column;
 import java.util.Iterator;

@@ -1,6 +1,6 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.sql;
 
 import static java.util.stream.Collectors.joining;
 

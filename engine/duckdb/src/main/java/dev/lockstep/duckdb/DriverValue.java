@@ -1,4 +1,4 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,10 +1,9 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.query.Cancellation;
-import dev.lockstep.query.ResultColumn;
+import dev.lockstep.sql.ResultColumn;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -171,9 +170,9 @@ public final class Execution implements AutoCloseable {
    * Opens an execution with its own connection and resources, which ends no later than this one.
    */
   public Execution openChild() {
-    Cancellation parentEnd = new Cancellation();
-    register(parentEnd::cancel);
-    return database.openExecution(timeout, parentEnd);
+    Execution child = database.openExecution(timeout);
+    register(child::close);
+    return child;
   }
 
   /** Returns a FROM item that reads {@code source} until this execution ends. */

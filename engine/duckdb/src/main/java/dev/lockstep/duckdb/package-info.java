@@ -1,5 +1,5 @@
 /** The embedded DuckDB instance: connections, admission, timeouts, values and errors. */
 @NullMarked
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
 /** A class of work with its own share of the worker threads. */
 public enum Lane {

@@ -1,9 +1,10 @@
-package dev.lockstep.query.duckdb;
+package dev.lockstep.duckdb;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.sql.SqlLiterals;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
