@@ -125,8 +125,13 @@ final class Comparisons {
     return Expression.ofPredicate(
         operands.getFirst()
             + " IN ("
-            + Expression.joinSql(operands.subList(1, operands.size()))
+            + operands.stream().skip(1).map(Comparisons::renderCandidate).collect(joining(", "))
             + ")");
+  }
+
+  /** Pruning evaluates a limited number of casts, so an integer parameter is written bare. */
+  private static String renderCandidate(Expression value) {
+    return value.findConstant().filter(_ -> value.getType().isInteger() ).orElse(value.getBareSql());
   }
 
   /** {@code operator} is IN, or a comparison with ANY or ALL. */

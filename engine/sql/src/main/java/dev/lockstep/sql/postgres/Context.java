@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import dev.lockstep.sql.postgres.function.Templates;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.primitives.Ints;
 import java.time.Instant;
@@ -44,8 +46,9 @@ public final class Context {
    * be valid as an operand. DuckDB infers the type, once for each template and operand types.
    */
   public Expression format(String template, Expression... operands) {
-    return Expression.of(
-        template.formatted((Object[]) operands),
+    // Binding evaluates every operand, also one in a branch that is not taken.
+ boolean needsBinding = Stream.of(operands).anyMatch(operand -> Templates.isVolatile(operand.getSql())) && Stream.of(operands).noneMatch(operand -> operand.getSql().startsWith("error("));
+ return Expression.of(needsBinding ? Templates.expandTemplate(SqlType.OPAQUE, template, operands).getSql() : template.formatted((Object[]) operands),
         () -> {
           TypeProbe probe = new TypeProbe(/* dependsOnValues= */ false);
           return inferType(

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import dev.lockstep.sql.postgres.function.Templates;
+
 import com.google.common.base.Ascii;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
@@ -255,7 +257,7 @@ final class PrimaryParser {
       conditions = new ArrayList<>(Comparisons.coerceOperands(context, conditions));
       String subjectSql = conditions.removeFirst().getSql();
       // DuckDB evaluates the subject again for each branch.
-      if (subjectSql.contains("random(")) {
+      if (Templates.isVolatile(subjectSql)) {
         sql.insert(0, "list_transform([" + subjectSql + "], lambda case_subject: ");
         subjectSql = "case_subject";
         suffix += ")[1]";

@@ -67,12 +67,12 @@ final class TextOutput {
     return context.format(
         SqlType.TEXT,
         """
-        CASE WHEN isnan(%1$s) THEN 'NaN' WHEN abs(%1$s) >= %3$s AND abs(%1$s) < 1e16 \
-        THEN rtrim(regexp_replace(rtrim(replace(%2$s, '.', ''), '0'), '(\\d)', '\\1.'), '.') \
-        || printf('e+%%02d', strpos(ltrim(%2$s, '-'), '.') - 2) \
-        ELSE replace(regexp_replace(%2$s, '\\.0$', ''), 'inf', 'Infinity') END""",
+        CASE WHEN isnan(%1$s) THEN 'NaN' WHEN abs(%1$s) >= %2$s AND abs(%1$s) < 1e16 \
+        THEN rtrim(regexp_replace(rtrim(replace(%1$s::VARCHAR, '.', ''), '0'), '(\\d)', '\\1.'), '.') \
+        || printf('e+%%02d', strpos(ltrim(%1$s::VARCHAR, '-'), '.') - 2) \
+        ELSE replace(regexp_replace(%1$s::VARCHAR, '\\.0$', ''), 'inf', 'Infinity') END""",
         value,
-        Casts.renderCast(value, SqlType.TEXT),
+        
         Expression.of(value.getKind() == Kind.REAL ? "1e6" : "1e15", SqlType.DOUBLE));
   }
 

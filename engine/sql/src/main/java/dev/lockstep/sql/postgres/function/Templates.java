@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Builds the expressions that rules return. */
-final class Templates {
+public final class Templates {
   /** Bounds the growth of nested calls that each repeat an operand. */
   private static final int MAX_REPEATED_LENGTH = 600;
 
@@ -25,7 +25,7 @@ final class Templates {
    * Substitutes {@code operands} in {@code template}. An operand that the template repeats as
    * {@code %1$s} is evaluated once, as a lambda's argument, if it is volatile or long.
    */
-  static Expression expandTemplate(SqlType type, String template, Expression... operands) {
+  public static Expression expandTemplate(SqlType type, String template, Expression... operands) {
     if (IntStream.range(0, operands.length)
         .noneMatch(index -> needsBinding(template, index, operands[index].getSql()))) {
       return Expression.of(template.formatted((Object[]) operands), type);
@@ -50,7 +50,7 @@ final class Templates {
   private static boolean needsBinding(String template, int index, String sql) {
     String placeholder = "%" + (index + 1) + "$s";
     return template.indexOf(placeholder) != template.lastIndexOf(placeholder)
-        && (sql.length() > MAX_REPEATED_LENGTH || VOLATILE_CALL.matcher(sql).find());
+        && (sql.length() > MAX_REPEATED_LENGTH || isVolatile(sql));
   }
 
   /** Returns {@code template}, guarded by {@code error}, which starts with its SQLSTATE. */
@@ -96,4 +96,6 @@ final class Templates {
     return Expression.of(
         parts.stream().map(Expression::getSql).collect(joining(" || ", "(", ")")), TEXT);
   }
+
+public static boolean isVolatile(String sql) { return VOLATILE_CALL.matcher(sql).find(); }
 }
