@@ -131,7 +131,7 @@ final class Comparisons {
 
   /** Pruning evaluates a limited number of casts, so an integer parameter is written bare. */
   private static String renderCandidate(Expression value) {
-    return value.findConstant().filter(_ -> value.getType().isInteger() ).orElse(value.getBareSql());
+    return value.findConstant().filter(_ -> value.getType().isInteger()).orElse(value.getBareSql());
   }
 
   /** {@code operator} is IN, or a comparison with ANY or ALL. */

@@ -1,9 +1,8 @@
 package dev.lockstep.sql.postgres;
 
-import dev.lockstep.sql.postgres.function.Templates;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.primitives.Ints;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -47,8 +46,13 @@ public final class Context {
    */
   public Expression format(String template, Expression... operands) {
     // Binding evaluates every operand, also one in a branch that is not taken.
- boolean needsBinding = Stream.of(operands).anyMatch(operand -> Templates.isVolatile(operand.getSql())) && Stream.of(operands).noneMatch(operand -> operand.getSql().startsWith("error("));
- return Expression.of(needsBinding ? Templates.expandTemplate(SqlType.OPAQUE, template, operands).getSql() : template.formatted((Object[]) operands),
+    boolean needsBinding =
+        Stream.of(operands).anyMatch(operand -> Templates.isVolatile(operand.getSql()))
+            && Stream.of(operands).noneMatch(operand -> operand.getSql().startsWith("error("));
+    return Expression.of(
+        needsBinding
+            ? Templates.expandTemplate(SqlType.OPAQUE, template, operands).getSql()
+            : template.formatted((Object[]) operands),
         () -> {
           TypeProbe probe = new TypeProbe(/* dependsOnValues= */ false);
           return inferType(

@@ -1,9 +1,8 @@
 package dev.lockstep.sql.postgres;
 
-import dev.lockstep.sql.postgres.function.Templates;
-
 import com.google.common.base.Ascii;
 import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -120,10 +120,8 @@ final class SelectParser {
     Expression value = expressions.readExpression();
     if (value.isRow()
         || (value.getSql().equals(Cursor.quoteName(value.getLabel()))
-            && scope
-                .findValue(value.getLabel())
-                .filter(Scope.OPAQUE_COLUMNS::equals)
-                .isPresent())) {
+            && scope.findInputColumn(value.getLabel()).isEmpty()
+            && scope.findRelation(value.getLabel()).isPresent())) {
       throw DialectException.createUnsupported(
           "a row as a column", "select its fields, or use row_to_json");
     }

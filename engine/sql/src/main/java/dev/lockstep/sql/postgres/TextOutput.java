@@ -72,7 +72,6 @@ final class TextOutput {
         || printf('e+%%02d', strpos(ltrim(%1$s::VARCHAR, '-'), '.') - 2) \
         ELSE replace(regexp_replace(%1$s::VARCHAR, '\\.0$', ''), 'inf', 'Infinity') END""",
         value,
-        
         Expression.of(value.getKind() == Kind.REAL ? "1e6" : "1e15", SqlType.DOUBLE));
   }
 

@@ -97,5 +97,7 @@ public final class Templates {
         parts.stream().map(Expression::getSql).collect(joining(" || ", "(", ")")), TEXT);
   }
 
-public static boolean isVolatile(String sql) { return VOLATILE_CALL.matcher(sql).find(); }
+  public static boolean isVolatile(String sql) {
+    return VOLATILE_CALL.matcher(sql).find();
+  }
 }
