@@ -43,6 +43,29 @@ The manifest stores a clock that each sequencer advances with its own monotonic 
 value that it inherited. Time without a sequencer, or after a sequencer's last pack, is not counted,
 so an outcome can only be kept too long. Runs expire after 25 hours on that clock.
 
+## Comparing transactions
+
+Transactions of the PostgreSQL port and of both clients were first matched by key alone. A second job
+with the same key, or a restart with a longer batch, was told of success and lost its rows.
+
+| Option | Result |
+|---|---|
+| A key space for each token, or a check of write rights | Misses two jobs with one token, and the grown batch. Token rotation would commit twice. |
+| An error for every used key | Safe, but callers treat the error as success. |
+| Run the body again and compare its writes | Chosen. |
+
+The fingerprint omits the base version and file names, which no retry reproduces. The clients run the
+body on the version before the commit, which by serializability gives its tracked reads the same results.
+The PostgreSQL port cannot: a transaction reads before it is known to write. A retry with other values
+gets an error, never a false success.
+
+Such fingerprints have a 16-bit tag and 48 bits of hash. The tag tells them from format-1 fingerprints,
+which must still replay, without a change to the stored runs. One old key in 65,536 has the tag by
+chance and gets an error instead of a replay.
+
+The Java client reads its rows once more to hash them, and a keyed PostgreSQL transaction writes its
+intent twice. Neither cost has been measured.
+
 ## Costs accepted
 
 - Building a run (sorting and the filter) happens in the serial section, once in 11 minutes at 100

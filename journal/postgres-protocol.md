@@ -50,9 +50,8 @@ boxed; encoding straight from column vectors is the next thing to try.
 
 ## Idempotency keys and COPY
 
-An interactive transaction stages files before its content is known, so it has no fingerprint.
-Replaying it would silently drop the writes of a different transaction that reuses the key. It fails
-instead, and reports the earlier version. Its conflicts are not recorded, or a retry loop on `40001`
+An interactive transaction gets its fingerprint at COMMIT; see [idempotency.md](idempotency.md).
+Its conflicts are not recorded, or a retry loop on `40001`
 would never end.
 
 The only bulk operation on a keyed table is an upsert, but PostgreSQL users expect COPY to refuse a

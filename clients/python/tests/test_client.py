@@ -173,6 +173,8 @@ def test_transaction_adopts_commit_of_earlier_process(node: ScriptedNode) -> Non
         (200, encode_table(pa.table({"one": [1]}))),
         create_error(422, "IDEMPOTENCY_KEY_REUSED"),
         (200, {"state": "committed", "version": 9}),
+        (200, encode_table(pa.table({"one": [1]}))),
+        (200, {"version": 9, "replayed": True}),
     ]
 
     result = lockstep.Client(node.url, "t").run_transaction("a/b", lambda _: [lockstep.Sql("")])

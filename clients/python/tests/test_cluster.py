@@ -112,6 +112,23 @@ def test_transaction_reruns_after_conflict_and_replays(client: lockstep.Client) 
     first = client.run_transaction("double", double_total)
     after_restart = client.run_transaction("double", double_total)
 
-    assert len(versions) == 2
+    assert versions[2:] == [first.version - 1]
     assert after_restart == lockstep.CommitResult(first.version, replayed=True)
     assert read_rows(client, table) == [(1, 22)]
+
+
+def test_transaction_refuses_key_that_committed_other_rows(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    other_table = create_table(client, "id BIGINT")
+
+    def append_ids(name: str, ids: list[int]) -> lockstep.CommitResult:
+        return client.run_transaction("offset-1", lambda _: [Append(name, pa.table({"id": ids}))])
+
+    version = append_ids(table, [1, 2]).version
+
+    for name, ids in [(table, [1, 2, 3]), (other_table, [1, 2])]:
+        with pytest.raises(lockstep.LockstepError, match="IDEMPOTENCY_KEY_REUSED"):
+            append_ids(name, ids)
+    assert append_ids(table, [1, 2]) == lockstep.CommitResult(version, replayed=True)
+    assert read_rows(client, table) == [(1,), (2,)]
+    assert read_rows(client, other_table) == []

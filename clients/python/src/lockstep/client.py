@@ -98,11 +98,17 @@ class Client:
             ConflictError: a commit after ``base_version`` changed the same rows.
             OutcomeUnknownError: no node answered. Call again with the same key and operations.
         """
-        fields = {
-            "base_version": base_version,
-            "reads": [asdict(read) for read in reads] or None,
-            "message": message,
-        }
+        fields = {"base_version": base_version, "message": message}
+        return self._send_commit(key, operations, reads, fields)
+
+    def _send_commit(
+        self,
+        key: str,
+        operations: Sequence[Operation],
+        reads: Sequence[Read],
+        fields: dict[str, Any],
+    ) -> CommitResult:
+        fields = {**fields, "reads": [asdict(read) for read in reads] or None}
         # Encoded once, so that a retry does not find a one-shot data source already consumed.
         content_type, body = encode_commit(_drop_none_values(fields), operations)
         headers = {"Idempotency-Key": key, "Content-Type": content_type}
@@ -130,24 +136,29 @@ class Client:
 
         Run N uses the key ``key#N``, and starts only once the key of run N-1 is refused, which is
         final. So at most one run commits, even if the job restarts and calls this again.
+
+        If the key has committed, ``build_operations`` reads the preceding version, and its result
+        is compared with the committed operations instead of being applied.
+
+        Raises:
+            LockstepError: with ``IDEMPOTENCY_KEY_REUSED`` if the key committed other operations.
         """
         run_index = 0
         conflict_count = 0
         while True:
             run_key = f"{key}#{run_index}"
             outcome = self.find_outcome(run_key)
-            if outcome.state == "committed" and outcome.version is not None:
-                return CommitResult(outcome.version, replayed=True)
             if outcome.state == "refused":
                 run_index += 1
                 continue
-            snapshot = self.open_snapshot()
+            snapshot = self._open_snapshot_before(outcome.version)
             operations = build_operations(snapshot)
+            fields = {"base_version": snapshot.version, "compare": "operations"}
             try:
-                return self.commit(
-                    run_key, operations, base_version=snapshot.version, reads=snapshot.reads
-                )
+                return self._send_commit(run_key, operations, snapshot.reads, fields)
             except LockstepError as error:
+                if outcome.state == "committed":
+                    raise
                 # A reused key means that an earlier process finished this run in the meantime.
                 if not isinstance(error, ConflictError) and error.code != "IDEMPOTENCY_KEY_REUSED":
                     raise
@@ -155,6 +166,16 @@ class Client:
                 if conflict_count >= max_runs:
                     raise
             time.sleep(compute_backoff(conflict_count - 1))
+
+    def _open_snapshot_before(self, version: int | None) -> Snapshot:
+        """Returns the predecessor of ``version`` if it is retained, or else the latest version."""
+        if version is not None:
+            try:
+                return Snapshot(self, self.query("SELECT 1", version=version - 1).version)
+            except LockstepError as error:
+                if error.code != "VERSION_EXPIRED":
+                    raise
+        return self.open_snapshot()
 
     def query(
         self,

@@ -9,7 +9,9 @@ import dev.lockstep.storage.ObjectStore;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,9 +66,14 @@ public final class LockstepClient implements AutoCloseable {
 
   /**
    * Opens a transaction at the latest version, unless {@code key} already has an outcome. Waits
-   * while another transaction with that key is open; that of a dead process ends within seconds.
+   * while another transaction with that key is open; that of a dead process ends within seconds. A
+   * {@link Committed} result does not say which changes the key committed.
    */
   public BeginResult beginTransaction(String key) {
+    return beginTransaction(key, OptionalLong.empty());
+  }
+
+  private BeginResult beginTransaction(String key, OptionalLong baseVersion) {
     JsonNode response =
         transport.sendRequest(new Request("POST", "/v1/intents", key, Json.createObject()));
     return switch (response.required("state").asText()) {
@@ -77,9 +84,11 @@ public final class LockstepClient implements AutoCloseable {
       }
       default -> {
         StoreAddress address = StoreAddress.fromJson(response.required("store"));
+        OpenAttempt attempt = new OpenAttempt(transport, key, response);
         yield new Transaction(
             transport,
-            new OpenAttempt(transport, key, response),
+            attempt,
+            baseVersion.orElse(attempt.getBaseVersion()),
             address,
             () -> stores.computeIfAbsent(address, storeFactory),
             random);
@@ -95,8 +104,11 @@ public final class LockstepClient implements AutoCloseable {
    * <p>Run N uses the key {@code key#N}, and starts only once the key of run N-1 is refused. A
    * refusal is final, so at most one of these keys ever commits.
    *
+   * <p>If the key has committed, {@code body} runs on the preceding version, and its changes are
+   * compared with the committed ones instead of being applied.
+   *
    * @throws LockstepException with {@code OUTCOME_UNKNOWN} if the cluster is unreachable; calling
-   *     again is safe
+   *     again is safe. With {@code IDEMPOTENCY_KEY_REUSED} if the key has committed other changes
    */
   public Committed runTransaction(String key, Consumer<Transaction> body) {
     int keyIndex = 0;
@@ -104,6 +116,7 @@ public final class LockstepClient implements AutoCloseable {
     while (true) {
       switch (beginTransaction(key + "#" + keyIndex)) {
         case Committed committed -> {
+          verifyReplay(key + "#" + keyIndex, committed.version(), body);
           return committed;
         }
         case Refused _ -> keyIndex++;
@@ -119,6 +132,28 @@ public final class LockstepClient implements AutoCloseable {
           Transport.sleep(CONFLICT_BACKOFF.getDelay(runCount - 1, random));
         }
       }
+    }
+  }
+
+  private void verifyReplay(String runKey, long version, Consumer<Transaction> body) {
+    // A transaction that never commits lets the body stage rows and read its own changes.
+    try (Transaction transaction =
+        (Transaction)
+            beginTransaction("replay-" + UUID.randomUUID(), findRetainedVersion(version - 1))) {
+      body.accept(transaction);
+      transaction.checkCommittedAs(runKey);
+    }
+  }
+
+  private OptionalLong findRetainedVersion(long version) {
+    try {
+      query(Query.of("SELECT 1").atVersion(version));
+      return OptionalLong.of(version);
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.VERSION_EXPIRED) {
+        throw e;
+      }
+      return OptionalLong.empty();
     }
   }
 

@@ -13,17 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** References to uploaded rows, small enough to send to the process that commits them. */
 public final class StagedRows implements Serializable {
-  private static final long serialVersionUID = 1;
+  private static final long serialVersionUID = 2;
 
   private final String attemptId;
   private final String table;
   private final long tableId;
   private final long rowCount;
+  private final String rowsDigest;
   private final List<EncodedFile> files;
 
   private record EncodedFile(String file, @Nullable String keyHashes) implements Serializable {}
 
-  StagedRows(String attemptId, String table, long tableId, List<StagedFile> files) {
+  StagedRows(
+      String attemptId, String table, long tableId, List<StagedFile> files, String rowsDigest) {
+    this.rowsDigest = rowsDigest;
     this.attemptId = attemptId;
     this.table = table;
     this.tableId = tableId;
@@ -43,6 +46,11 @@ public final class StagedRows implements Serializable {
 
   public long getRowCount() {
     return rowCount;
+  }
+
+  /** Identifies the rows independently of the attempt and of their files. */
+  String getContentDigest() {
+    return rowCount + ":" + rowsDigest;
   }
 
   /** Returns the operation {@code name} that writes all of {@code parts}, in order. */

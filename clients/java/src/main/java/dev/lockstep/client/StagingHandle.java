@@ -3,6 +3,8 @@ package dev.lockstep.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.data.StagingPrefix;
@@ -10,6 +12,7 @@ import dev.lockstep.format.proto.SchemaProtos;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowSource;
+import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Credentials;
@@ -18,6 +21,7 @@ import java.io.Serializable;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +89,10 @@ public final class StagingHandle implements Serializable {
   /** Adds {@code rows} to {@code stager}, which must be finished before they are committed. */
   StagedRows addRows(RowSource rows, Stager stager) {
     try {
-      return new StagedRows(attemptId, table, tableId, stager.stageRows(getSchema(), rows));
+      List<StagedFile> files = stager.stageRows(getSchema(), rows);
+      Hasher hasher = Hashing.sha256().newHasher();
+      rows.updateFingerprint(hasher);
+      return new StagedRows(attemptId, table, tableId, files, hasher.hash().toString());
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table);
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
@@ -30,7 +31,12 @@ import org.jspecify.annotations.Nullable;
  * version, so the table must exist there.
  */
 public final class Transaction implements BeginResult, AutoCloseable {
+  /** Outcomes outlive upgrades: the encoding of the content digest must not change. */
+  private static final List<String> CONTENT_FIELDS = List.of("op", "table", "where", "sql", "uris");
+
   private final Transport transport;
+  private final long baseVersion;
+  private final ArrayNode content = Json.MAPPER.createArrayNode();
   private final OpenAttempt attempt;
   private final StoreAddress storeAddress;
   private final Supplier<ObjectStore> store;
@@ -48,20 +54,22 @@ public final class Transaction implements BeginResult, AutoCloseable {
   Transaction(
       Transport transport,
       OpenAttempt attempt,
+      long baseVersion,
       StoreAddress storeAddress,
       Supplier<ObjectStore> store,
       RandomGenerator random) {
     this.transport = transport;
     this.attempt = attempt;
+    this.baseVersion = baseVersion;
     this.storeAddress = storeAddress;
     this.store = store;
     this.random = random;
-    request.put("attempt", attempt.getId()).put("base_version", attempt.getBaseVersion());
+    request.put("attempt", attempt.getId()).put("base_version", baseVersion);
   }
 
   /** Returns the version that queries read, and after which other commits can conflict. */
   public long getBaseVersion() {
-    return attempt.getBaseVersion();
+    return baseVersion;
   }
 
   /** Adds rows to a table without a primary key. */
@@ -71,7 +79,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
 
   /** Adds rows that a {@link StagingHandle} of one table has uploaded. */
   public void append(List<StagedRows> parts) {
-    addOperation(StagedRows.createOperation("append", attempt.getId(), parts));
+    addOperation(StagedRows.createOperation("append", attempt.getId(), parts), parts);
   }
 
   /** Inserts or replaces whole rows by primary key. The last row for a key wins. */
@@ -80,7 +88,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
   }
 
   public void upsert(List<StagedRows> parts) {
-    addOperation(StagedRows.createOperation("upsert", attempt.getId(), parts));
+    addOperation(StagedRows.createOperation("upsert", attempt.getId(), parts), parts);
   }
 
   /** Deletes the rows that match the SQL predicate {@code where}, then inserts {@code rows}. */
@@ -90,7 +98,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
 
   public void overwrite(String where, List<StagedRows> parts) {
     addOperation(
-        StagedRows.createOperation("overwrite", attempt.getId(), parts).put("where", where));
+        StagedRows.createOperation("overwrite", attempt.getId(), parts).put("where", where), parts);
   }
 
   public void delete(String table, String where) {
@@ -158,6 +166,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
   public Committed commit() {
     checkOpen();
     uploadPack();
+    request.put("content_digest", computeContentDigest());
     finished = true;
     try {
       JsonNode response =
@@ -179,6 +188,14 @@ public final class Transaction implements BeginResult, AutoCloseable {
     } finally {
       attempt.stopRenewal();
     }
+  }
+
+  /** Throws {@code IDEMPOTENCY_KEY_REUSED} unless {@code committedKey} has the same changes. */
+  void checkCommittedAs(String committedKey) {
+    // Without operations the request can only replay.
+    ObjectNode replay = Json.createObject().put("content_digest", computeContentDigest());
+    replay.putArray("operations");
+    transport.sendRequest(new Request("POST", "/v1/commits", committedKey, replay));
   }
 
   @Override
@@ -243,8 +260,19 @@ public final class Transaction implements BeginResult, AutoCloseable {
   }
 
   private void addOperation(ObjectNode operation) {
+    addOperation(operation, List.of());
+  }
+
+  private void addOperation(ObjectNode operation, List<StagedRows> parts) {
     checkOpen();
     operations.add(operation);
+    ArrayNode fields = content.addArray();
+    CONTENT_FIELDS.forEach(name -> fields.add(operation.get(name)));
+    parts.forEach(part -> fields.add(part.getContentDigest()));
+  }
+
+  private String computeContentDigest() {
+    return Hashing.sha256().hashUnencodedChars(content.toString()).toString();
   }
 
   private void checkOpen() {

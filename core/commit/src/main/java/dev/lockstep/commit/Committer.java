@@ -27,6 +27,7 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,6 +111,37 @@ public final class Committer {
    */
   public OpenResult openClientAttempt(String key) {
     return sendOpen(createOpenRequest(key), 0, ClientConnection.ALWAYS_OPEN);
+  }
+
+  /**
+   * Opens an attempt whose content is not known yet. This node renews it until the caller closes it
+   * or passes it to {@link #assignFingerprint}.
+   */
+  public OpenResult openInteractiveAttempt(String key) {
+    OpenResult result =
+        sendOpen(
+            createOpenRequest(key),
+            0,
+            ClientConnection.ALWAYS_OPEN,
+            /* waitsForOpenAttempt= */ true);
+    if (result instanceof OpenResult.Opened(Attempt attempt)) {
+      renewer.addAttempt(attempt);
+    }
+    return result;
+  }
+
+  /** Replaces an interactive {@code attempt} with one that can be submitted. */
+  public Attempt assignFingerprint(Attempt attempt, Fingerprint fingerprint) {
+    renewer.removeAttempt(attempt);
+    OpenResult result =
+        resumeAttempt(attempt.getKey(), attempt.getId(), fingerprint, ClientConnection.ALWAYS_OPEN);
+    attempt.markFinished();
+    if (result instanceof OpenResult.Opened(Attempt resumed)) {
+      return resumed;
+    }
+    throw new LockstepException(
+        ErrorCode.ATTEMPT_DISCARDED,
+        "another attempt has finished idempotency key '%s'; retry".formatted(attempt.getKey()));
   }
 
   /**
@@ -229,14 +261,32 @@ public final class Committer {
     };
   }
 
+  /** Returns the outcome of {@code key} with its fingerprint, if the key has finished. */
+  public Optional<KeyOutcome> findRecordedOutcome(String key) {
+    checkKey(key);
+    SequencerResponse response = sendLinearizably(SequencerRequest.newBuilder().setLookup(key));
+    return switch (response.getResultCase()) {
+      case FINISHED -> Optional.of(KeyOutcome.fromProto(response.getFinished()));
+      case PENDING, ABSENT -> Optional.empty();
+      default -> throw createError(response);
+    };
+  }
+
   private OpenResult sendOpen(
       OpenRequest.Builder open, long minEpoch, ClientConnection connection) {
+    // An attempt opened after its client has timed out would block that client's next retry for a
+    // whole lease, which would time out in turn. Only a node, which completes its attempt, waits.
+    return sendOpen(open, minEpoch, connection, open.hasFingerprint());
+  }
+
+  private OpenResult sendOpen(
+      OpenRequest.Builder open,
+      long minEpoch,
+      ClientConnection connection,
+      boolean waitsForOpenAttempt) {
     SequencerRequest request =
         SequencerRequest.newBuilder().setMinEpoch(minEpoch).setOpen(open).build();
     Deadline deadline = Deadline.createAfter(scheduler, OPEN_TIMEOUT);
-    // An attempt opened after its client has timed out would block that client's next retry for a
-    // whole lease, which would time out in turn. Only a node, which completes its attempt, waits.
-    boolean waitsForOpenAttempt = open.hasFingerprint();
     SequencerResponse response;
     do {
       response = client.sendRequest(request, deadline, connection::isOpen);
@@ -329,7 +379,7 @@ public final class Committer {
       SequencerResponse response, String key, @Nullable Fingerprint expectedFingerprint) {
     KeyOutcome recorded = KeyOutcome.fromProto(response.getFinished());
     if (expectedFingerprint != null && !expectedFingerprint.equals(recorded.fingerprint())) {
-      throw new KeyReusedException(key, recorded.outcome());
+      throw new KeyReusedException(key, recorded);
     }
     return recorded.outcome();
   }

@@ -3,7 +3,7 @@ package dev.lockstep.transaction;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 
-/** An earlier transaction has committed with the same idempotency key. */
+/** A transaction whose writes have no fingerprint has committed with the same idempotency key. */
 public final class AlreadyCommittedException extends LockstepException {
   private final long version;
 

@@ -2,6 +2,7 @@ package dev.lockstep.transaction;
 
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.UnrecordedConflictException;
 import dev.lockstep.commit.outcome.Fingerprint;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitExecution {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern RUN_KEY = Pattern.compile(".*#[0-9]+");
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(2), Duration.ofMillis(50));
 
   private final Dependencies dependencies;
@@ -104,14 +107,7 @@ final class CommitExecution {
 
   /** Returns empty after a refusal that was not recorded for the key. */
   private Optional<CommitResult> runAttempt() {
-    String clientAttemptId = request.clientAttemptId();
-    OpenResult opened =
-        clientAttemptId == null
-            ? dependencies.committer().openAttempt(request.key(), fingerprint, connection)
-            : dependencies
-                .committer()
-                .resumeAttempt(request.key(), clientAttemptId, fingerprint, connection);
-    return switch (opened) {
+    return switch (openAttempt()) {
       case OpenResult.Finished(Outcome outcome) -> Optional.of(toResult(outcome, true));
       case OpenResult.Opened(Attempt attempt) -> {
         try (attempt) {
@@ -121,6 +117,45 @@ final class CommitExecution {
         }
       }
     };
+  }
+
+  private OpenResult openAttempt() {
+    String clientAttemptId = request.clientAttemptId();
+    try {
+      return clientAttemptId == null
+          ? dependencies.committer().openAttempt(request.key(), fingerprint, connection)
+          : dependencies
+              .committer()
+              .resumeAttempt(request.key(), clientAttemptId, fingerprint, connection);
+    } catch (KeyReusedException e) {
+      if (matchesFormat1Fingerprint(e.getRecordedFingerprint())) {
+        return new OpenResult.Finished(e.getOutcome());
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Format 1 hashed the resolved version of a restore. It also hashed the base version and file
+   * names of a client's transaction, which no retry can reproduce, so only their key can match.
+   */
+  private boolean matchesFormat1Fingerprint(Fingerprint recorded) {
+    if (request.writesFingerprint() != null) {
+      return !RequestFingerprints.coversOnlyWrites(recorded)
+          && RUN_KEY.matcher(request.key()).matches();
+    }
+    if (request.operations().stream().noneMatch(Operation.Restore.class::isInstance)) {
+      return false;
+    }
+    List<Operation> resolved =
+        request.operations().stream()
+            .map(
+                operation ->
+                    operation instanceof Operation.Restore(var tables, _, var version)
+                        ? new Operation.Restore(tables, version.getAsLong())
+                        : operation)
+            .toList();
+    return RequestFingerprints.compute(request, resolved).equals(recorded);
   }
 
   private Optional<CommitResult> executeAndSubmit(Attempt attempt) {

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param key the idempotency key
  * @param clientAttemptId the attempt under which the client staged files, if it opened one
  * @param uploads the local files that {@code operations} read
+ * @param writesFingerprint replaces the fingerprint of the whole request, for a transaction whose
+ *     retry has another base version or other staged files
  */
 public record CommitRequest(
     String key,
@@ -22,7 +25,8 @@ public record CommitRequest(
     List<DeclaredRead> reads,
     DatasetRights rights,
     @Nullable String clientAttemptId,
-    List<LocalFile> uploads) {
+    List<LocalFile> uploads,
+    @Nullable Fingerprint writesFingerprint) {
   public CommitRequest {
     operations = List.copyOf(operations);
     reads = List.copyOf(reads);
@@ -38,11 +42,17 @@ public record CommitRequest(
       List<DeclaredRead> reads,
       DatasetRights rights,
       @Nullable String clientAttemptId) {
-    this(key, base, message, operations, reads, rights, clientAttemptId, List.of());
+    this(key, base, message, operations, reads, rights, clientAttemptId, List.of(), null);
   }
 
   public CommitRequest withUploads(List<LocalFile> files) {
-    return new CommitRequest(key, base, message, operations, reads, rights, clientAttemptId, files);
+    return new CommitRequest(
+        key, base, message, operations, reads, rights, clientAttemptId, files, writesFingerprint);
+  }
+
+  public CommitRequest withWritesFingerprint(Fingerprint fingerprint) {
+    return new CommitRequest(
+        key, base, message, operations, reads, rights, clientAttemptId, uploads, fingerprint);
   }
 
   /** Throws {@code UNAVAILABLE} if the local disk has damaged an upload. */

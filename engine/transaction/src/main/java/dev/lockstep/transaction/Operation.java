@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a commit. It sees the effect of the steps before it. */
@@ -40,10 +41,20 @@ public sealed interface Operation {
     }
   }
 
-  /** Gives tables the schema and rows that they had at {@code version}, even if since dropped. */
-  record Restore(List<TableName> tables, long version) implements Operation {
+  /**
+   * Gives tables the schema and rows that they had at {@code version}, even if since dropped.
+   *
+   * @param selector the fingerprint text of the version, which must not depend on its resolution
+   * @param version resolves the version; a replay does not call it
+   */
+  record Restore(List<TableName> tables, String selector, LongSupplier version)
+      implements Operation {
     public Restore {
       tables = List.copyOf(tables);
+    }
+
+    public Restore(List<TableName> tables, long version) {
+      this(tables, Long.toString(version), () -> version);
     }
   }
 

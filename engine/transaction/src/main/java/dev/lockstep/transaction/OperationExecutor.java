@@ -59,8 +59,8 @@ final class OperationExecutor {
         BoundTable table = workspace.resolveWritableTable(name);
         yield addFiles(table.toTarget(), importLoader.loadFiles(table, uris));
       }
-      case Operation.Restore(var names, long version) -> {
-        restorer.restoreTables(names, version);
+      case Operation.Restore(var names, _, var version) -> {
+        restorer.restoreTables(names, version.getAsLong());
         yield OptionalLong.empty();
       }
       case Operation.Sql sql -> executeSql(sql);

@@ -11,12 +11,43 @@ import org.jspecify.annotations.Nullable;
  * Digests the content of a request without reading any schema, so that a retry is recognized
  * whatever has happened to its tables. Outcomes outlive upgrades: this encoding must not change.
  */
-final class RequestFingerprints {
+public final class RequestFingerprints {
+  /** The top 16 bits of a fingerprint that covers only writes. */
+  private static final long WRITES_TAG = 0x7752;
+
+  private static final int TAG_SHIFT = 48;
+
   private final Hasher hasher = Hashing.sha256().newHasher();
 
-  private RequestFingerprints() {}
+  RequestFingerprints() {}
+
+  /** Returns a fingerprint that ignores the base version, the reads and the message. */
+  public static Fingerprint computeForWrites(List<Operation> operations) {
+    RequestFingerprints digest = new RequestFingerprints();
+    operations.forEach(digest::putOperation);
+    return digest.finishWrites();
+  }
+
+  /** Returns the fingerprint of writes that the client has hashed to {@code contentDigest}. */
+  public static Fingerprint computeForDigest(String contentDigest) {
+    return new RequestFingerprints().putFields("digest", contentDigest).finishWrites();
+  }
+
+  static boolean coversOnlyWrites(Fingerprint fingerprint) {
+    return fingerprint.value() >>> TAG_SHIFT == WRITES_TAG;
+  }
+
+  Fingerprint finishWrites() {
+    return new Fingerprint(
+        (WRITES_TAG << TAG_SHIFT) | (hasher.hash().asLong() >>> (Long.SIZE - TAG_SHIFT)));
+  }
 
   static Fingerprint compute(CommitRequest request) {
+    Fingerprint writes = request.writesFingerprint();
+    return writes != null ? writes : compute(request, request.operations());
+  }
+
+  static Fingerprint compute(CommitRequest request, List<Operation> operations) {
     RequestFingerprints digest = new RequestFingerprints();
     digest.putFields(
         switch (request.base()) {
@@ -26,19 +57,19 @@ final class RequestFingerprints {
         request.message(),
         request.reads().size());
     request.reads().forEach(read -> digest.putFields(read.table(), read.where()));
-    request.operations().forEach(digest::putOperation);
+    operations.forEach(digest::putOperation);
     return Fingerprint.of(digest.hasher.hash());
   }
 
-  private void putOperation(Operation operation) {
+  void putOperation(Operation operation) {
     switch (operation) {
       case Operation.Append append -> putFields("append", append.table());
       case Operation.Upsert upsert -> putFields("upsert", upsert.table());
       case Operation.Overwrite(var table, String where, _) -> putFields("overwrite", table, where);
       case Operation.Delete(var table, String where) -> putFields("delete", table, where);
       case Operation.Import(var table, var uris) -> putFields("import", table).putList(uris);
-      case Operation.Restore(var tables, long version) ->
-          putFields("restore", version).putList(tables);
+      case Operation.Restore(var tables, String selector, _) ->
+          putFields("restore", selector).putList(tables);
       case Operation.Sql(String sql, var parameters, var options) ->
           putFields("sql", sql, options.defaultDataset())
               .putList(parameters.stream().map(SqlLiterals::render).toList());

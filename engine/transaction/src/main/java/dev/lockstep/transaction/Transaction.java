@@ -3,10 +3,13 @@ package dev.lockstep.transaction;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictRecording;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.root.Snapshot;
@@ -24,11 +27,16 @@ import org.jspecify.annotations.Nullable;
  * only if nothing that it read has changed. Not thread-safe.
  */
 public final class Transaction implements AutoCloseable {
+  /** The fingerprint of generated keys, and of all interactive transactions in format 1. */
+  private static final Fingerprint NO_FINGERPRINT = new Fingerprint(0);
+
   private final Dependencies dependencies;
   private final long baseVersion;
   private final boolean canCommit;
   private String key;
   private boolean hasCallerKey;
+  private final RequestFingerprints writes = new RequestFingerprints();
+  private @Nullable KeyOutcome earlierCommit;
   private final Workspace workspace;
   private final OperationExecutor executor;
   private @Nullable Attempt attempt;
@@ -59,16 +67,44 @@ public final class Transaction implements AutoCloseable {
   /**
    * Replaces the generated idempotency key. Call it before the first operation.
    *
-   * <p>The content of an interactive transaction is unknown when it starts, so it cannot be
-   * compared with an earlier one and replayed. It fails instead. A conflict leaves the key unused.
+   * <p>If the key has committed, the transaction is a replay: its operations are not executed, and
+   * {@link #commit} succeeds only if they equal the committed ones. A conflict leaves the key
+   * unused.
    *
-   * @throws AlreadyCommittedException if a transaction has committed with {@code callerKey}
+   * @return the version that the key has committed, if any
+   * @throws AlreadyCommittedException if that commit has no fingerprint
    */
-  public void claimKey(String callerKey) {
+  public OptionalLong claimKey(String callerKey) {
     checkState(!ended && attempt == null, "transaction %s has ended or staged files", key);
     key = callerKey;
     hasCallerKey = true;
-    getAttempt();
+    if (dependencies.committer().openInteractiveAttempt(key)
+        instanceof OpenResult.Opened(Attempt opened)) {
+      attempt = opened;
+      return OptionalLong.empty();
+    }
+    KeyOutcome recorded =
+        dependencies
+            .committer()
+            .findRecordedOutcome(key)
+            .orElseThrow(
+                () ->
+                    new LockstepException(
+                        ErrorCode.UNAVAILABLE,
+                        "the outcome of idempotency key '%s' has just expired".formatted(key)));
+    if (!(recorded.outcome() instanceof Outcome.Committed(long version))) {
+      throw new KeyReusedException(key, recorded);
+    }
+    if (recorded.fingerprint().equals(NO_FINGERPRINT)) {
+      throw new AlreadyCommittedException(key, version);
+    }
+    earlierCommit = recorded;
+    return OptionalLong.of(version);
+  }
+
+  /** Returns whether operations are only compared with those of the key's earlier commit. */
+  public boolean isReplay() {
+    return earlierCommit != null;
   }
 
   /** Returns the idempotency key, which resolves an {@code OUTCOME_UNKNOWN} commit. */
@@ -88,7 +124,14 @@ public final class Transaction implements AutoCloseable {
    */
   public OptionalLong apply(Operation operation) {
     checkState(!ended, "transaction %s has ended", key);
-    return workspace.runAtomically(() -> executor.execute(operation));
+    OptionalLong rowCount =
+        isReplay()
+            ? OptionalLong.empty()
+            : workspace.runAtomically(() -> executor.execute(operation));
+    if (hasCallerKey) {
+      writes.putOperation(operation);
+    }
+    return rowCount;
   }
 
   /** Returns a context for queries that see the operations so far. Get it anew after each one. */
@@ -105,17 +148,30 @@ public final class Transaction implements AutoCloseable {
   /**
    * Commits and ends the transaction.
    *
-   * @return the new version, or the base version if the transaction changed nothing
+   * @return the new version, or the base version if a transaction without a claimed key changed
+   *     nothing
+   * @throws KeyReusedException if the key has committed other operations
    * @throws LockstepException with {@code CONFLICT} if a later commit changed what it read
    */
   public long commit(String message) {
     checkState(!ended && canCommit, "transaction %s has ended or is a preview", key);
     try {
-      if (!workspace.hasChanges()) {
+      if (earlierCommit != null) {
+        if (earlierCommit.fingerprint().equals(writes.finishWrites())
+            && earlierCommit.outcome() instanceof Outcome.Committed(long version)) {
+          return version;
+        }
+        throw new KeyReusedException(key, earlierCommit);
+      }
+      // A claimed key needs an outcome even without changes, or its retry could change rows.
+      if (!hasCallerKey && !workspace.hasChanges()) {
         return baseVersion;
       }
       RequestValidator.checkMessage(message);
       dependencies.resolver().pinHistory(baseVersion);
+      if (hasCallerKey) {
+        attempt = dependencies.committer().assignFingerprint(getAttempt(), writes.finishWrites());
+      }
       ConflictRecording recording = hasCallerKey ? ConflictRecording.NONE : ConflictRecording.ALL;
       return switch (dependencies.submit(getAttempt(), workspace, message, recording)) {
         case Outcome.Committed(long version) -> version;
@@ -139,7 +195,7 @@ public final class Transaction implements AutoCloseable {
   private Attempt getAttempt() {
     if (attempt == null) {
       attempt =
-          switch (dependencies.committer().openAttempt(key, new Fingerprint(0))) {
+          switch (dependencies.committer().openAttempt(key, NO_FINGERPRINT)) {
             case OpenResult.Opened(Attempt opened) -> opened;
             case OpenResult.Finished(Outcome.Committed(long version)) ->
                 throw new AlreadyCommittedException(key, version);

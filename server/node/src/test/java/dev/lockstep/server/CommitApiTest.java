@@ -150,6 +150,42 @@ class CommitApiTest extends SingleNodeTest {
   }
 
   @Test
+  void replaysARestoreAfterItsTagIsDeleted() {
+    client.send("PUT", "/v1/tags/restored", "").expectOk();
+    client.append(events, "[{\"id\": 1}]").expectVersion();
+    String body =
+        """
+        {"operations": [{"op": "restore", "table": "%s", "tag": "restored"}]}
+        """
+            .formatted(events);
+    long version = client.commit("restore tag", body).expectVersion();
+    assertThat(client.send("DELETE", "/v1/tags/restored", "").getStatus()).isEqualTo(204);
+
+    assertThat(client.commit("restore tag", body).expectVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void replaysKeysWithFormat1Fingerprints() {
+    long tagged = client.send("PUT", "/v1/tags/format1", "").expectVersion();
+    String body =
+        """
+        {%s "operations": [{"op": "restore", "table": "%s", %s}]}
+        """;
+    String byVersion = body.formatted("", events, "\"version\": " + tagged);
+    String byTag = body.formatted("", events, "\"tag\": \"format1\"");
+    String rerun = body.formatted("\"compare\": \"operations\",", events, "\"version\": " + tagged);
+    client.append(events, "[{\"id\": 1}]").expectVersion();
+    long version = client.commit("format1#0", byVersion).expectVersion();
+    client.commit("format1", byVersion).expectVersion();
+
+    assertThat(client.commit("format1#0", byTag).expectVersion()).isEqualTo(version);
+    assertThat(client.commit("format1#0", rerun).expectVersion()).isEqualTo(version);
+    client
+        .commit("format1", rerun)
+        .expectError(ErrorCode.IDEMPOTENCY_KEY_REUSED, "different request");
+  }
+
+  @Test
   void listsDiffsAndRestoresHistory() {
     long first = client.append(events, "[{\"id\": 1}]").expectVersion();
     long dropped = client.commitSql("DROP TABLE " + events).expectVersion();

@@ -3,6 +3,7 @@ package dev.lockstep.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 class TransactionTest extends EndpointTestBase {
   private static final String READ_BOTH =
@@ -199,7 +201,7 @@ class TransactionTest extends EndpointTestBase {
     execute("INSERT INTO events VALUES (1)");
 
     assertThat(getCommittedVersion()).isEqualTo(version);
-    assertSqlState("55000", () -> execute("INSERT INTO events VALUES (2)"));
+    assertSqlState("22023", () -> execute("INSERT INTO events VALUES (2)"));
     assertThat(query("SELECT * FROM events")).containsExactly("1");
   }
 
@@ -212,12 +214,51 @@ class TransactionTest extends EndpointTestBase {
 
     // The conflict has left the key unused.
     execute(transaction + "; COMMIT");
-    assertSqlState("55000", () -> execute(other, transaction + "; COMMIT"));
+    execute(other, transaction + "; COMMIT");
 
-    execute(other, "ROLLBACK");
     assertThat(query(other, "SHOW lockstep.committed_version"))
         .containsExactly(Long.toString(getCommittedVersion()));
     assertThat(query(READ_BOTH)).containsExactly("2|2");
+  }
+
+  @Test
+  void refusesATransactionWhoseKeyCommittedOtherWrites() throws SQLException {
+    String begin = "BEGIN; SET LOCAL lockstep.idempotency_key = 'grown'; ";
+    execute(begin + WRITE_BOTH + "; COMMIT");
+
+    assertSqlState(
+        "22023",
+        () -> execute(other, begin + WRITE_BOTH + "; INSERT INTO events VALUES (2); COMMIT"));
+    assertSqlState("22023", () -> execute(other, begin + "INSERT INTO events VALUES (1); COMMIT"));
+
+    assertThat(query(READ_BOTH)).containsExactly("1|1");
+  }
+
+  @Test
+  void recordsTheKeyOfATransactionThatChangedNoRow() throws SQLException {
+    String transaction =
+        "BEGIN; SET LOCAL lockstep.idempotency_key = 'empty'; UPDATE totals SET n = n + 1 WHERE id = 3; COMMIT";
+    execute(transaction);
+    long version = getCommittedVersion();
+    execute(other, "INSERT INTO totals VALUES (3, 0)");
+
+    execute(transaction);
+
+    assertThat(getCommittedVersion()).isEqualTo(version);
+    assertThat(query("SELECT n FROM totals WHERE id = 3")).containsExactly("0");
+  }
+
+  @Test
+  void replaysCopyOnlyForTheSameRows() throws Exception {
+    execute(other, "SET lockstep.idempotency_key = 'copy'");
+    CopyManager copies = other.unwrap(PGConnection.class).getCopyAPI();
+    String sql = "COPY totals FROM STDIN (FORMAT csv)";
+
+    assertThat(copies.copyIn(sql, new StringReader("2,5\n"))).isEqualTo(1);
+    assertThat(copies.copyIn(sql, new StringReader("2,5\n"))).isZero();
+    assertSqlState("22023", () -> copies.copyIn(sql, new StringReader("2,5\n3,6\n")));
+
+    assertThat(query("SELECT * FROM totals ORDER BY id")).containsExactly("1|0", "2|5");
   }
 
   private void waitUntilOtherSessionEnds() {

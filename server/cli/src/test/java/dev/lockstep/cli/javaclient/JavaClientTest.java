@@ -231,6 +231,25 @@ class JavaClientTest extends JavaClientTestBase {
   }
 
   @Test
+  void refusesAKeyThatCommittedOtherRows() {
+    String table = createTable(PLAIN);
+    String otherTable = createTable(PLAIN);
+    Consumer<Transaction> batch = transaction -> transaction.append(table, createRow(1, 1));
+    Consumer<Transaction> otherRows = transaction -> transaction.append(table, createRow(2, 2));
+    Consumer<Transaction> otherJob = transaction -> transaction.append(otherTable, createRow(1, 1));
+    long version = client.runTransaction("offset 1", batch).version();
+
+    for (Consumer<Transaction> body : List.of(batch.andThen(otherRows), otherRows, otherJob)) {
+      assertThatThrownBy(() -> client.runTransaction("offset 1", body))
+          .satisfies(hasCode(ErrorCode.IDEMPOTENCY_KEY_REUSED));
+    }
+
+    assertThat(client.runTransaction("offset 1", batch)).isEqualTo(new Committed(version, true));
+    assertThat(readRows(table)).containsExactly(List.of(1L, 1L));
+    assertThat(readRows(otherTable)).isEmpty();
+  }
+
+  @Test
   void failedTransactionLeavesItsKeyUnused() {
     String table = createTable(KEYED);
     Consumer<Transaction> badValue =

@@ -10,6 +10,7 @@ import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.DeclaredRead;
 import dev.lockstep.transaction.Operation;
+import dev.lockstep.transaction.RequestFingerprints;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,8 @@ final class CommitFields {
   private BaseVersion base = BaseVersion.OMITTED;
   private String message = "";
   private @Nullable String attempt;
+  private @Nullable String contentDigest;
+  private boolean comparesOnlyOperations;
   private List<OperationFields> operations = List.of();
   private List<DeclaredRead> reads = List.of();
 
@@ -37,8 +40,15 @@ final class CommitFields {
     List<Operation> boundOperations =
         operations.stream().map(fields -> fields.toOperation(parts, snapshots)).toList();
     parts.checkAllOpened();
-    return new CommitRequest(
-        key, base, message, boundOperations, reads, principal.getDatasetRights(), attempt);
+    CommitRequest request =
+        new CommitRequest(
+            key, base, message, boundOperations, reads, principal.getDatasetRights(), attempt);
+    if (contentDigest != null) {
+      return request.withWritesFingerprint(RequestFingerprints.computeForDigest(contentDigest));
+    }
+    return comparesOnlyOperations
+        ? request.withWritesFingerprint(RequestFingerprints.computeForWrites(boundOperations))
+        : request;
   }
 
   private void readField(String name, JsonReader reader) throws IOException {
@@ -46,6 +56,13 @@ final class CommitFields {
       case "base_version" -> base = readBaseVersion(reader);
       case "message" -> message = reader.readString();
       case "attempt" -> attempt = reader.readString();
+      case "content_digest" -> contentDigest = reader.readString();
+      case "compare" -> {
+        if (!reader.readString().equals("operations")) {
+          throw reader.createError("must be \"operations\" or omitted");
+        }
+        comparesOnlyOperations = true;
+      }
       case "operations" ->
           operations = reader.readList(Limits.MAX_OPERATIONS, OperationFields::readOperation);
       case "reads" ->

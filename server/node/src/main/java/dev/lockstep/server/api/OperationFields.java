@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,7 @@ final class OperationFields {
           new Operation.Overwrite(getTable(), requireField(where, "where"), getRows(parts));
       case "delete" -> new Operation.Delete(getTable(), requireField(where, "where"));
       case "import" -> new Operation.Import(getTable(), requireField(uris, "uris"));
-      case "restore" -> new Operation.Restore(List.of(getTable()), getRestoredVersion(snapshots));
+      case "restore" -> createRestore(snapshots);
       case "sql" -> Operation.Sql.of(requireField(sql, "sql"), parameters);
       default -> throw new IllegalStateException("unchecked op=" + op);
     };
@@ -161,14 +162,24 @@ final class OperationFields {
             .toList());
   }
 
-  private long getRestoredVersion(SnapshotSource snapshots) {
+  private Operation createRestore(SnapshotSource snapshots) {
     if (!selector.isPresent()) {
       throw createError("needs \"version\", \"tag\", \"pin\" or \"timestamp\"");
     }
-    // A number is passed on unchecked, so that a retry replays even after the version has expired.
-    return selector.getSelector() instanceof VersionSelector.Exact(long version)
-        ? version
-        : snapshots.resolveVersion(selector.getSelector());
+    // Resolved on execution, so that a retry replays after the version, tag or pin is gone.
+    VersionSelector source = selector.getSelector();
+    List<TableName> tables = List.of(getTable());
+    LongSupplier resolver = () -> snapshots.resolveVersion(source);
+    return switch (source) {
+      case VersionSelector.Exact(long version) -> new Operation.Restore(tables, version);
+      case VersionSelector.Tagged(String tag) ->
+          new Operation.Restore(tables, "tag " + tag, resolver);
+      case VersionSelector.Pinned(String pin) ->
+          new Operation.Restore(tables, "pin " + pin, resolver);
+      case VersionSelector.AsOf(var timestamp) ->
+          new Operation.Restore(tables, "timestamp " + timestamp, resolver);
+      default -> throw new IllegalStateException("unchecked selector=" + source);
+    };
   }
 
   private <T> T requireField(@Nullable T value, String name) {

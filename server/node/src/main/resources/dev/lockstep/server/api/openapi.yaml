@@ -533,6 +533,8 @@ components:
         base_version: {oneOf: [{type: integer}, {const: latest}]}
         message: {type: string}
         attempt: {type: string, description: The attempt under which `files` were uploaded.}
+        compare: {const: operations, description: A retry must repeat only `operations`.}
+        content_digest: {type: string, description: A hash of the writes. A retry must repeat only this field.}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
         reads:
           type: array

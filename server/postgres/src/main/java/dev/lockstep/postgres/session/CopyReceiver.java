@@ -133,7 +133,9 @@ final class CopyReceiver {
     long previousRowCount = options.isUpsert() ? 0 : countRows(name, context);
     block.applyOperation(new Operation.Upsert(name, RowInput.of(rows)));
     long duplicateCount =
-        options.isUpsert() ? 0 : previousRowCount + rows.getRowCount() - countRows(name, context);
+        options.isUpsert() || block.openTransaction().isReplay()
+            ? 0
+            : previousRowCount + rows.getRowCount() - countRows(name, context);
     if (duplicateCount > 0) {
       throw SqlState.UNIQUE_VIOLATION.createError(
           "table %s: %d rows have a duplicate key; to replace existing rows, add the COPY option UPSERT",

@@ -128,7 +128,11 @@ final class TransactionBlock {
       hasWritten = true;
       cleanups.push(services.resolver().openHistory(current.getBaseVersion())::close);
       try {
-        settings.findValue(Setting.IDEMPOTENCY_KEY).ifPresent(current::claimKey);
+        settings
+            .findValue(Setting.IDEMPOTENCY_KEY)
+            .map(current::claimKey)
+            .orElse(OptionalLong.empty())
+            .ifPresent(version -> settings.recordVersion(Setting.COMMITTED_VERSION, version));
       } catch (AlreadyCommittedException e) {
         settings.recordVersion(Setting.COMMITTED_VERSION, e.getVersion());
         throw e;

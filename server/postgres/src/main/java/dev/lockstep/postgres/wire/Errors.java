@@ -3,6 +3,7 @@ package dev.lockstep.postgres.wire;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.sql.postgres.DialectException;
+import dev.lockstep.transaction.AlreadyCommittedException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -111,7 +112,11 @@ public final class Errors {
       case TABLE_NOT_FOUND -> refineState(error, SqlState.UNDEFINED_TABLE);
       case CONFLICT, ATTEMPT_DISCARDED -> SqlState.SERIALIZATION_FAILURE;
       case VERSION_EXPIRED -> SqlState.SNAPSHOT_TOO_OLD;
-      case IDEMPOTENCY_KEY_REUSED -> SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+      // Retry loops treat 55000 as success, so a mismatch must have another state.
+      case IDEMPOTENCY_KEY_REUSED ->
+          error instanceof AlreadyCommittedException
+              ? SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+              : SqlState.INVALID_PARAMETER_VALUE;
       case OVERLOADED -> SqlState.INSUFFICIENT_RESOURCES;
       case UNAVAILABLE -> SqlState.SYSTEM_ERROR;
       case OUTCOME_UNKNOWN -> SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
