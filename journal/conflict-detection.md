@@ -136,8 +136,29 @@ observed at or before the base.
 A dropped table leaves no trace in later versions, so the sequencer cannot name the version that
 conflicts. The writer finds it by bisecting the versions since its base.
 
+## Definitions
+
+A commit also depends on the names, views and schemas that it looked up. The options were compared by
+reasoning; none was timed.
+
+| Option | Consequence |
+|---|---|
+| One DDL counter for the warehouse or dataset | Any DDL refuses unrelated SQL, and the root needs a new field. |
+| Scan the commits since the base | The cost grows with the commit rate, although nearly all commits change only rows. |
+| Compare a digest of each definition's value (chosen) | The cost grows with the definitions read. A change that is undone is no conflict, which is still serializable. |
+
+The snapshot reports each lookup to the workspace, so the binder, `information_schema` and `pg_catalog` need
+no tracking code of their own. Resolving a name and reading an exact schema are separate definitions. A write
+only resolves its target, so ingest survives ADD COLUMN.
+
+The Java client sends the text of its queries with the commit, and the node binds them again. The alternative,
+a read token in each query response, would save that binding, but must pass through forwarded pages, Arrow streams
+and errors. Binding again gives `now()` another value, so a volatile query covers its whole tables.
+
 ## Wrong guesses
 
+- I assumed that an added column never invalidates a read. `CREATE OR REPLACE TABLE t AS SELECT * FROM t`
+  then dropped a column that a concurrent commit had added.
 - The log of a table follows its content version, and I assumed that a rename could be detected by
   comparing ids. Renaming a table and renaming it back defeats that. A rename now advances the content
   version.

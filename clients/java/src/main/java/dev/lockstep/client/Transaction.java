@@ -15,8 +15,11 @@ import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.apache.arrow.memory.BufferAllocator;
@@ -44,6 +47,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private final Map<TableName, StagingHandle> handles = new HashMap<>();
   private final ObjectNode request = Json.createObject();
   private final ArrayNode operations = request.putArray("operations");
+  private final Set<JsonNode> queryReads = new HashSet<>();
 
   /** Holds the small files of all tables that are not uploaded yet, so that they share one PUT. */
   private @Nullable Stager stager;
@@ -140,14 +144,16 @@ public final class Transaction implements BeginResult, AutoCloseable {
   }
 
   /**
-   * Reads the base version with this transaction's changes so far. Ignores the query's selector.
+   * Reads the base version with this transaction's changes so far. Ignores the query's selector. A
+   * concurrent change to the rows or definitions that it reads is a conflict.
    */
   public QueryResult query(Query query) {
-    return QueryResult.fromJson(transport.sendRequest(createQueryRequest(query)));
+    return runQuery(
+        query, queryRequest -> QueryResult.fromJson(transport.sendRequest(queryRequest)));
   }
 
   public ArrowResult queryArrow(Query query, BufferAllocator allocator) {
-    return ArrowResult.open(transport, createQueryRequest(query), allocator);
+    return runQuery(query, queryRequest -> ArrowResult.open(transport, queryRequest, allocator));
   }
 
   public StagingHandle createStagingHandle(String table) {
@@ -239,6 +245,27 @@ public final class Transaction implements BeginResult, AutoCloseable {
       // The operations refer to files that may not exist, so they must never be committed.
       close();
       throw e;
+    }
+  }
+
+  /** A query that fails is a read too: its error can show that a table is absent. */
+  private <T> T runQuery(Query query, Function<Request, T> sender) {
+    Request queryRequest = createQueryRequest(query);
+    boolean failed = true;
+    try {
+      T result = sender.apply(queryRequest);
+      failed = false;
+      return result;
+    } finally {
+      for (JsonNode statement : query.copyStatements().required("statements")) {
+        ObjectNode read =
+            ((ObjectNode) statement)
+                .put("operation_count", operations.size())
+                .put("failed", failed);
+        if (queryReads.add(read)) {
+          request.withArrayProperty("reads").add(read);
+        }
+      }
     }
   }
 

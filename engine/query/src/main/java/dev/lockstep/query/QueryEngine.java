@@ -46,6 +46,13 @@ public interface QueryEngine extends AutoCloseable {
   /** Validates an untrusted statement and returns its types without reading any data file. */
   StatementDescription describe(QueryContext context, String sql);
 
+  /**
+   * Binds an untrusted statement without reading any data file. Returns scans that cover the rows
+   * that it reads on this snapshot, at whatever time it runs.
+   */
+  List<TableScan> listScans(
+      QueryContext context, String sql, List<? extends @Nullable Object> parameters);
+
   /** Returns the columns of a table or a view. Only a view's first description calls DuckDB. */
   List<ResultColumn> describeRelation(QueryContext context, TableName name);
 

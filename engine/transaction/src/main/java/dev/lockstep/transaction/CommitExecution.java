@@ -1,5 +1,7 @@
 package dev.lockstep.transaction;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.KeyReusedException;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -213,7 +216,7 @@ final class CommitExecution {
           : ConflictRecording.ROW_CONFLICTS;
     }
     // A client's files belong to its attempt and to one schema, so a schema conflict is final.
-    return isClientAttempt && workspace.getReads().listTableIds().isEmpty()
+    return isClientAttempt && workspace.getReads().isEmpty()
         ? ConflictRecording.ALL
         : ConflictRecording.NONE;
   }
@@ -229,13 +232,11 @@ final class CommitExecution {
             cachedTables);
     OperationExecutor executor =
         new OperationExecutor(dependencies, workspace, request.clientAttemptId());
-    for (int i = 0; i < request.reads().size(); i++) {
-      try {
-        executor.declareRead(request.reads().get(i));
-      } catch (LockstepException e) {
-        throw addPosition("reads[" + i + "]", e);
-      }
-    }
+    ListMultimap<Long, Integer> readIndexes =
+        Multimaps.index(
+            IntStream.range(0, request.reads().size()).iterator(),
+            index -> request.reads().get(index).operationCount());
+    declareReads(executor, readIndexes.get(0L));
     rowCounts.clear();
     for (Operation operation : request.operations()) {
       try {
@@ -245,8 +246,19 @@ final class CommitExecution {
             ? e
             : addPosition("operations[" + rowCounts.size() + "]", e);
       }
+      declareReads(executor, readIndexes.get((long) rowCounts.size()));
     }
     return workspace;
+  }
+
+  private void declareReads(OperationExecutor executor, List<Integer> indexes) {
+    for (int index : indexes) {
+      try {
+        executor.declareRead(request.reads().get(index));
+      } catch (LockstepException e) {
+        throw addPosition("reads[" + index + "]", e);
+      }
+    }
   }
 
   /**
@@ -254,11 +266,12 @@ final class CommitExecution {
    */
   private Map<TableName, BoundTable> findCachedTables() {
     Map<TableName, BoundTable> tables = new HashMap<>();
-    if (!request.operations().stream()
-        .allMatch(
-            operation ->
-                operation instanceof Operation.OnTable
-                    && !(operation instanceof Operation.Import))) {
+    if (request.reads().stream().anyMatch(DeclaredRead.Query.class::isInstance)
+        || !request.operations().stream()
+            .allMatch(
+                operation ->
+                    operation instanceof Operation.OnTable
+                        && !(operation instanceof Operation.Import))) {
       return tables;
     }
     for (TableName name : listTableNames()) {
@@ -287,7 +300,9 @@ final class CommitExecution {
             request.operations().stream()
                 .filter(Operation.OnTable.class::isInstance)
                 .map(operation -> ((Operation.OnTable) operation).table()),
-            request.reads().stream().map(DeclaredRead::table))
+            request.reads().stream()
+                .filter(DeclaredRead.Rows.class::isInstance)
+                .map(read -> ((DeclaredRead.Rows) read).table()))
         .distinct()
         .toList();
   }

@@ -4,6 +4,8 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.root.Definition;
+import dev.lockstep.query.QueryContext;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.ddl.DdlExecutor;
@@ -15,6 +17,7 @@ import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.sql.Statement;
 import dev.lockstep.transaction.sql.StatementParser;
 import dev.lockstep.transaction.workspace.BoundTable;
+import dev.lockstep.transaction.workspace.ReadTracker;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;
@@ -68,6 +71,33 @@ final class OperationExecutor {
   }
 
   void declareRead(DeclaredRead read) {
+    switch (read) {
+      case DeclaredRead.Rows rows -> declareRows(rows);
+      case DeclaredRead.Query query -> declareQuery(query);
+    }
+  }
+
+  private void declareQuery(DeclaredRead.Query query) {
+    ReadTracker reads = workspace.getReads();
+    // A binding that fails returns no scans, but its error can depend on any schema so far.
+    QueryContext context =
+        workspace.getQueryContext(
+            definition -> {
+              reads.recordDefinition(definition);
+              if (definition instanceof Definition.RelationName(var name)) {
+                reads.recordSchema(name);
+              }
+            });
+    try {
+      reads.recordScans(workspace.getEngine().listScans(context, query.sql(), query.parameters()));
+    } catch (LockstepException e) {
+      if (!query.failed() || e.getCode().isRetryable()) {
+        throw e;
+      }
+    }
+  }
+
+  private void declareRows(DeclaredRead.Rows read) {
     workspace.getRights().checkReadable(read.table().dataset());
     BoundTable table = workspace.resolveTable(read.table());
     SqlFragment where = SqlFragment.parse(read.where() == null ? "TRUE" : read.where());

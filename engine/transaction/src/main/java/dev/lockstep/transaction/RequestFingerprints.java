@@ -56,9 +56,18 @@ public final class RequestFingerprints {
         },
         request.message(),
         request.reads().size());
-    request.reads().forEach(read -> digest.putFields(read.table(), read.where()));
+    request.reads().forEach(digest::putRead);
     operations.forEach(digest::putOperation);
     return Fingerprint.of(digest.hasher.hash());
+  }
+
+  private void putRead(DeclaredRead read) {
+    switch (read) {
+      case DeclaredRead.Rows rows -> putFields(rows.table(), rows.where());
+      case DeclaredRead.Query query ->
+          putFields("query", query.sql(), query.operationCount(), query.failed())
+              .putList(SqlLiterals.renderAll(query.parameters()));
+    }
   }
 
   void putOperation(Operation operation) {

@@ -17,6 +17,15 @@ final class RequestValidator {
     checkLimit("operations", request.operations().size(), MAX_OPERATION_COUNT);
     checkLimit("reads", request.reads().size(), MAX_OPERATION_COUNT);
     checkMessage(request.message());
+    for (int i = 0; i < request.reads().size(); i++) {
+      long operationCount = request.reads().get(i).operationCount();
+      if (operationCount > request.operations().size()) {
+        throw new LockstepException(
+            ErrorCode.INVALID_REQUEST,
+            "reads[%d] has operation_count=%d, but the commit has %d operations"
+                .formatted(i, operationCount, request.operations().size()));
+      }
+    }
     if (request.base() instanceof BaseVersion.Numbered) {
       return;
     }

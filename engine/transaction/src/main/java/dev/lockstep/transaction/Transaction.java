@@ -142,7 +142,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Makes the commit depend on what a query read: pass {@code QueryResult.getScans()}. */
   public void recordScans(List<TableScan> scans) {
-    workspace.getReads().recordScans(scans);
+    workspace.getReads().recordQuery(scans);
   }
 
   /**

@@ -123,7 +123,7 @@ class CommitTest extends WarehouseTestBase {
   @Test
   void requiresUsableBaseVersion() {
     Operation upsert = createUpsert(VEHICLES, "{'id':1}");
-    List<DeclaredRead> reads = List.of(new DeclaredRead(TableName.parse(EVENTS), null));
+    List<DeclaredRead> reads = List.of(new DeclaredRead.Rows(TableName.parse(EVENTS), null));
 
     warehouse.assertRefused(
         ErrorCode.BASE_VERSION_REQUIRED, () -> warehouse.commit(BaseVersion.OMITTED, upsert));

@@ -211,7 +211,8 @@ class ConflictTest extends WarehouseTestBase {
 
   @Test
   void refusesWriteSkewOnlyWithDeclaredReads() {
-    List<DeclaredRead> reads = List.of(new DeclaredRead(TableName.parse(VEHICLES), "trips < 50"));
+    List<DeclaredRead> reads =
+        List.of(new DeclaredRead.Rows(TableName.parse(VEHICLES), "trips < 50"));
     warehouse.commit(initialBase, reads, createUpsert(VEHICLES, "{'id':1,'trips':99}"));
     Operation second = createUpsert(VEHICLES, "{'id':3,'trips':99}");
 
@@ -223,7 +224,7 @@ class ConflictTest extends WarehouseTestBase {
   @Test
   void refusesCommitWhoseDeclaredReadWasDropped() {
     warehouse.execute("DROP TABLE fleet.events");
-    List<DeclaredRead> reads = List.of(new DeclaredRead(TableName.parse(EVENTS), "id = 77"));
+    List<DeclaredRead> reads = List.of(new DeclaredRead.Rows(TableName.parse(EVENTS), "id = 77"));
 
     warehouse
         .assertRefused(

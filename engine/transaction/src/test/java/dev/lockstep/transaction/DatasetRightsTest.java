@@ -62,7 +62,7 @@ class DatasetRightsTest extends WarehouseTestBase {
   @Test
   void deniesOperationsAndDeclaredReadsOnCachedTables() {
     warehouse.commit(BaseVersion.LATEST, createAppend(EVENTS, ""));
-    List<DeclaredRead> reads = List.of(new DeclaredRead(TableName.parse(EVENTS), null));
+    List<DeclaredRead> reads = List.of(new DeclaredRead.Rows(TableName.parse(EVENTS), null));
     Operation restore = new Operation.Restore(List.of(TableName.parse(EVENTS)), initialVersion);
 
     warehouse.assertRefused(

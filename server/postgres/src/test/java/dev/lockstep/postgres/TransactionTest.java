@@ -85,6 +85,28 @@ class TransactionTest extends EndpointTestBase {
   }
 
   @Test
+  void refusesACommitWhoseCatalogQueryHasChanged() throws SQLException {
+    execute("BEGIN");
+    assertThat(query("SELECT tablename FROM pg_tables WHERE tablename LIKE 'lock_%'")).isEmpty();
+    execute("CREATE TABLE lock_a (id BIGINT)");
+    execute(other, "CREATE TABLE lock_b (id BIGINT)");
+
+    assertSqlState("40001", () -> execute("COMMIT"));
+
+    assertThat(query("SELECT tablename FROM pg_tables WHERE tablename LIKE 'lock_%'"))
+        .containsExactly("lock_b");
+  }
+
+  @Test
+  void commitsWritesDespiteUnrelatedDdlAndAddedColumns() throws SQLException {
+    execute("BEGIN; " + WRITE_BOTH);
+    execute(other, "CREATE TABLE late (id BIGINT); ALTER TABLE events ADD COLUMN fuel INTEGER");
+    execute("COMMIT");
+
+    assertThat(query(READ_BOTH)).containsExactly("1|1");
+  }
+
+  @Test
   void ignoresStatementsAfterAnErrorAndCommitsNothing() throws SQLException {
     execute("BEGIN; " + WRITE_BOTH);
     assertSqlState("42P01", () -> execute("SELECT * FROM missing"));

@@ -45,9 +45,14 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
             change -> change instanceof Change.WriteRows || change instanceof Change.Compact)) {
       return Optional.empty();
     }
-    return Optional.of(
+    Stream<String> tableDatasets =
         Stream.concat(listTargets().stream(), readSet.reads().stream().map(TableRead::target))
-            .map(target -> Identifiers.normalize(target.name().dataset()))
+            .map(target -> target.name().dataset());
+    return Optional.of(
+        Stream.concat(
+                tableDatasets,
+                readSet.definitions().stream().flatMap(read -> read.findDataset().stream()))
+            .map(Identifiers::normalize)
             .collect(Collectors.toSet()));
   }
 
@@ -74,6 +79,7 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
           .addAllPredicates(Lists.transform(read.predicates(), RowPredicate::toProto))
           .setReadsWrittenKeys(read.readsWrittenKeys());
     }
+    readSet.definitions().forEach(read -> proto.addDefinitionReads(read.toProto()));
     return proto.build().toByteString();
   }
 
@@ -89,7 +95,10 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
                     read.getReadsWrittenKeys()));
     return new ChangeSet(
         Lists.transform(proto.getChangesList(), ChangeCodec::decode),
-        new ReadSet(proto.getBaseVersion(), reads),
+        new ReadSet(
+            proto.getBaseVersion(),
+            reads,
+            Lists.transform(proto.getDefinitionReadsList(), DefinitionRead::fromProto)),
         proto.getMessage());
   }
 }

@@ -3,12 +3,18 @@ package dev.lockstep.format.change;
 import java.util.List;
 
 /** What a commit read at {@code baseVersion}. A later change to any of it is a conflict. */
-public record ReadSet(long baseVersion, List<TableRead> reads) {
+public record ReadSet(long baseVersion, List<TableRead> reads, List<DefinitionRead> definitions) {
   /** The read set of a commit that read nothing. */
   public static final ReadSet EMPTY = new ReadSet(0, List.of());
 
   public ReadSet {
     reads = List.copyOf(reads);
+    definitions = List.copyOf(definitions);
+  }
+
+  /** Creates a read set of rows only. */
+  public ReadSet(long baseVersion, List<TableRead> reads) {
+    this(baseVersion, reads, List.of());
   }
 
   /** Returns the message that refuses a commit with these reads because of {@code conflict}. */

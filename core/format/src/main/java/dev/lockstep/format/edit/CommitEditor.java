@@ -19,6 +19,7 @@ import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.RootManifest;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.Timestamps;
@@ -79,7 +80,8 @@ final class CommitEditor {
    * @param storedHead the head that the batch started from
    */
   void applyChanges(ChangeSet changeSet, @Nullable NodeRef storedHead) {
-    root.checkReads(changeSet.readSet());
+    root.checkReads(
+        changeSet.readSet(), Snapshot.openProvisional(writer, base.version(), base.root()));
     for (Change change : changeSet.changes()) {
       switch (change) {
         case Change.Checkpoint checkpoint ->

@@ -15,6 +15,7 @@ import dev.lockstep.format.pack.NodeWriter;
 import dev.lockstep.format.pack.PackWriter;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.PackSummary;
 import dev.lockstep.format.root.RootManifest;
@@ -115,6 +116,14 @@ public final class HeadEditor {
             .distinct()
             .toList();
     snapshot.prefetchTables(names);
+    snapshot.prefetchTables(
+        changeSet.readSet().definitions().stream()
+            .flatMap(
+                read ->
+                    read.definition() instanceof Definition.Schema(TableName name)
+                        ? Stream.of(name)
+                        : Stream.empty())
+            .toList());
     ConflictScreen.findUndecided(snapshot, changeSet, validatedVersion);
     HeadEditor dryRun = open(reader, base, 0);
     try {

@@ -28,14 +28,14 @@ public final class ProvisionalSnapshots {
     return apply(base, new ChangeSet(changes, ReadSet.EMPTY, ""));
   }
 
-  /** Like {@link #apply(Snapshot, List)}, and also checks the ids of the tables that were read. */
+  /** Like {@link #apply(Snapshot, List)}, and also checks the definitions that were read. */
   public static Snapshot apply(Snapshot base, ChangeSet changeSet) {
     long version = base.getVersion() + 1;
     PackWriter pack = new PackWriter(PROVISIONAL_EPOCH, base.getRootRef().pack().sequence() + 1);
     RootManifest baseRoot = base.getRootManifest();
     NamespaceEditor namespace = new NamespaceEditor(pack, base.getReader(), baseRoot.datasets());
     RootEditor editor = new RootEditor(namespace, version);
-    editor.checkReads(changeSet.readSet());
+    editor.checkReads(changeSet.readSet(), base);
     changeSet.changes().forEach(editor::apply);
     editor.writeTables();
     NodeRef datasets = namespace.writeDatasetTree();

@@ -1,11 +1,13 @@
 package dev.lockstep.format.edit;
 
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
@@ -14,10 +16,12 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.TableEditor;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -44,14 +48,26 @@ final class RootEditor {
   private final long version;
   private final Map<TableName, OpenTable> openTables = new LinkedHashMap<>();
 
+  /** Names of added tables that were unused before this commit. */
+  private final Set<TableName> newNames = new HashSet<>();
+
   RootEditor(NamespaceEditor namespace, long version) {
     this.namespace = namespace;
     this.version = version;
   }
 
-  /** Refuses the commit if a table that it read was dropped, replaced or changed incompatibly. */
-  void checkReads(ReadSet readSet) {
+  /**
+   * Refuses the commit if a table that it read was dropped, replaced or changed incompatibly, or if
+   * a definition that it read differs in {@code latest}, the version that is being edited.
+   */
+  void checkReads(ReadSet readSet, Snapshot latest) {
     readSet.reads().forEach(read -> openCompatible(read.target()));
+    for (DefinitionRead read : readSet.definitions()) {
+      Optional<String> change = read.findChange(latest);
+      if (change.isPresent()) {
+        throw new ChangeRefusedException(read.definition(), change.get());
+      }
+    }
   }
 
   void apply(Change change) {
@@ -146,7 +162,9 @@ final class RootEditor {
   private void addTable(TableName name, TableEditor editor) {
     OpenTable table = new OpenTable(claimName(name), editor, null);
     openTables.put(name, table);
-    markChanged(table);
+    if (changedTables.add(table.name)) {
+      newNames.add(name);
+    }
   }
 
   /** Checks that {@code name} is free, and returns it with the stored spelling of its dataset. */
@@ -167,6 +185,10 @@ final class RootEditor {
 
   private void renameTable(TableTarget target, TableName newName) {
     TableEditor editor = removeTable(target);
+    if (newNames.remove(target.name())) {
+      // No version has a table of that name.
+      changedTables.remove(target.name());
+    }
     // A rename must advance the content version, by which the log of a table finds its commits.
     editor.setSchema(editor.getSchema());
     addTable(newName, editor);

@@ -7,12 +7,14 @@ import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,22 +28,25 @@ public final class Snapshot {
   private final NodeRef root;
   private final boolean provisional;
   private final Function<String, @Nullable Dataset> hints;
+  private final Consumer<Definition> observer;
 
   private Snapshot(
       NodeReader reader,
       long version,
       NodeRef root,
       boolean provisional,
-      Function<String, @Nullable Dataset> hints) {
+      Function<String, @Nullable Dataset> hints,
+      Consumer<Definition> observer) {
     this.reader = reader;
     this.version = version;
     this.root = root;
     this.provisional = provisional;
     this.hints = hints;
+    this.observer = observer;
   }
 
   public static Snapshot open(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(reader, version, root, false, _ -> null);
+    return new Snapshot(reader, version, root, false, _ -> null, _ -> {});
   }
 
   public static Snapshot open(NodeReader reader, RootPointer pointer) {
@@ -50,7 +55,7 @@ public final class Snapshot {
 
   /** Opens a root that is not published, and may never be. */
   public static Snapshot openProvisional(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(reader, version, root, true, _ -> null);
+    return new Snapshot(reader, version, root, true, _ -> null, _ -> {});
   }
 
   /**
@@ -59,7 +64,12 @@ public final class Snapshot {
    * know.
    */
   public Snapshot withDatasetHints(Function<String, @Nullable Dataset> datasetHints) {
-    return new Snapshot(reader, version, root, provisional, datasetHints);
+    return new Snapshot(reader, version, root, provisional, datasetHints, observer);
+  }
+
+  /** Returns this snapshot, reporting each definition that is looked up to {@code newObserver}. */
+  public Snapshot withObserver(Consumer<Definition> newObserver) {
+    return new Snapshot(reader, version, root, provisional, hints, newObserver);
   }
 
   public long getVersion() {
@@ -86,18 +96,25 @@ public final class Snapshot {
   }
 
   public List<Dataset> listDatasets() {
+    observer.accept(new Definition.DatasetList());
     return Dataset.TREE.listAll(reader, getRootManifest().datasets()).stream()
         .map(Map.Entry::getValue)
         .toList();
   }
 
   public Optional<Dataset> findDataset(String name) {
+    observer.accept(new Definition.DatasetName(name));
+    return readDataset(name);
+  }
+
+  private Optional<Dataset> readDataset(String name) {
     return Optional.ofNullable(hints.apply(Identifiers.normalize(name)))
         .or(() -> Dataset.TREE.find(reader, getRootManifest().datasets(), Dataset.toKey(name)));
   }
 
   /** Returns the tables and views of {@code dataset} in name order. */
   public List<Relation> listRelations(Dataset dataset) {
+    observer.accept(new Definition.RelationList(dataset.name()));
     return Relation.TREE.listAll(reader, dataset.relations()).stream()
         .map(Map.Entry::getValue)
         .toList();
@@ -111,11 +128,14 @@ public final class Snapshot {
             .map(Relation.TableLink.class::cast)
             .toList();
     reader.readNodes(links.stream().map(Relation.TableLink::manifest).toList());
-    return links.stream().map(link -> openTable(dataset, link)).toList();
+    List<Table> tables = links.stream().map(link -> openTable(dataset, link)).toList();
+    tables.forEach(table -> observer.accept(new Definition.Schema(table.getName())));
+    return tables;
   }
 
   public Optional<Relation> findRelation(TableName name) {
-    return findDataset(name.dataset()).flatMap(dataset -> findRelation(dataset, name));
+    observer.accept(new Definition.RelationName(name));
+    return readDataset(name.dataset()).flatMap(dataset -> findRelation(dataset, name));
   }
 
   private Optional<Relation> findRelation(Dataset dataset, TableName name) {
@@ -123,12 +143,20 @@ public final class Snapshot {
   }
 
   public Optional<Table> findTable(TableName name) {
-    return findDataset(name.dataset())
+    observer.accept(new Definition.RelationName(name));
+    return readDataset(name.dataset())
         .flatMap(
             dataset ->
                 findRelation(dataset, name).orElse(null) instanceof Relation.TableLink link
                     ? Optional.of(openTable(dataset, link))
                     : Optional.empty());
+  }
+
+  /** Returns the schema of a table, for a caller whose result depends on all of it. */
+  public Optional<TableSchema> findSchema(TableName name) {
+    Optional<Table> table = findTable(name);
+    observer.accept(new Definition.Schema(name));
+    return table.map(Table::getSchema);
   }
 
   /** Returns the table, or throws {@code TABLE_NOT_FOUND}. */
@@ -154,7 +182,7 @@ public final class Snapshot {
                     Collectors.mapping(name -> Dataset.toKey(name.name()), Collectors.toList())));
     keysByDataset.forEach(
         (name, keys) ->
-            findDataset(name)
+            readDataset(name)
                 .ifPresent(dataset -> Relation.TREE.prefetch(reader, dataset.relations(), keys)));
     List<NodeRef> manifests = new ArrayList<>();
     for (TableName name : names) {

@@ -13,7 +13,6 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Scan;
@@ -229,7 +228,7 @@ final class InformationSchema {
   }
 
   private List<ColumnInfo> listColumns(TableName name) {
-    TableSchema schema = context.snapshot().findTable(name).map(Table::getSchema).orElse(null);
+    TableSchema schema = context.snapshot().findSchema(name).orElse(null);
     return schema == null
         ? viewDescriber.apply(name).stream()
             .map(column -> new ColumnInfo(column, true, false))
@@ -240,11 +239,7 @@ final class InformationSchema {
   }
 
   private List<Column> listKeyColumns(TableName name) {
-    return context
-        .snapshot()
-        .findTable(name)
-        .map(table -> table.getSchema().getKeyColumns())
-        .orElse(List.of());
+    return context.snapshot().findSchema(name).map(TableSchema::getKeyColumns).orElse(List.of());
   }
 
   private static ColumnInfo describeColumn(Column column, boolean key) {

@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
@@ -22,6 +23,8 @@ import dev.lockstep.query.QueryMetrics;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.StatementDescription;
+import dev.lockstep.query.TableScan;
+import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.Compiler;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.cache.FetchCounters;
@@ -186,6 +189,25 @@ public final class DuckDbQueryEngine implements QueryEngine {
           ? new StatementDescription(
               Explain.COLUMNS, description.parameterTypes(), description.tables())
           : description;
+    }
+  }
+
+  @Override
+  public List<TableScan> listScans(
+      QueryContext context, String sql, List<? extends @Nullable Object> parameters) {
+    try (Execution execution = components.openExecution(context)) {
+      StatementBinder binder = components.compiler().createBinder(execution, context);
+      BoundStatement statement =
+          binder.bind(
+              binder.parse(Explain.parse(sql).map(Explain::statement).orElse(sql)),
+              SqlLiterals.renderAll(parameters));
+      return statement.listTableScans().stream()
+          .map(
+              scan ->
+                  statement.deterministic()
+                      ? scan
+                      : new TableScan(scan.name(), scan.table(), Filter.all()))
+          .toList();
     }
   }
 

@@ -6,11 +6,11 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.transaction.dml.DmlExecutor;
 import dev.lockstep.transaction.sql.DdlStatement;
@@ -72,7 +72,7 @@ public final class DdlExecutor {
     if (RESERVED_DATASETS.contains(Identifiers.normalize(name))) {
       throw createError("dataset name '%s' is reserved".formatted(name));
     }
-    if (workspace.getSnapshot().findDataset(name).isEmpty()) {
+    if (findDataset(name).isEmpty()) {
       workspace.addDefinitionChange(new Change.CreateDataset(name));
     } else if (!ifNotExists) {
       throw createError("dataset '%s' already exists".formatted(name));
@@ -81,7 +81,7 @@ public final class DdlExecutor {
 
   private void dropDataset(DdlStatement.DropSchema drop) {
     workspace.getRights().checkWritable(drop.dataset());
-    if (drop.ifExists() && workspace.getSnapshot().findDataset(drop.dataset()).isEmpty()) {
+    if (drop.ifExists() && findDataset(drop.dataset()).isEmpty()) {
       return;
     }
     Dataset dataset = getDataset(drop.dataset());
@@ -112,8 +112,7 @@ public final class DdlExecutor {
     if (!needsCreation(name, create.mode())) {
       return OptionalLong.empty();
     }
-    StatementDescription description =
-        workspace.getEngine().describe(workspace.getQueryContext(), create.query().toString());
+    StatementDescription description = describeQuery(create.query().toString());
     TableSchema schema =
         new SchemaDefinitions(name)
             .createSchema(
@@ -143,6 +142,8 @@ public final class DdlExecutor {
       if (!schema.equals(table.schema())) {
         workspace.addDefinitionChange(new Change.AlterTable(table.toTarget(), schema));
         table = new BoundTable(table.name(), table.id(), schema);
+      } else {
+        workspace.getReads().recordSchema(table.name());
       }
     }
   }
@@ -180,8 +181,14 @@ public final class DdlExecutor {
                     String.join(", ", Lists.transform(create.columnNames(), Identifiers::quote)));
     workspace.addDefinitionChange(new Change.PutView(name, sql, existing.isPresent()));
     // Binding the view as readers will rejects bad SQL, unreadable tables and cycles.
-    QueryContext context = workspace.getQueryContext();
-    workspace.getEngine().describe(context, "SELECT * FROM " + name.toSql());
+    describeQuery("SELECT * FROM " + name.toSql());
+  }
+
+  private StatementDescription describeQuery(String sql) {
+    StatementDescription description =
+        workspace.getEngine().describe(workspace.getQueryContext(), sql);
+    description.tables().forEach(workspace.getReads()::recordSchema);
+    return description;
   }
 
   private void dropView(TableName name, boolean ifExists) {
@@ -215,13 +222,17 @@ public final class DdlExecutor {
   /** Checks the right first, so that an error does not reveal which names exist. */
   private Optional<Relation> findRelation(TableName name) {
     workspace.getRights().checkWritable(name.dataset());
+    workspace.getReads().recordDefinition(new Definition.RelationName(name));
     return workspace.getSnapshot().findRelation(name);
   }
 
+  private Optional<Dataset> findDataset(String name) {
+    workspace.getReads().recordDefinition(new Definition.DatasetName(name));
+    return workspace.getSnapshot().findDataset(name);
+  }
+
   private Dataset getDataset(String name) {
-    return workspace
-        .getSnapshot()
-        .findDataset(name)
+    return findDataset(name)
         .orElseThrow(
             () ->
                 new LockstepException(

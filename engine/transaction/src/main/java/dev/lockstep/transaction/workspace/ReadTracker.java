@@ -1,9 +1,13 @@
 package dev.lockstep.transaction.workspace;
 
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.root.Definition;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.scan.FilterSql;
 import java.util.HashMap;
@@ -13,9 +17,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * Collects the rows that a commit depends on.
+ * Collects the rows and definitions that a commit depends on.
  *
  * <p>A statement's own reads always count. A <em>client read</em> is one that a blind write
  * implies: whoever overwrites rows against a numeric base is taken to have read them there.
@@ -33,6 +38,7 @@ public final class ReadTracker {
 
   private final boolean hasNumericBase;
   private final Map<Long, Reads> readsByTableId = new LinkedHashMap<>();
+  private final Set<Definition> definitions = new LinkedHashSet<>();
 
   ReadTracker(boolean hasNumericBase) {
     this.hasNumericBase = hasNumericBase;
@@ -47,6 +53,20 @@ public final class ReadTracker {
       BoundTable table = BoundTable.of(scan.table());
       recordRead(table, FilterSql.createCoveringPredicate(scan.filter(), table.schema()));
     }
+  }
+
+  /** Records the scans of a query. Its result, as with {@code *}, also depends on their schemas. */
+  public void recordQuery(List<TableScan> scans) {
+    recordScans(scans);
+    scans.forEach(scan -> recordSchema(scan.table().getName()));
+  }
+
+  public void recordDefinition(Definition definition) {
+    definitions.add(definition);
+  }
+
+  public void recordSchema(TableName name) {
+    recordDefinition(new Definition.Schema(name));
   }
 
   /** Records a read of every key that the commit writes to {@code table}, present or not. */
@@ -71,6 +91,10 @@ public final class ReadTracker {
     if (hasNumericBase) {
       var _ = getReads(table);
     }
+  }
+
+  public boolean isEmpty() {
+    return readsByTableId.isEmpty() && definitions.isEmpty();
   }
 
   public List<Long> listTableIds() {
@@ -98,6 +122,20 @@ public final class ReadTracker {
                         ? List.of(RowPredicate.ALL_ROWS)
                         : List.copyOf(reads.predicates),
                     reads.coversWrittenKeys))
+        .toList();
+  }
+
+  /** Returns the definitions with their values in {@code base}, which precedes {@code changes}. */
+  List<DefinitionRead> listDefinitionReads(List<Change> changes, Supplier<Snapshot> base) {
+    Set<Definition> baseDefinitions = new LinkedHashSet<>(definitions);
+    for (Change change : changes.reversed()) {
+      if (change instanceof Change.RenameTable(var target, var newName)
+          && baseDefinitions.contains(new Definition.Schema(newName))) {
+        baseDefinitions.add(new Definition.Schema(target.name()));
+      }
+    }
+    return baseDefinitions.stream()
+        .map(definition -> DefinitionRead.of(definition, base.get()))
         .toList();
   }
 

@@ -56,9 +56,16 @@ public final class TableSession implements AutoCloseable {
     return table;
   }
 
-  /** Validates user SQL and returns it as a relation. */
+  /**
+   * Validates user SQL and returns it as a relation. The schemas of its other tables count as read.
+   * A column that is added to the written table is NULL in either serial order.
+   */
   public String bindSelect(String sql) {
-    return session.bindSelect(sql, List.of());
+    String relation = session.bindSelect(sql, List.of());
+    getScans().stream()
+        .filter(scan -> scan.table().getId() != table.id())
+        .forEach(scan -> workspace.getReads().recordSchema(scan.table().getName()));
+    return relation;
   }
 
   /** Translates a condition in which the table has the name {@code visibleName}, if possible. */

@@ -5,11 +5,13 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -103,14 +106,20 @@ public final class Workspace {
     return overlay.getSnapshot(changes);
   }
 
+  /** Returns a context whose lookups of definitions count as reads. */
   public QueryContext getQueryContext() {
+    return getQueryContext(reads::recordDefinition);
+  }
+
+  /** Returns a context that reports its lookups of definitions to {@code observer} instead. */
+  public QueryContext getQueryContext(Consumer<Definition> observer) {
     if (hasAssumedTables) {
       throw new LockstepException(
           ErrorCode.INTERNAL, "a query needs tables that were resolved on its own snapshot");
     }
     Map<FileLocation, byte[]> packedFiles = stager == null ? Map.of() : stager.getPackedFiles();
     return statementSettings.apply(
-        QueryContext.of(getSnapshot(), rights.readPolicy())
+        QueryContext.of(getSnapshot().withObserver(observer), rights.readPolicy())
             .withLocalFiles(location -> Optional.ofNullable(packedFiles.get(location))));
   }
 
@@ -226,11 +235,12 @@ public final class Workspace {
 
   public ChangeSet toChangeSet(String message) {
     List<TableRead> tableReads = reads.listReads(changes);
+    List<DefinitionRead> definitionReads = reads.listDefinitionReads(changes, baseSnapshot);
     return new ChangeSet(
         changes,
-        tableReads.isEmpty() && numericBase.isEmpty()
+        tableReads.isEmpty() && definitionReads.isEmpty() && numericBase.isEmpty()
             ? ReadSet.EMPTY
-            : new ReadSet(getBaseVersion(), tableReads),
+            : new ReadSet(getBaseVersion(), tableReads, definitionReads),
         message);
   }
 }

@@ -186,7 +186,7 @@ class SerialModelTest {
     ModelTable table = commit.useTable(name);
     Condition condition = Condition.generate(random, table);
     commit.reads.add(new ModelCommit.Read(table.identity, condition.isTrue()));
-    return List.of(new DeclaredRead(TableName.parse(name), condition.sql()));
+    return List.of(new DeclaredRead.Rows(TableName.parse(name), condition.sql()));
   }
 
   private void checkVersion(QueryEngine engine, int version) {

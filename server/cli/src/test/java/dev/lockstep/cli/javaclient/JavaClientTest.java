@@ -209,6 +209,27 @@ class JavaClientTest extends JavaClientTestBase {
   }
 
   @Test
+  void queriesPreventWriteSkewWithoutDeclaredReads() {
+    String table = createTable(KEYED);
+    String sql = "SELECT count(*) FROM " + table + " WHERE total = $1";
+    try (Transaction first = beginTransaction("skew first");
+        Transaction second = beginTransaction("skew second");
+        Transaction disjoint = beginTransaction("skew disjoint")) {
+      assertThat(first.query(Query.of(sql, 7)).getRows()).containsExactly(List.of(0L));
+      first.upsert(table, createRow(1, 7));
+      second.upsert(table, createRow(2, 7));
+      assertThat(second.query(Query.of(sql, 7)).getRows()).containsExactly(List.of(1L));
+      assertThat(disjoint.query(Query.of(sql, 8)).getRows()).containsExactly(List.of(0L));
+      disjoint.upsert(table, createRow(3, 8));
+
+      first.commit();
+      assertThatThrownBy(second::commit).satisfies(hasCode(ErrorCode.CONFLICT));
+      disjoint.commit();
+    }
+    assertThat(readRows(table)).containsExactly(List.of(1L, 7L), List.of(3L, 8L));
+  }
+
+  @Test
   void concurrentIncrementsAreEachAppliedOnce() {
     String table = createTable(KEYED);
     Consumer<Transaction> increment =

@@ -1,7 +1,6 @@
 package dev.lockstep.server.api;
 
 import com.fasterxml.jackson.core.JsonToken;
-import dev.lockstep.format.schema.TableName;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.query.SnapshotSource;
@@ -12,9 +11,7 @@ import dev.lockstep.transaction.DeclaredRead;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RequestFingerprints;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON of a commit request. */
@@ -65,8 +62,7 @@ final class CommitFields {
       }
       case "operations" ->
           operations = reader.readList(Limits.MAX_OPERATIONS, OperationFields::readOperation);
-      case "reads" ->
-          reads = reader.readList(Limits.MAX_OPERATIONS, CommitFields::readDeclaredRead);
+      case "reads" -> reads = reader.readList(Limits.MAX_OPERATIONS, ReadFields::readEntry);
       default -> throw reader.createUnknownFieldError();
     }
   }
@@ -79,18 +75,5 @@ final class CommitFields {
       throw reader.createError("must be a version number or \"latest\"");
     }
     return BaseVersion.LATEST;
-  }
-
-  private static DeclaredRead readDeclaredRead(JsonReader reader) throws IOException {
-    Map<String, String> values = new HashMap<>();
-    reader.readObject(
-        name -> {
-          if (!name.equals("table") && !name.equals("where")) {
-            throw reader.createUnknownFieldError();
-          }
-          values.put(name, reader.readString());
-        });
-    return new DeclaredRead(
-        TableName.parse(reader.requireField(values.get("table"), "table")), values.get("where"));
   }
 }

@@ -1,0 +1,105 @@
+package dev.lockstep.format.change;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.lockstep.format.Messages;
+import dev.lockstep.format.proto.ChangeProtos;
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.Definition;
+import dev.lockstep.format.root.Relation;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A definition that a commit depends on. It is validated by value, so the check reads no history.
+ *
+ * @param digest the digest of the definition's value at the base version
+ */
+public record DefinitionRead(Definition definition, long digest) {
+  private static final long ABSENT_DIGEST = computeDigest(Stream.empty());
+
+  public static DefinitionRead of(Definition definition, Snapshot snapshot) {
+    return new DefinitionRead(definition, computeDigest(readValue(definition, snapshot)));
+  }
+
+  /** Returns how the definition differs in {@code snapshot}, if it does. */
+  public Optional<String> findChange(Snapshot snapshot) {
+    long currentDigest = of(definition, snapshot).digest;
+    if (currentDigest == digest) {
+      return Optional.empty();
+    }
+    boolean isName =
+        definition instanceof Definition.RelationName
+            || definition instanceof Definition.DatasetName;
+    if (isName && digest == ABSENT_DIGEST) {
+      return Optional.of("already exists");
+    }
+    return Optional.of(
+        isName && currentDigest == ABSENT_DIGEST ? "was dropped or renamed" : "has changed");
+  }
+
+  /** Returns the dataset below which {@link #findChange} reads nodes, if any. */
+  Optional<String> findDataset() {
+    return switch (definition) {
+      case Definition.DatasetList _, Definition.DatasetName _ -> Optional.empty();
+      case Definition.RelationList(String dataset) -> Optional.of(dataset);
+      case Definition.RelationName(TableName name) -> Optional.of(name.dataset());
+      case Definition.Schema(TableName name) -> Optional.of(name.dataset());
+    };
+  }
+
+  private static Stream<String> readValue(Definition definition, Snapshot snapshot) {
+    return switch (definition) {
+      case Definition.DatasetList _ -> snapshot.listDatasets().stream().map(Dataset::name);
+      case Definition.DatasetName(String dataset) ->
+          snapshot.findDataset(dataset).stream().map(Dataset::name);
+      case Definition.RelationList(String dataset) ->
+          snapshot.findDataset(dataset).stream()
+              .flatMap(found -> snapshot.listRelations(found).stream())
+              .flatMap(DefinitionRead::listFields);
+      case Definition.RelationName(TableName name) ->
+          snapshot.findRelation(name).stream().flatMap(DefinitionRead::listFields);
+      case Definition.Schema(TableName name) ->
+          snapshot.findTable(name).stream()
+              .map(table -> table.getId() + "/" + table.getSchema().id());
+    };
+  }
+
+  private static Stream<String> listFields(Relation relation) {
+    return Stream.of(relation.name(), relation instanceof Relation.View view ? view.sql() : "");
+  }
+
+  private static long computeDigest(Stream<String> fields) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    fields.forEachOrdered(field -> hasher.putInt(field.length()).putUnencodedChars(field));
+    return hasher.hash().asLong();
+  }
+
+  ChangeProtos.DefinitionRead toProto() {
+    var proto = ChangeProtos.DefinitionRead.newBuilder().setDigest(digest);
+    switch (definition) {
+      case Definition.DatasetList _ -> proto.setDatasetList(true);
+      case Definition.DatasetName(String dataset) -> proto.setDatasetName(dataset);
+      case Definition.RelationList(String dataset) -> proto.setRelationList(dataset);
+      case Definition.RelationName(TableName name) -> proto.setRelationName(name.toProto());
+      case Definition.Schema(TableName name) -> proto.setSchema(name.toProto());
+    }
+    return proto.build();
+  }
+
+  static DefinitionRead fromProto(ChangeProtos.DefinitionRead proto) {
+    Definition definition =
+        switch (proto.getKindCase()) {
+          case DATASET_LIST -> new Definition.DatasetList();
+          case DATASET_NAME -> new Definition.DatasetName(proto.getDatasetName());
+          case RELATION_LIST -> new Definition.RelationList(proto.getRelationList());
+          case RELATION_NAME ->
+              new Definition.RelationName(TableName.fromProto(proto.getRelationName()));
+          case SCHEMA -> new Definition.Schema(TableName.fromProto(proto.getSchema()));
+          case KIND_NOT_SET -> throw Messages.createUnknownKindError("DefinitionRead");
+        };
+    return new DefinitionRead(definition, proto.getDigest());
+  }
+}

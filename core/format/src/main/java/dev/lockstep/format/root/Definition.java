@@ -1,0 +1,46 @@
+package dev.lockstep.format.root;
+
+import dev.lockstep.format.schema.TableName;
+
+/** A part of a snapshot that only DDL changes. {@code toString} names it in error messages. */
+public sealed interface Definition {
+  /** The names of all datasets. */
+  record DatasetList() implements Definition {
+    @Override
+    public String toString() {
+      return "the list of datasets";
+    }
+  }
+
+  /** Whether a dataset exists. */
+  record DatasetName(String dataset) implements Definition {
+    @Override
+    public String toString() {
+      return "dataset " + dataset;
+    }
+  }
+
+  /** Every {@link RelationName} of a dataset. */
+  record RelationList(String dataset) implements Definition {
+    @Override
+    public String toString() {
+      return "the list of tables and views in dataset " + dataset;
+    }
+  }
+
+  /** Whether a name is unused, a table or a view, and the SQL of the view. */
+  record RelationName(TableName name) implements Definition {
+    @Override
+    public String toString() {
+      return name.toString();
+    }
+  }
+
+  /** The identity and exact schema of a table. */
+  record Schema(TableName name) implements Definition {
+    @Override
+    public String toString() {
+      return "the schema of " + name;
+    }
+  }
+}
