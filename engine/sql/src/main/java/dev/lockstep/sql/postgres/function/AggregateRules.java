@@ -12,6 +12,7 @@ import static dev.lockstep.sql.postgres.SqlType.TEXT;
 import static dev.lockstep.sql.postgres.function.Templates.castArgument;
 import static dev.lockstep.sql.postgres.function.Templates.castResult;
 import static dev.lockstep.sql.postgres.function.Templates.expandTemplate;
+import static dev.lockstep.sql.postgres.function.Templates.failIf;
 import static dev.lockstep.sql.postgres.function.Templates.renderResolved;
 import static dev.lockstep.sql.postgres.function.Templates.resolveArgument;
 
@@ -35,17 +36,7 @@ final class AggregateRules {
     rules.addEquivalent("bool_and bool_or", BOOLEAN);
     rules.addRule("every", call -> call.render("bool_and", resolveArgument(call, 0, BOOLEAN)));
     rules.addEquivalent("bit_and bit_or bit_xor");
-    rules.addEquivalent(
-        "covar_pop covar_samp regr_avgx regr_avgy regr_intercept regr_r2 regr_sxx regr_sxy regr_syy",
-        DOUBLE,
-        DOUBLE);
-    // DuckDB divides by a variance of zero.
-    rules.addRule(
-        "corr regr_slope",
-        call ->
-            expandTemplate(
-                DOUBLE, "nullif(%s, CAST('NaN' AS DOUBLE))", renderResolved(call, DOUBLE, DOUBLE)));
-    rules.addWithResultCast("regr_count", BIGINT, DOUBLE, DOUBLE);
+    StatisticRules.addRules(rules);
     rules.addWithResultCast("ntile", INTEGER, INTEGER);
     rules.addRule(
         "min max first_value last_value",
@@ -54,9 +45,9 @@ final class AggregateRules {
     rules.addRule("lag lead", AggregateRules::translateOffset);
     rules.addRule("sum", AggregateRules::translateSum);
     rules.addRule(
-        "avg stddev stddev_pop stddev_samp var_pop var_samp variance",
-        AggregateRules::translateStatistic);
-    rules.addRule("array_agg", call -> sortDistinct(call).render());
+        "avg",
+        AggregateRules::translateAverage);
+    rules.addRule("array_agg", AggregateRules::translateArrayAggregate);
     rules.addRule("string_agg", AggregateRules::translateStringAggregate);
     rules.addRule("percentile_cont percentile_disc", AggregateRules::translatePercentile);
     rules.addRule(
@@ -64,8 +55,23 @@ final class AggregateRules {
         call ->
             call.clauses().withinGroup().isEmpty()
                 ? call.render()
-                : call.render()
-                    .withType(call.clauses().withinGroup().getFirst().expression().getType()));
+                : call.render().withType(getSortKey(call).expression().getType()));
+  }
+
+  private static SortKey getSortKey(Call call) {
+    SortKey key = call.clauses().withinGroup().getFirst();
+    if (key.expression().getType().isJson()) {
+      throw DialectException.createUnsupported(
+          call.name() + " of JSON values", "order by the text that ->> extracts");
+    }
+    return key;
+  }
+
+  private static Expression translateArrayAggregate(Call call) {
+    if (call.getArgument(0).getKind() == Kind.ARRAY) {
+      throw DialectException.createUnsupported("array_agg of arrays", "use json_agg");
+    }
+    return sortDistinct(call).render();
   }
 
   /** PostgreSQL removes duplicates by sorting, and queries rely on the resulting order. */
@@ -103,13 +109,10 @@ final class AggregateRules {
   }
 
   private static Expression translateNthValue(Call call) {
-    if (resolveArgument(call, 1, INTEGER)
-        .findNumber()
-        .filter(index -> index.signum() <= 0)
-        .isPresent()) {
-      throw new DialectException("22016", "argument of nth_value must be greater than zero");
-    }
-    return renderWithArgumentType(call);
+    Expression value = resolveArgument(call, 0, TEXT);
+    String position = failIf("%1$s <= 0", "22016: argument of nth_value must be greater than zero", "%1$s");
+    return call.render(call.name(), value, expandTemplate(INTEGER, position, resolveArgument(call, 1, INTEGER)))
+        .withType(value.getType());
   }
 
   /** DuckDB casts the default to the type of the value, and PostgreSQL both to a common type. */
@@ -153,7 +156,7 @@ final class AggregateRules {
             .toArray(Expression[]::new));
   }
 
-  private static Expression translateStatistic(Call call) {
+  private static Expression translateAverage(Call call) {
     SqlType type = call.getArgumentType(0);
     if (type.kind() == Kind.INTERVAL) {
       return call.context()
@@ -195,7 +198,13 @@ final class AggregateRules {
           "22003",
           "percentile value " + fraction.findConstant().orElseThrow() + " is not between 0 and 1");
     }
-    SortKey key = call.clauses().withinGroup().getFirst();
+    if (fraction.getSql().startsWith("CAST(NULL ")) {
+      throw DialectException.createUnsupported("a percentile of NULL", "write a fraction");
+    }
+    if (fraction.findNumber().filter(value -> value.signum() == 0).isPresent()) {
+      fraction = call.context().cast(Expression.ofInteger(0), DOUBLE); // Not -0.
+    }
+    SortKey key = getSortKey(call);
     SqlType type = key.expression().getType();
     if (call.name().equals("percentile_disc")) {
       Expression result = call.render(call.name(), fraction);

@@ -1,0 +1,53 @@
+package dev.lockstep.sql.postgres.function;
+
+import static dev.lockstep.sql.postgres.SqlType.BIGINT;
+import static dev.lockstep.sql.postgres.SqlType.DOUBLE;
+import static dev.lockstep.sql.postgres.SqlType.INEXACT_NUMERIC;
+import static dev.lockstep.sql.postgres.function.Templates.expandTemplate;
+import static dev.lockstep.sql.postgres.function.Templates.failIf;
+import static dev.lockstep.sql.postgres.function.Templates.resolveArguments;
+
+import com.google.common.collect.Lists;
+import dev.lockstep.sql.postgres.Call;
+import dev.lockstep.sql.postgres.Expression;
+
+/** Aggregates that sum squares or products. */
+final class StatisticRules {
+  /** The systems treat NaN, infinity and overflow differently. Fourth powers of 1e70 are finite. */
+  private static final String CHECKED_FLOAT =
+      failIf(
+          "abs(CAST(%1$s AS DOUBLE)) > 1e70",
+          "0A000: a variance or regression of NaN or of values beyond 1e70 is not supported;"
+              + " exclude them with WHERE",
+          "%1$s");
+
+  private StatisticRules() {}
+
+  static void addRules(RuleTable rules) {
+    rules.addRule(
+        "covar_pop covar_samp regr_avgx regr_avgy regr_intercept regr_r2 regr_sxx regr_sxy regr_syy",
+        StatisticRules::renderChecked);
+    // DuckDB divides by a variance of zero.
+    rules.addRule(
+        "corr regr_slope",
+        call -> expandTemplate(DOUBLE, "nullif(%s, CAST('NaN' AS DOUBLE))", renderChecked(call)));
+    rules.addWithResultCast("regr_count", BIGINT, DOUBLE, DOUBLE);
+    rules.addRule(
+        "stddev stddev_pop stddev_samp var_pop var_samp variance",
+        call ->
+            renderChecked(call)
+                .withType(call.getArgumentType(0).isFloat() ? DOUBLE : INEXACT_NUMERIC));
+  }
+
+  private static Expression renderChecked(Call call) {
+    return call.render(
+            call.name(),
+            Lists.transform(
+                resolveArguments(call, DOUBLE, DOUBLE),
+                value ->
+                    value.getType().isFloat()
+                        ? expandTemplate(value.getType(), CHECKED_FLOAT, value)
+                        : value))
+        .withType(DOUBLE);
+  }
+}
