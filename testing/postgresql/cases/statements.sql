@@ -10,7 +10,7 @@ CREATE TABLE scratch (v timestamp(0)) ;; INSERT INTO scratch VALUES ('2026-03-01
 CREATE TABLE scratch (v jsonb) ;; INSERT INTO scratch VALUES ('{"a":1}'), ('{"a": 1}') ;; SELECT count(DISTINCT v) FROM scratch
 CREATE TABLE scratch (Id integer, "Name" text) ;; SELECT * FROM scratch
 CREATE TABLE scratch (a integer) ;; ALTER TABLE scratch ADD COLUMN B float ;; INSERT INTO scratch VALUES (1, 52.520008123) ;; TABLE scratch
-CREATE TABLE scratch AS SELECT n / 2 AS half, price / 3 AS third, ts::date FROM events ;; TABLE scratch
+CREATE TABLE scratch AS SELECT n / 2 AS half, price / 3 AS third, ts::date FROM events ;; SELECT half, round(third, 9), ts FROM scratch
 CREATE TABLE scratch AS SELECT count(*), sum(id) FROM events ;; SELECT sum / count FROM scratch
 CREATE TABLE scratch AS SELECT sum(customer_id) AS total FROM events ;; SELECT total / 2 FROM scratch
 

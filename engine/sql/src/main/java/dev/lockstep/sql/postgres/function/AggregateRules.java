@@ -136,8 +136,16 @@ final class AggregateRules {
       case SMALLINT, INTEGER -> castResult(call.render(), BIGINT);
       case REAL -> castResult(call.render(), REAL);
       case INTERVAL -> sumIntervals(call);
-      default -> type.equals(INEXACT_NUMERIC) ? call.render().withType(type) : call.render();
+      default -> type.equals(INEXACT_NUMERIC) ? sumInexact(call) : call.render();
     };
+  }
+
+  /** A compensated sum, rounded to 15 digits, does not accumulate binary rounding errors. */
+  private static Expression sumInexact(Call call) {
+    return expandTemplate(
+        INEXACT_NUMERIC,
+        "CASE WHEN abs(%1$s) < 1e13 THEN CAST(printf('%%.15g', %1$s) AS DOUBLE) ELSE %1$s END",
+        call.render("fsum", call.arguments()));
   }
 
   private static Expression sumIntervals(Call call) {
