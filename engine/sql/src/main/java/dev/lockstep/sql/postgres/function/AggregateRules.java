@@ -44,9 +44,7 @@ final class AggregateRules {
     rules.addRule("nth_value", AggregateRules::translateNthValue);
     rules.addRule("lag lead", AggregateRules::translateOffset);
     rules.addRule("sum", AggregateRules::translateSum);
-    rules.addRule(
-        "avg",
-        AggregateRules::translateAverage);
+    rules.addRule("avg", AggregateRules::translateAverage);
     rules.addRule("array_agg", AggregateRules::translateArrayAggregate);
     rules.addRule("string_agg", AggregateRules::translateStringAggregate);
     rules.addRule("percentile_cont percentile_disc", AggregateRules::translatePercentile);
@@ -110,8 +108,12 @@ final class AggregateRules {
 
   private static Expression translateNthValue(Call call) {
     Expression value = resolveArgument(call, 0, TEXT);
-    String position = failIf("%1$s <= 0", "22016: argument of nth_value must be greater than zero", "%1$s");
-    return call.render(call.name(), value, expandTemplate(INTEGER, position, resolveArgument(call, 1, INTEGER)))
+    String position =
+        failIf("%1$s <= 0", "22016: argument of nth_value must be greater than zero", "%1$s");
+    return call.render(
+            call.name(),
+            value,
+            expandTemplate(INTEGER, position, resolveArgument(call, 1, INTEGER)))
         .withType(value.getType());
   }
 
