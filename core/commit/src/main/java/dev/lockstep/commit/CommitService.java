@@ -9,6 +9,7 @@ import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.request.SequencerClient;
 import dev.lockstep.commit.request.SequencerService;
 import dev.lockstep.commit.request.SequencerTransport;
+import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.sequencer.Sequencer;
@@ -19,6 +20,7 @@ import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,6 +32,7 @@ public final class CommitService implements AutoCloseable {
   private final Catalog catalog;
   private final LeaseLocator locator;
   private final HeadTracker headTracker;
+  private final ClusterClock clusterClock;
   private final Sequencer sequencer;
   private final AttemptRenewer renewer;
   private final Committer committer;
@@ -39,6 +42,7 @@ public final class CommitService implements AutoCloseable {
     Scheduler scheduler = config.scheduler();
     NodeIdentity identity = config.identity();
     this.catalog = catalog;
+    this.clusterClock = new ClusterClock(identity.name(), scheduler);
     this.locator = new LeaseLocator(catalog, scheduler);
     this.headTracker = new HeadTracker(() -> RootEntry.readLatest(catalog).pointer(), scheduler);
     PublicationListener listener = new TrackingListener(headTracker, config.hooks().listener());
@@ -50,6 +54,7 @@ public final class CommitService implements AutoCloseable {
                 store,
                 nodeCache,
                 scheduler,
+                clusterClock,
                 config.outcomePolicy(),
                 config.hooks().withListener(listener)),
             locator,
@@ -59,7 +64,7 @@ public final class CommitService implements AutoCloseable {
             address.equals(identity.address())
                 ? sequencer.handleRequest(request)
                 : config.transport().sendRequest(address, request);
-    SequencerClient client = new SequencerClient(locator, transport, scheduler);
+    SequencerClient client = new SequencerClient(locator, transport, scheduler, clusterClock);
     this.renewer = new AttemptRenewer(client, scheduler);
     this.committer =
         new Committer(identity.name(), client, locator, renewer, store, nodeCache, scheduler);
@@ -86,6 +91,10 @@ public final class CommitService implements AutoCloseable {
 
   public Committer getCommitter() {
     return committer;
+  }
+
+  public Instant getClusterTime() {
+    return clusterClock.getTime();
   }
 
   public HeadTracker getHeadTracker() {

@@ -96,7 +96,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
     HeadTracker heads = commits.getHeadTracker();
     Retention retention =
         new Retention(catalog, objects, heads, RetentionPolicy.DEFAULT, scheduler);
-    SnapshotResolver snapshots = SnapshotResolver.start(retention, heads, nodes, scheduler);
+    SnapshotResolver snapshots = SnapshotResolver.start(retention, commits, nodes, scheduler);
     context =
         new MaintenanceContext(
             catalog, store, nodes, commits.getCommitter(), heads, retention, snapshots, scheduler);

@@ -77,8 +77,7 @@ public final class TestWarehouse implements AutoCloseable {
   }
 
   public SnapshotResolver startResolver(NodeCache nodeCache) {
-    return SnapshotResolver.start(
-        retention, commitService.getHeadTracker(), nodeCache, SystemScheduler.INSTANCE);
+    return SnapshotResolver.start(retention, commitService, nodeCache, SystemScheduler.INSTANCE);
   }
 
   /** Creates the write path of another node, which has its own caches and queues. */

@@ -136,7 +136,7 @@ final class NodeAssembly {
     Retention retention =
         new Retention(catalog, store, heads, new RetentionPolicy(config.retention()), SCHEDULER);
     SnapshotResolver resolver =
-        shutdown.add(SnapshotResolver.start(retention, heads, nodeCache, SCHEDULER));
+        shutdown.add(SnapshotResolver.start(retention, commits, nodeCache, SCHEDULER));
     recoveryChecker.complete(new ExactConflictChecker(engine, resolver, Map.of()));
     SnapshotSource snapshots = new SnapshotSource(resolver, followFeed(heads));
     Path uploadDirectory = createEmptyDirectory("uploads");

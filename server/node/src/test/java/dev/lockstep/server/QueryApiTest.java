@@ -62,6 +62,17 @@ class QueryApiTest extends SingleNodeTest {
   }
 
   @Test
+  void selectsTheSameVersionForATimestampAfterLaterCommits() {
+    String selector = "\"timestamp\": \"%s\"".formatted(Instant.now().plusSeconds(1));
+    long version = countEvents(selector).expectVersion();
+    client.append(events, "[{\"id\": 1}]").expectOk();
+
+    assertThat(countEvents(selector).expectVersion()).isEqualTo(version);
+    countEvents("\"timestamp\": \"2999-01-01T00:00:00Z\"")
+        .expectError(ErrorCode.VERSION_NOT_FOUND, "future");
+  }
+
+  @Test
   void answersAPageWithColumnsRowsAndStats() {
     client.append(events, "[{\"id\": 1, \"amount\": 5}]").expectOk();
     long version = client.append(events, "[{\"id\": 100, \"amount\": 7}]").expectVersion();

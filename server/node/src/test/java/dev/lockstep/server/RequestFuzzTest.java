@@ -2,6 +2,7 @@ package dev.lockstep.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -45,8 +46,9 @@ class RequestFuzzTest extends SingleNodeTest {
         "application/json",
         """
         {"statements": [{"sql": "SELECT $1, $2 FROM T", "parameters": [1.5, ["a"]]}],
-         "dataset": "fleet", "timeout_ms": 60000, "timestamp": "2999-01-07T12:00:00Z"}\
-        """);
+         "dataset": "fleet", "timeout_ms": 60000, "timestamp": "NOW"}\
+        """
+            .replace("NOW", Instant.now().toString()));
   }
 
   @Test

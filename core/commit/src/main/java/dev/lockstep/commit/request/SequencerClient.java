@@ -4,6 +4,7 @@ import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.LeaseLocator;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.Backoff;
@@ -27,8 +28,11 @@ public final class SequencerClient {
   private final LeaseLocator locator;
   private final SequencerTransport transport;
   private final Scheduler scheduler;
+  private final ClusterClock clock;
 
-  public SequencerClient(LeaseLocator locator, SequencerTransport transport, Scheduler scheduler) {
+  public SequencerClient(
+      LeaseLocator locator, SequencerTransport transport, Scheduler scheduler, ClusterClock clock) {
+    this.clock = clock;
     this.locator = locator;
     this.transport = transport;
     this.scheduler = scheduler;
@@ -47,12 +51,15 @@ public final class SequencerClient {
   /** Like {@link #sendRequest}, but sends nothing more once {@code isNeeded} is false. */
   public SequencerResponse sendRequest(
       SequencerRequest request, Deadline deadline, BooleanSupplier isNeeded) {
-    byte[] encodedRequest = request.toByteArray();
+
     for (int retryCount = 0; ; retryCount++) {
       if (!isNeeded.getAsBoolean()) {
         throw new LockstepException(ErrorCode.UNAVAILABLE, "the client has closed its connection");
       }
+      byte[] encodedRequest =
+          request.toBuilder().setClock(clock.createReading()).build().toByteArray();
       SequencerResponse response = sendOnce(encodedRequest, retryCount > 0, deadline);
+      clock.recordReading(response.getClock());
       if (!response.hasRetry()) {
         return response;
       }

@@ -1,9 +1,8 @@
 package dev.lockstep.commit.retention;
 
+import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.HeadTracker;
 import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
@@ -28,6 +27,7 @@ public final class SnapshotResolver implements AutoCloseable {
 
   private final Retention retention;
   private final HeadTracker heads;
+  private final TimestampResolver timestamps;
   private final NodeReader reader;
   private final Scheduler scheduler;
   private final Duration maxConfirmationAge;
@@ -35,9 +35,10 @@ public final class SnapshotResolver implements AutoCloseable {
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   private SnapshotResolver(
-      Retention retention, HeadTracker heads, NodeReader reader, Scheduler scheduler) {
+      Retention retention, CommitService commits, NodeReader reader, Scheduler scheduler) {
     this.retention = retention;
-    this.heads = heads;
+    this.heads = commits.getHeadTracker();
+    this.timestamps = new TimestampResolver(commits, reader, scheduler);
     this.reader = reader;
     this.scheduler = scheduler;
     this.maxConfirmationAge = retention.getPolicy().getMaxConfirmationAge();
@@ -45,8 +46,8 @@ public final class SnapshotResolver implements AutoCloseable {
 
   /** Creates a resolver and starts the task that renews its leases. */
   public static SnapshotResolver start(
-      Retention retention, HeadTracker heads, NodeReader reader, Scheduler scheduler) {
-    SnapshotResolver resolver = new SnapshotResolver(retention, heads, reader, scheduler);
+      Retention retention, CommitService commits, NodeReader reader, Scheduler scheduler) {
+    SnapshotResolver resolver = new SnapshotResolver(retention, commits, reader, scheduler);
     scheduler.execute(resolver::runRenewals);
     return resolver;
   }
@@ -61,8 +62,12 @@ public final class SnapshotResolver implements AutoCloseable {
           openSnapshot(new VersionSelector.Exact(Pin.parse(id).version()));
       case VersionSelector.Tagged(String tag) ->
           openSnapshot(new VersionSelector.Exact(retention.read().tags().getVersion(tag)));
-      case VersionSelector.AsOf(Instant timestamp) ->
-          openSnapshot(new VersionSelector.Exact(findVersionAt(timestamp)));
+      case VersionSelector.AsOf(Instant timestamp) -> {
+        long version = timestamps.findVersionAt(timestamp);
+        // The next version's time is what proves that this one is the answer.
+        retention.pin(VersionSet.of(version + 1).intersect(retention.readRetainedVersions()));
+        yield openSnapshot(new VersionSelector.Exact(version));
+      }
     };
   }
 
@@ -136,16 +141,6 @@ public final class SnapshotResolver implements AutoCloseable {
       heads.readLatest();
     }
     return heads.readAtLeast(minVersion);
-  }
-
-  private long findVersionAt(Instant timestamp) {
-    long version = readVersionIndex().findVersionAt(timestamp);
-    if (version < 0) {
-      throw new LockstepException(
-          ErrorCode.VERSION_NOT_FOUND,
-          "timestamp %s precedes the first version".formatted(timestamp));
-    }
-    return version;
   }
 
   private SnapshotLease createLease(Snapshot snapshot, VersionSet versions) {

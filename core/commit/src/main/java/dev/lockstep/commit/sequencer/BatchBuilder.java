@@ -116,7 +116,7 @@ final class BatchBuilder {
               accepted.stream()
                   .map(submission -> toKeyedChanges(submission.intent, getCommit(submission)))
                   .toList(),
-              context.scheduler().getWallTime(),
+              context.clusterClock().getTime(),
               source,
               pool::runAll);
     } catch (RuntimeException e) {
@@ -200,7 +200,7 @@ final class BatchBuilder {
       version =
           editor.applyAll(
               List.of(toKeyedChanges(intent, commit)),
-              context.scheduler().getWallTime(),
+              context.clusterClock().getTime(),
               commit.nodeSource(),
               pool::runAll);
     } catch (ChangeRefusedException e) {

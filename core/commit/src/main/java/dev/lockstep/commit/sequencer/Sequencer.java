@@ -78,15 +78,19 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   @Override
   public byte[] handleRequest(byte[] encodedRequest) {
     SequencerRequest request = Messages.parse(SequencerRequest.parser(), encodedRequest);
+    context.clusterClock().recordReading(request.getClock());
+    SequencerResponse.Builder response = createResponse(request).toBuilder();
+    return response.setClock(context.clusterClock().createReading()).build().toByteArray();
+  }
+
+  private SequencerResponse createResponse(SequencerRequest request) {
     if (request.hasVoteOnEpoch()) {
-      return Responses.createVote(isEpochFailing(request.getVoteOnEpoch())).toByteArray();
+      return Responses.createVote(isEpochFailing(request.getVoteOnEpoch()));
     }
     Term current = term;
-    SequencerResponse response =
-        current == null
-            ? Responses.createRetry("the node is not the sequencer")
-            : current.handleRequest(request);
-    return response.toByteArray();
+    return current == null
+        ? Responses.createRetry("the node is not the sequencer")
+        : current.handleRequest(request);
   }
 
   /** Publishes the commits that were accepted, and hands the epoch to a standby. */

@@ -2,6 +2,7 @@ package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.outcome.OutcomePolicy;
+import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.storage.ObjectStore;
@@ -12,9 +13,11 @@ public record SequencerContext(
     ObjectStore store,
     NodeCache nodeCache,
     Scheduler scheduler,
+    ClusterClock clusterClock,
     OutcomePolicy outcomePolicy,
     SequencerHooks hooks) {
   SequencerContext withStore(ObjectStore newStore) {
-    return new SequencerContext(catalog, newStore, nodeCache, scheduler, outcomePolicy, hooks);
+    return new SequencerContext(
+        catalog, newStore, nodeCache, scheduler, clusterClock, outcomePolicy, hooks);
   }
 }
