@@ -39,7 +39,7 @@ final class OperationExecutor {
       Dependencies dependencies, Workspace workspace, @Nullable String clientAttemptId) {
     RandomGenerator random = dependencies.config().scheduler().getRandom();
     this.workspace = workspace;
-    this.rowLoader = new RowLoader(workspace, clientAttemptId);
+    this.rowLoader = new RowLoader(dependencies.store(), workspace, clientAttemptId);
     this.importLoader = new ImportLoader(dependencies, workspace);
     this.dmlExecutor = new DmlExecutor(workspace);
     this.ddlExecutor = new DdlExecutor(workspace, random);

@@ -1,18 +1,27 @@
 package dev.lockstep.transaction;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +33,12 @@ final class RowLoader {
   private final Workspace workspace;
   private final @Nullable String clientAttemptId;
 
-  RowLoader(Workspace workspace, @Nullable String clientAttemptId) {
+  /** The sizes of the objects under the client's staging prefix, by object key. */
+  private final Supplier<Map<String, Long>> stagedSizes;
+
+  RowLoader(ObjectStore store, Workspace workspace, @Nullable String clientAttemptId) {
+    this.stagedSizes =
+        Suppliers.memoize(() -> listStagedSizes(store, requireNonNull(clientAttemptId)));
     this.workspace = workspace;
     this.clientAttemptId = clientAttemptId;
   }
@@ -34,6 +48,7 @@ final class RowLoader {
       case RowInput.Unstaged(RowSource source) -> stageRows(table, source);
       case RowInput.Staged(long tableId, List<StagedFile> files) -> {
         files.forEach(file -> checkStagedFile(table, tableId, file.file()));
+        files.forEach(file -> checkUploaded(table, file.file().location()));
         yield files;
       }
     };
@@ -59,6 +74,22 @@ final class RowLoader {
       return workspace.getStager().stageRows(table.schema(), source);
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
+    }
+  }
+
+  private static Map<String, Long> listStagedSizes(ObjectStore store, String attemptId) {
+    return store
+        .streamObjects(new StagingPrefix(attemptId).getPrefix())
+        .collect(Collectors.toMap(ObjectSummary::key, ObjectSummary::size));
+  }
+
+  private void checkUploaded(BoundTable table, FileLocation location) {
+    long size = stagedSizes.get().getOrDefault(location.objectKey(), 0L);
+    if (location.length() > size - location.offset()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "table %s: staged file %s with length=%d is missing or truncated in the warehouse's store; check the client's store endpoint"
+              .formatted(table.name(), location, location.length()));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.lockstep.input.JsonRows;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
+import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RequestType;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.io.IOException;
@@ -50,6 +51,26 @@ class ExternalFilesTest extends WarehouseTestBase {
     assertThat(readTable(VEHICLES)).contains("2|null|null");
     assertThat(warehouse.getManager().commit(request))
         .isEqualTo(new CommitResult(version, true, List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsMissingOrTruncatedStagedFile(boolean isTruncated) {
+    Attempt attempt = openAttempt("key");
+    CommitRequest request = createClientRequest(attempt, stageUpsert(attempt));
+    ObjectStore store = warehouse.getStore();
+    String objectKey =
+        store.streamObjects(attempt.getStagingPrefix().getPrefix()).findFirst().orElseThrow().key();
+    store.deleteObjects(List.of(objectKey));
+    if (isTruncated) {
+      store.putIfAbsent(objectKey, new byte[8]);
+    }
+
+    warehouse
+        .assertRefused(ErrorCode.INVALID_REQUEST, () -> warehouse.getManager().commit(request))
+        .contains(objectKey, "missing or truncated");
+    assertThat(warehouse.getCommitService().getCommitter().findOutcome("key"))
+        .isInstanceOf(KeyState.Absent.class);
   }
 
   @Test
