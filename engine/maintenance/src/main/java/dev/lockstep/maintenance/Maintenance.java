@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,14 +54,14 @@ public final class Maintenance implements AutoCloseable {
             duties,
             metrics);
     Checkpointer checkpointer = new Checkpointer(context, metrics);
-    Duration period = context.getRetentionPeriod();
-    Duration cleanupInterval =
-        Comparators.min(
-            MAX_CLEANUP_INTERVAL,
-            context.retention().getPolicy().getRotationInterval().dividedBy(4));
+    Supplier<Duration> cleanupInterval =
+        () ->
+            Comparators.min(
+                MAX_CLEANUP_INTERVAL,
+                context.retention().getPolicy().getRotationInterval().dividedBy(4));
 
     maintenance.startLoop(
-        "compaction", COMPACTION_INTERVAL, () -> true, compactions::startDueRounds);
+        "compaction", () -> COMPACTION_INTERVAL, () -> true, compactions::startDueRounds);
     maintenance.startLoop(
         "retention", cleanupInterval, duties::isCollector, context.retention()::rotateIfDue);
     maintenance.startLoop(
@@ -69,17 +70,18 @@ public final class Maintenance implements AutoCloseable {
         "cleanup", cleanupInterval, duties::isCollector, maintenance.collector::runStep);
     maintenance.startLoop(
         "orphan scan",
-        period.dividedBy(2),
+        () -> context.getRetentionPeriod().dividedBy(2),
         duties::isCollector,
         () -> maintenance.orphanScanner.scan(false));
     return maintenance;
   }
 
-  private void startLoop(String name, Duration interval, BooleanSupplier isDuty, Runnable step) {
+  private void startLoop(
+      String name, Supplier<Duration> interval, BooleanSupplier isDuty, Runnable step) {
     Scheduler scheduler = context.scheduler();
     scheduler.execute(
         () -> {
-          while (!scheduler.waitFor(closed, interval)) {
+          while (waitForInterval(interval)) {
             try {
               if (isDuty.getAsBoolean()) {
                 step.run();
@@ -92,6 +94,18 @@ public final class Maintenance implements AutoCloseable {
             }
           }
         });
+  }
+
+  /** Waits in steps, because {@code interval} follows the period. Returns false once closed. */
+  private boolean waitForInterval(Supplier<Duration> interval) {
+    Scheduler scheduler = context.scheduler();
+    long startNanos = scheduler.getNanos();
+    while (!scheduler.waitFor(closed, Comparators.min(interval.get(), MAX_CLEANUP_INTERVAL))) {
+      if (scheduler.hasElapsed(startNanos, interval.get())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public MaintenanceMetrics getMetrics() {

@@ -95,7 +95,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
             nodes);
     HeadTracker heads = commits.getHeadTracker();
     Retention retention =
-        new Retention(catalog, objects, heads, RetentionPolicy.DEFAULT, scheduler);
+        Retention.open(catalog, objects, heads, RetentionPolicy.DEFAULT, scheduler);
     SnapshotResolver snapshots = SnapshotResolver.start(retention, commits, nodes, scheduler);
     context =
         new MaintenanceContext(

@@ -113,7 +113,11 @@ final class CommitExecution {
     return switch (openAttempt()) {
       case OpenResult.Finished(Outcome outcome) -> Optional.of(toResult(outcome, true));
       case OpenResult.Opened(Attempt attempt) -> {
-        try (attempt) {
+        try (attempt;
+            var _ =
+                baseVersion.isPresent()
+                    ? dependencies.resolver().holdHistory(baseVersion.getAsLong())
+                    : null) {
           yield executeAndSubmit(attempt);
         } finally {
           releaseSnapshot();

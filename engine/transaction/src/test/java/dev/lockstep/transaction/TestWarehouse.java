@@ -60,7 +60,7 @@ public final class TestWarehouse implements AutoCloseable {
     NodeCache nodeCache = createNodeCache(store);
     commitService = CommitService.start(CommitConfig.forSingleNode(), catalog, store, nodeCache);
     retention =
-        new Retention(
+        Retention.open(
             catalog,
             store,
             commitService.getHeadTracker(),

@@ -3,6 +3,7 @@ package dev.lockstep.catalogserver;
 import static dev.lockstep.catalogserver.Fixtures.createEntry;
 import static dev.lockstep.catalogserver.Fixtures.readText;
 import static dev.lockstep.catalogserver.Fixtures.toBytes;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import dev.lockstep.catalog.Revision;
 import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.catalog.TransactionResult.Reason;
 import dev.lockstep.catalog.TransactionResult.Rejected;
+import dev.lockstep.catalog.zookeeper.DigestAccess;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
 import dev.lockstep.common.Futures;
@@ -20,6 +22,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.ZKUtil;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.StatPersisted;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.junit.jupiter.api.AfterAll;
@@ -133,6 +138,34 @@ final class ZooKeeperCatalogTest extends CatalogContractTest {
         assertThatThrownBy(() -> client.readStale("/root"))
             .hasMessageContaining("check the catalog secret");
       }
+    }
+  }
+
+  @Test
+  void restrictsEveryZnodeOfAnOpenCatalog() throws Exception {
+    createEntry(catalog, "/tokens/first", "x");
+    CatalogServerConfig config = ensemble.getConfig(0);
+    ZooKeeper admin = new ZooKeeper(config.getOwnAddress().toString(), 10_000, _ -> {});
+    try {
+      admin.addAuthInfo("digest", ("lockstep:" + config.secret()).getBytes(UTF_8));
+      assertThat(readText(otherClient, "/tokens/first")).isEqualTo("x");
+      List<String> znodes = ZKUtil.listSubTreeBFS(admin, chroot);
+      for (String znode : znodes) {
+        admin.setACL(znode, ZooDefs.Ids.OPEN_ACL_UNSAFE, -1);
+      }
+
+      try (Catalog client = ZooKeeperCatalog.connect(createClientConfig(0))) {
+        assertThat(readText(client, "/tokens/first")).isEqualTo("x");
+      }
+
+      assertThat(znodes).contains(chroot + "/entries/tokens.d/first");
+      for (String znode : znodes) {
+        assertThat(admin.getACL(znode, null))
+            .as(znode)
+            .isEqualTo(DigestAccess.createAcl(config.secret()));
+      }
+    } finally {
+      admin.close();
     }
   }
 

@@ -10,6 +10,7 @@ import dev.lockstep.cli.client.ImportCommand;
 import dev.lockstep.cli.client.IntentsCommand;
 import dev.lockstep.cli.client.LogCommand;
 import dev.lockstep.cli.client.RestoreCommand;
+import dev.lockstep.cli.client.RetentionCommand;
 import dev.lockstep.cli.client.SqlCommand;
 import dev.lockstep.cli.client.TagCommand;
 import dev.lockstep.cli.client.TokenCommand;
@@ -55,6 +56,7 @@ public final class LockstepCommand {
           DiffCommand.class,
           RestoreCommand.class,
           TagCommand.class,
+          RetentionCommand.class,
           TokenCommand.class,
           IntentsCommand.class,
           GcCommand.class,

@@ -133,8 +133,9 @@ final class NodeAssembly {
     CompletableFuture<ConflictChecker> recoveryChecker = new CompletableFuture<>();
     CommitService commits = shutdown.add(startCommitService(recoveryChecker));
     HeadTracker heads = commits.getHeadTracker();
-    Retention retention =
-        new Retention(catalog, store, heads, new RetentionPolicy(config.retention()), SCHEDULER);
+    RetentionPolicy nodePolicy =
+        config.retention() == null ? null : new RetentionPolicy(config.retention());
+    Retention retention = Retention.open(catalog, store, heads, nodePolicy, SCHEDULER);
     SnapshotResolver resolver =
         shutdown.add(SnapshotResolver.start(retention, commits, nodeCache, SCHEDULER));
     recoveryChecker.complete(new ExactConflictChecker(engine, resolver, Map.of()));

@@ -14,13 +14,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a node needs to start. docs/configuration.md describes each setting.
  *
  * @param dataDirectory holds only caches and temporary files
  * @param adminToken accepted besides the tokens in the catalog, with every right
- * @param retention how long a version stays readable after its last use
+ * @param retention the period of a new warehouse, and the minimum for an existing one
  * @param importPrefixes the {@code s3://bucket/prefix/} locations that imports may reference
  */
 public record NodeConfig(
@@ -29,7 +30,7 @@ public record NodeConfig(
     Network network,
     Set<Duty> duties,
     String adminToken,
-    Duration retention,
+    @Nullable Duration retention,
     List<String> importPrefixes,
     Resources resources,
     Tuning tuning) {
@@ -47,7 +48,8 @@ public record NodeConfig(
         adminToken.length() >= MIN_SECRET_LENGTH && TOKEN_PATTERN.matcher(adminToken).matches(),
         "admin-token must have at least %s printable ASCII characters",
         MIN_SECRET_LENGTH);
-    checkArgument(retention.isPositive(), "retention must be positive: %s", retention);
+    checkArgument(
+        retention == null || retention.isPositive(), "retention must be positive: %s", retention);
     duties = Sets.immutableEnumSet(duties);
     importPrefixes = List.copyOf(importPrefixes);
   }

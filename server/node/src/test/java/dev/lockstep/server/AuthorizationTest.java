@@ -128,6 +128,7 @@ class AuthorizationTest extends SingleNodeTest {
     "POST, /v1/tokens, '{\"name\": \"x\", \"admin\": true}'",
     "DELETE, /v1/tokens/0123456789abcdef, ''",
     "GET, /v1/intents, ''",
+    "PUT, /v1/retention, '{\"period_ms\": 1000}'",
     "PUT, /v1/tags/x, ''",
     "DELETE, /v1/tags/x, ''",
     "POST, /v1/gc, ''",

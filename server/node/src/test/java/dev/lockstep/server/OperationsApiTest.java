@@ -12,6 +12,17 @@ import org.junit.jupiter.api.Test;
 
 class OperationsApiTest extends SingleNodeTest {
   @Test
+  void setsRetentionPeriodWithinItsLimits() {
+    client.send("PUT", "/v1/retention", "{\"period_ms\": 1800000}").expectOk();
+    for (String body : List.of("{}", "{\"period_ms\": 999}", "{\"period_ms\": 9000000000000000}")) {
+      client.send("PUT", "/v1/retention", body).expectError(ErrorCode.INVALID_REQUEST);
+    }
+
+    assertThat(client.get("/v1/retention").expectOk().path("period_ms").asLong())
+        .isEqualTo(1_800_000);
+  }
+
+  @Test
   void documentsExactlyTheOperationsAndErrorCodesOfTheServer() {
     List<String> documented = new ArrayList<>();
     for (Map.Entry<String, JsonNode> path : OpenApiDocument.ROOT.path("paths").properties()) {

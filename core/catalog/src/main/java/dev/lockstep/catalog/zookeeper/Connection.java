@@ -110,6 +110,26 @@ final class Connection {
     return response;
   }
 
+  /** Returns the ACL of {@code znode}, or an empty one if it does not exist. */
+  CompletableFuture<List<ACL>> getAcl(String znode) {
+    CompletableFuture<List<ACL>> response = newResponse();
+    handle.getACL(
+        znode,
+        null,
+        (code, _, _, acl, _) ->
+            complete(response, code, Code.NONODE, () -> acl == null ? List.of() : acl),
+        null);
+    return response;
+  }
+
+  /** Replaces the ACL of {@code znode}, if it exists. */
+  CompletableFuture<Boolean> setAcl(String znode, List<ACL> acl) {
+    CompletableFuture<Boolean> response = newResponse();
+    handle.setACL(
+        znode, acl, -1, (code, _, _, _) -> complete(response, code, Code.NONODE, () -> true), null);
+    return response;
+  }
+
   /** Commits a write through the quorum. Later reads on this connection are at least that new. */
   CompletableFuture<Boolean> writeBarrier(String znode) {
     CompletableFuture<Boolean> response = newResponse();

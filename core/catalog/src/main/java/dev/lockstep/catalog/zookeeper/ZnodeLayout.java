@@ -42,12 +42,16 @@ record ZnodeLayout(String chroot) {
     return chroot + "/revisions";
   }
 
+  String getEntryDirectory() {
+    return chroot + "/entries";
+  }
+
   String getEntryZnode(String path) {
     CatalogPaths.checkPath(path);
     return Splitter.on('/')
         .splitToStream(path.substring(1))
         .map(ESCAPER::escape)
-        .collect(Collectors.joining(DIRECTORY_SUFFIX + "/", chroot + "/entries/", ""));
+        .collect(Collectors.joining(DIRECTORY_SUFFIX + "/", getEntryDirectory() + "/", ""));
   }
 
   String getDirectoryZnode(String directory) {

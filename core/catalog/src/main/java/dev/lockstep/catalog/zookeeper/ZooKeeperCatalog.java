@@ -41,7 +41,7 @@ public final class ZooKeeperCatalog implements Catalog {
     this.layout = new ZnodeLayout(config.chroot());
     this.acl =
         config.secret() == null
-            ? ZooDefs.Ids.OPEN_ACL_UNSAFE
+            ? ZooDefs.Ids.CREATOR_ALL_ACL
             : DigestAccess.createAcl(config.secret());
     this.watches = new Watches(layout);
     this.session =
@@ -166,6 +166,7 @@ public final class ZooKeeperCatalog implements Catalog {
         connection.createIfAbsent(barrier, acl);
         connection.awaitResponse(connection.writeBarrier(barrier), deadlineNanos);
       }
+      new AclRestriction(connection, acl, this::getDeadlineNanos).restrictCatalog(layout);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof KeeperException.NoAuthException
           || e.getCause() instanceof KeeperException.NoNodeException) {

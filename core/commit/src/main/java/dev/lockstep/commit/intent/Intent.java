@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownerToken identifies the call that did so, which makes its retries idempotent
  * @param fingerprint null while a client stages files and has not sent its commit request
  * @param createdAt by the sequencer's wall clock; for display only
+ * @param baseVersion the latest version when the attempt opened; it and all later ones are retained
  * @param refusal a conflict that is already the key's outcome, although no pack records it yet
  */
 public record Intent(
@@ -25,6 +26,7 @@ public record Intent(
     long ownerToken,
     @Nullable Fingerprint fingerprint,
     Instant createdAt,
+    long baseVersion,
     @Nullable String refusal) {
 
   public static Intent fromBytes(ByteString bytes) {
@@ -36,11 +38,13 @@ public record Intent(
         proto.getOwnerToken(),
         proto.hasFingerprint() ? new Fingerprint(proto.getFingerprint()) : null,
         Instant.ofEpochMilli(proto.getCreatedAtMillis()),
+        proto.getBaseVersion(),
         proto.hasRefusal() ? proto.getRefusal() : null);
   }
 
   public Intent withRefusal(String message) {
-    return new Intent(key, stagingPrefix, ownerName, ownerToken, fingerprint, createdAt, message);
+    return new Intent(
+        key, stagingPrefix, ownerName, ownerToken, fingerprint, createdAt, baseVersion, message);
   }
 
   public ByteString toBytes() {
@@ -50,6 +54,7 @@ public record Intent(
             .setAttemptId(getAttemptId())
             .setOwnerName(ownerName)
             .setOwnerToken(ownerToken)
+            .setBaseVersion(baseVersion)
             .setCreatedAtMillis(createdAt.toEpochMilli());
     if (fingerprint != null) {
       proto.setFingerprint(fingerprint.value());

@@ -1,19 +1,34 @@
 package dev.lockstep.commit.retention;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.HeadTracker;
+import dev.lockstep.commit.intent.Intent;
+import dev.lockstep.commit.intent.Intents;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.pack.NodeFetcher;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The retention record in the catalog. Pins, tags and rotations all compare-and-swap this one
@@ -22,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class Retention {
   public static final String PATH = "/retention";
 
+  private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
   private static final int MAX_SWAP_ATTEMPTS = 32;
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(1), Duration.ofMillis(200));
 
@@ -34,26 +50,83 @@ public final class Retention {
   private final Catalog catalog;
   private final ObjectStore store;
   private final HeadTracker heads;
-  private final RetentionPolicy policy;
+  private final RetentionPolicy initialPolicy;
   private final Scheduler scheduler;
   private volatile @Nullable Confirmed confirmed;
   private volatile @Nullable Observation observation;
 
-  public Retention(
+  private Retention(
       Catalog catalog,
       ObjectStore store,
       HeadTracker heads,
-      RetentionPolicy policy,
+      RetentionPolicy initialPolicy,
       Scheduler scheduler) {
     this.catalog = catalog;
     this.store = store;
     this.heads = heads;
-    this.policy = policy;
+    this.initialPolicy = initialPolicy;
     this.scheduler = scheduler;
   }
 
+  /**
+   * Opens or creates the record.
+   *
+   * @param nodePolicy the node's setting, which is the period of a new warehouse and can only
+   *     lengthen that of an existing one
+   */
+  public static Retention open(
+      Catalog catalog,
+      ObjectStore store,
+      HeadTracker heads,
+      @Nullable RetentionPolicy nodePolicy,
+      Scheduler scheduler) {
+    Retention retention =
+        new Retention(
+            catalog,
+            store,
+            heads,
+            requireNonNullElse(nodePolicy, RetentionPolicy.DEFAULT),
+            scheduler);
+    RetentionPolicy policy =
+        retention.updateSettings(record -> record.lengthenPeriod(nodePolicy)).policy();
+    if (policy == null) {
+      LOG.warn(
+          "the warehouse has no retention period, so no version expires; run `lockstep retention set`");
+    } else if (nodePolicy != null && !nodePolicy.equals(policy)) {
+      LOG.warn(
+          "retention={} is ignored, because the warehouse has period={}; only `lockstep retention set` shortens it",
+          nodePolicy.period(),
+          policy.period());
+    }
+    return retention;
+  }
+
+  /** Returns the policy that this node read last, or the default if the warehouse has none. */
   public RetentionPolicy getPolicy() {
-    return policy;
+    return getPolicy(requireNonNull(confirmed).record);
+  }
+
+  private static RetentionPolicy getPolicy(RetentionRecord record) {
+    RetentionPolicy policy = record.settings().policy();
+    return policy == null ? RetentionPolicy.DEFAULT : policy;
+  }
+
+  /** Like {@link #getPolicy()}, from one catalog replica. */
+  RetentionPolicy readPolicyStale() {
+    return catalog
+        .readStale(PATH)
+        .map(entry -> getPolicy(RetentionRecord.fromBytes(entry.value())))
+        .orElse(getPolicy());
+  }
+
+  /** Returns the warehouse's period. Without one, no version expires. */
+  public Optional<Duration> readPeriod() {
+    return Optional.ofNullable(readSettings().policy()).map(RetentionPolicy::period);
+  }
+
+  /** Sets the warehouse's period. This is the only way to shorten it. */
+  public void setPolicy(RetentionPolicy policy) {
+    updateSettings(record -> record.withPolicy(policy));
   }
 
   /** Reads the retained versions linearizably. A version outside the result never returns. */
@@ -72,26 +145,28 @@ public final class Retention {
   void pin(VersionSet versions) {
     Confirmed cached = confirmed;
     if (cached == null
-        || scheduler.hasElapsed(cached.nanos, policy.getMaxConfirmationAge())
+        || scheduler.hasElapsed(cached.nanos, getPolicy(cached.record).getMaxConfirmationAge())
         || !cached.record.isPinned(versions)) {
       update(record -> record.pin(versions));
     }
   }
 
   public SortedMap<String, Long> listTags() {
-    return read().tags().versions();
+    return readSettings().tags();
   }
 
   /** Names {@code version}, which must exist, and keeps it until the tag is deleted. */
   public void createTag(String name, long version) {
     heads.readAtLeast(version);
-    TagBackups.write(store, update(record -> record.addTag(name, version)).tags());
+    // A refusal reveals an existing tag, which must have a backup by then.
+    readSettings();
+    updateSettings(record -> record.addTag(name, version));
   }
 
   /** Deletes a tag, or throws {@code VERSION_NOT_FOUND}. */
   public void deleteTag(String name) {
-    read().tags().getVersion(name);
-    TagBackups.write(store, update(record -> record.removeTag(name)).tags());
+    readSettings().getTaggedVersion(name);
+    updateSettings(record -> record.removeTag(name));
   }
 
   /**
@@ -99,21 +174,69 @@ public final class Retention {
    * node may call it.
    */
   public void rotateIfDue() {
-    long rotationCount = read().rotationCount();
+    RetentionRecord current = read();
+    // Otherwise a restore could bring back a deleted tag whose version has expired.
+    backUpSettings(current.settings());
     Observation seen = observation;
-    if (seen != null && seen.rotationCount == rotationCount) {
-      if (!scheduler.hasElapsed(seen.nanos, policy.getRotationInterval())) {
-        return;
-      }
-      rotationCount =
-          update(
-                  record ->
-                      record.rotationCount() == seen.rotationCount
-                          ? record.rotate(policy, heads.readLatest().version())
-                          : record)
-              .rotationCount();
+    if (seen != null
+        && seen.rotationCount == current.rotationCount()
+        && scheduler.hasElapsed(seen.nanos, getPolicy(current).getRotationInterval())) {
+      current = update(record -> rotateRecord(record, seen.rotationCount));
     }
-    observation = new Observation(rotationCount, scheduler.getNanos());
+    if (seen == null || seen.rotationCount != current.rotationCount()) {
+      observation = new Observation(current.rotationCount(), scheduler.getNanos());
+    }
+  }
+
+  private RetentionRecord rotateRecord(RetentionRecord record, long dueRotationCount) {
+    RetentionPolicy policy = record.settings().policy();
+    if (record.rotationCount() != dueRotationCount
+        || policy == null
+        || !record.settings().isBackedUp()) {
+      return record;
+    }
+    long latestVersion = heads.readLatest().version();
+    return record.rotate(
+        policy,
+        Intents.listIntents(catalog).stream()
+            .mapToLong(Intent::baseVersion)
+            .reduce(latestVersion, Math::min));
+  }
+
+  /** Returns settings that a catalog restore would not undo. */
+  @CanIgnoreReturnValue
+  RetentionSettings readSettings() {
+    return updateSettings(UnaryOperator.identity());
+  }
+
+  @CanIgnoreReturnValue
+  private RetentionSettings updateSettings(UnaryOperator<RetentionRecord> change) {
+    RetentionSettings settings = update(change).settings();
+    backUpSettings(settings);
+    return settings;
+  }
+
+  /** Any node completes the backup, because the node that made the change may have failed. */
+  private void backUpSettings(RetentionSettings settings) {
+    if (!settings.isBackedUp()) {
+      SettingsBackups.write(store, settings);
+      update(record -> record.markBackedUp(settings));
+    }
+  }
+
+  /** Returns the record of a new warehouse, or of one whose catalog was restored. */
+  private RetentionRecord createInitialRecord() {
+    RetentionSettings settings = SettingsBackups.readLatest(store);
+    RootPointer pointer = heads.readLatest();
+    if (pointer.version() == 0) {
+      return RetentionRecord.createPinned(
+          VersionSet.from(0),
+          0,
+          settings.policy() == null ? settings.withPolicy(initialPolicy) : settings);
+    }
+    NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
+    VersionIndex index = new VersionIndex(reader, Head.read(reader, pointer));
+    return RetentionRecord.createPinned(VersionSet.fromIndex(index), 0, settings);
   }
 
   RetentionRecord read() {
@@ -126,9 +249,7 @@ public final class Retention {
       long startNanos = scheduler.getNanos();
       Entry entry = catalog.read(PATH).orElse(null);
       RetentionRecord current =
-          entry == null
-              ? RetentionRecord.createInitial(TagBackups.readLatest(store))
-              : RetentionRecord.fromBytes(entry.value());
+          entry == null ? createInitialRecord() : RetentionRecord.fromBytes(entry.value());
       RetentionRecord next = change.apply(current);
       if ((entry != null && next.equals(current)) || swap(entry, next)) {
         confirmed = new Confirmed(next, startNanos);

@@ -1,21 +1,39 @@
 package dev.lockstep.commit.retention;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.Comparators;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import java.time.Duration;
 
 /** The retention period, and the intervals that follow from it. */
 public record RetentionPolicy(Duration period) {
   private static final Duration MIN_PERIOD = Duration.ofSeconds(1);
+
+  /** Keeps every interval within the range of the monotonic clock. */
+  private static final Duration MAX_PERIOD = Duration.ofDays(100_000);
+
   private static final Duration PREFERRED_MIN_SLACK = Duration.ofSeconds(10);
 
   // After the constants that its constructor reads.
   public static final RetentionPolicy DEFAULT = new RetentionPolicy(Duration.ofHours(1));
 
   public RetentionPolicy {
-    checkArgument(
-        period.compareTo(MIN_PERIOD) >= 0, "retention=%s is shorter than one second", period);
+    if (period.compareTo(MIN_PERIOD) < 0 || period.compareTo(MAX_PERIOD) > 0) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "retention=%s is not between one second and %d days"
+              .formatted(period, MAX_PERIOD.toDays()));
+    }
+  }
+
+  public static RetentionPolicy ofMillis(long periodMillis) {
+    return new RetentionPolicy(Duration.ofMillis(periodMillis));
+  }
+
+  /** Inverts {@link #getRotationInterval}, for an interval that was truncated to milliseconds. */
+  static RetentionPolicy fromRotationInterval(Duration interval) {
+    return new RetentionPolicy(
+        Duration.ofSeconds(Math.ceilDiv(interval.multipliedBy(12).toMillis(), 1000)));
   }
 
   /** Returns how long one generation of the retention record stays open. */

@@ -9,8 +9,11 @@ import dev.lockstep.format.Messages;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that must stay readable. It holds no timestamp and its size is bounded.
@@ -24,7 +27,10 @@ import java.util.List;
  * @param rotationCount identifies the open generation
  */
 record RetentionRecord(
-    VersionSet retained, List<Generation> generations, long rotationCount, Tags tags) {
+    VersionSet retained,
+    List<Generation> generations,
+    long rotationCount,
+    RetentionSettings settings) {
   /** Further pins widen existing ranges, which only keeps more versions. */
   private static final int MAX_RANGES_PER_GENERATION = 128;
 
@@ -35,9 +41,36 @@ record RetentionRecord(
     generations = List.copyOf(generations);
   }
 
-  static RetentionRecord createInitial(Tags tags) {
-    VersionSet all = VersionSet.from(0);
-    return new RetentionRecord(all, List.of(new Generation(Duration.ZERO, all)), 0, tags);
+  /** Returns a record that keeps all of {@code retained} for one period from now. */
+  static RetentionRecord createPinned(
+      VersionSet retained, long rotationCount, RetentionSettings settings) {
+    return new RetentionRecord(
+        retained, List.of(new Generation(Duration.ZERO, retained)), rotationCount, settings);
+  }
+
+  /** Restarts the period of every version, which gives other nodes time to notice the change. */
+  RetentionRecord withPolicy(RetentionPolicy policy) {
+    return policy.equals(settings.policy())
+        ? this
+        : createPinned(retained, rotationCount + 1, settings.withPolicy(policy));
+  }
+
+  /**
+   * Raises the period to at least {@code minPolicy}. A record of format version 1 has no period,
+   * but its closed generations show the periods that its nodes used.
+   */
+  RetentionRecord lengthenPeriod(@Nullable RetentionPolicy minPolicy) {
+    Stream<RetentionPolicy> current =
+        settings.policy() != null
+            ? Stream.of(settings.policy())
+            : generations.stream()
+                .map(Generation::duration)
+                .filter(Duration::isPositive)
+                .map(RetentionPolicy::fromRotationInterval);
+    return Stream.concat(current, Stream.ofNullable(minPolicy))
+        .max(Comparator.comparing(RetentionPolicy::period))
+        .map(this::withPolicy)
+        .orElse(this);
   }
 
   /** Returns whether {@code versions} stay readable for the period plus the slack from now. */
@@ -53,16 +86,24 @@ record RetentionRecord(
     List<Generation> changed = new ArrayList<>(generations);
     VersionSet pinned = VersionSet.union(List.of(changed.removeLast().versions, versions));
     changed.add(new Generation(Duration.ZERO, pinned.coarsen(MAX_RANGES_PER_GENERATION)));
-    return new RetentionRecord(retained, changed, rotationCount, tags);
+    return new RetentionRecord(retained, changed, rotationCount, settings);
   }
 
   RetentionRecord addTag(String name, long version) {
     checkRetained(VersionSet.of(version));
-    return new RetentionRecord(retained, generations, rotationCount, tags.add(name, version));
+    return withSettings(settings.addTag(name, version));
   }
 
   RetentionRecord removeTag(String name) {
-    return new RetentionRecord(retained, generations, rotationCount, tags.remove(name));
+    return withSettings(settings.removeTag(name));
+  }
+
+  RetentionRecord markBackedUp(RetentionSettings backup) {
+    return settings.equals(backup) ? withSettings(settings.markBackedUp()) : this;
+  }
+
+  private RetentionRecord withSettings(RetentionSettings newSettings) {
+    return new RetentionRecord(retained, generations, rotationCount, newSettings);
   }
 
   private void checkRetained(VersionSet versions) {
@@ -80,10 +121,11 @@ record RetentionRecord(
 
   /**
    * Closes the open generation, which has lasted for the rotation interval, and drops expired ones.
+   * The next one holds {@code firstVersion} and all later versions.
    */
-  RetentionRecord rotate(RetentionPolicy policy, long latestVersion) {
+  RetentionRecord rotate(RetentionPolicy policy, long firstVersion) {
     Deque<Generation> kept = new ArrayDeque<>();
-    kept.add(new Generation(Duration.ZERO, VersionSet.from(latestVersion)));
+    kept.add(new Generation(Duration.ZERO, VersionSet.from(firstVersion)));
     Duration age = Duration.ZERO;
     for (Generation generation : generations.reversed()) {
       if (age.compareTo(policy.period().plus(policy.getSlack())) >= 0) {
@@ -95,9 +137,12 @@ record RetentionRecord(
       age = age.plus(duration);
     }
     List<VersionSet> needed = new ArrayList<>(kept.stream().map(Generation::versions).toList());
-    tags.versions().values().forEach(version -> needed.add(VersionSet.of(version)));
+    settings.tags().values().forEach(version -> needed.add(VersionSet.of(version)));
     return new RetentionRecord(
-        retained.intersect(VersionSet.union(needed)), List.copyOf(kept), rotationCount + 1, tags);
+        retained.intersect(VersionSet.union(needed)),
+        List.copyOf(kept),
+        rotationCount + 1,
+        settings);
   }
 
   ByteString toBytes() {
@@ -105,7 +150,7 @@ record RetentionRecord(
         RetentionProtos.RetentionRecord.newBuilder()
             .addAllRetainedVersions(retained.toEndpoints())
             .setRotationCount(rotationCount)
-            .setTags(tags.toProto());
+            .setSettings(settings.toProto());
     for (Generation generation : generations) {
       proto
           .addGenerationsBuilder()
@@ -126,6 +171,6 @@ record RetentionRecord(
                     Duration.ofMillis(generation.getDurationMillis()),
                     VersionSet.fromEndpoints(generation.getVersionsList()))),
         proto.getRotationCount(),
-        Tags.fromProto(proto.getTags()));
+        RetentionSettings.fromProto(proto.getSettings()));
   }
 }

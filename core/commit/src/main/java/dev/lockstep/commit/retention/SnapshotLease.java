@@ -1,27 +1,15 @@
 package dev.lockstep.commit.retention;
 
 import dev.lockstep.format.root.Snapshot;
-import java.util.function.Consumer;
 
-/**
- * A snapshot that stays readable until the lease is closed, and for the retention period after
- * that.
- */
+/** A snapshot, and the {@link VersionLease} that keeps it readable. */
 public final class SnapshotLease implements AutoCloseable {
   private final Snapshot snapshot;
-  private final VersionSet versions;
-  private final long confirmedAtNanos;
-  private final Consumer<SnapshotLease> closeAction;
+  private final VersionLease lease;
 
-  SnapshotLease(
-      Snapshot snapshot,
-      VersionSet versions,
-      long confirmedAtNanos,
-      Consumer<SnapshotLease> closeAction) {
+  SnapshotLease(Snapshot snapshot, VersionLease lease) {
     this.snapshot = snapshot;
-    this.versions = versions;
-    this.confirmedAtNanos = confirmedAtNanos;
-    this.closeAction = closeAction;
+    this.lease = lease;
   }
 
   public Snapshot getSnapshot() {
@@ -29,15 +17,11 @@ public final class SnapshotLease implements AutoCloseable {
   }
 
   VersionSet getVersions() {
-    return versions;
-  }
-
-  long getConfirmedAtNanos() {
-    return confirmedAtNanos;
+    return lease.getVersions();
   }
 
   @Override
   public void close() {
-    closeAction.accept(this);
+    lease.close();
   }
 }

@@ -3,6 +3,8 @@ package dev.lockstep.commit.retention;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.HeadTracker;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
@@ -24,14 +26,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotResolver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotResolver.class);
+  private static final Duration POLICY_POLL_INTERVAL = Duration.ofSeconds(3);
 
   private final Retention retention;
   private final HeadTracker heads;
   private final TimestampResolver timestamps;
   private final NodeReader reader;
   private final Scheduler scheduler;
-  private final Duration maxConfirmationAge;
-  private final Set<SnapshotLease> leases = ConcurrentHashMap.newKeySet();
+  private final Set<VersionLease> leases = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   private SnapshotResolver(
@@ -41,7 +43,6 @@ public final class SnapshotResolver implements AutoCloseable {
     this.timestamps = new TimestampResolver(commits, reader, scheduler);
     this.reader = reader;
     this.scheduler = scheduler;
-    this.maxConfirmationAge = retention.getPolicy().getMaxConfirmationAge();
   }
 
   /** Creates a resolver and starts the task that renews its leases. */
@@ -57,11 +58,11 @@ public final class SnapshotResolver implements AutoCloseable {
     return switch (selector) {
       case VersionSelector.Latest _ -> openConfirmed(heads.readLatest());
       case VersionSelector.AtLeast(long version) -> openConfirmed(getRecentPointer(version));
-      case VersionSelector.Exact(long version) -> openVersion(version, VersionSet.of(version));
+      case VersionSelector.Exact(long version) -> openVersion(version);
       case VersionSelector.Pinned(String id) ->
           openSnapshot(new VersionSelector.Exact(Pin.parse(id).version()));
       case VersionSelector.Tagged(String tag) ->
-          openSnapshot(new VersionSelector.Exact(retention.read().tags().getVersion(tag)));
+          openSnapshot(new VersionSelector.Exact(retention.readSettings().getTaggedVersion(tag)));
       case VersionSelector.AsOf(Instant timestamp) -> {
         long version = timestamps.findVersionAt(timestamp);
         // The next version's time is what proves that this one is the answer.
@@ -73,20 +74,21 @@ public final class SnapshotResolver implements AutoCloseable {
 
   /** Opens a pointer that the caller has just confirmed to be the latest, without I/O. */
   public SnapshotLease openConfirmed(RootPointer pointer) {
-    return createLease(Snapshot.open(reader, pointer), VersionSet.of(pointer.version()));
+    return new SnapshotLease(
+        Snapshot.open(reader, pointer), createLease(VersionSet.of(pointer.version())));
   }
 
   /**
-   * Opens {@code baseVersion} and also keeps every later version, which conflict checks against
-   * that base read. It fails with {@code VERSION_EXPIRED} if any of them is gone.
+   * Keeps {@code baseVersion} and every later version, which conflict checks against that base
+   * read, unless one of them has already expired. Does no I/O.
    */
-  public SnapshotLease openHistory(long baseVersion) {
-    return openVersion(baseVersion, VersionSet.from(baseVersion));
+  public VersionLease holdHistory(long baseVersion) {
+    return createLease(VersionSet.from(baseVersion));
   }
 
   /**
-   * Throws unless {@link #openHistory} would succeed, and keeps that history for the retention
-   * period. Reads no metadata.
+   * Keeps {@code baseVersion} and every later version for the retention period, or throws {@code
+   * VERSION_EXPIRED} if any of them is gone. Reads no metadata.
    */
   public void pinHistory(long baseVersion) {
     getRecentPointer(baseVersion);
@@ -117,16 +119,45 @@ public final class SnapshotResolver implements AutoCloseable {
     return retention.readRetainedVersions();
   }
 
-  private SnapshotLease openVersion(long version, VersionSet versions) {
+  /**
+   * Returns the error to report for {@code failure} of a read of {@code version}. A node that was
+   * frozen or cut off could not renew its leases, so a missing object may only have expired.
+   */
+  public RuntimeException translateFailure(long version, RuntimeException failure) {
+    if (failure instanceof LockstepException error && error.getCode() == ErrorCode.DATA_CORRUPTED) {
+      try {
+        retention.pin(VersionSet.of(version));
+      } catch (LockstepException e) {
+        e.addSuppressed(failure);
+        return e;
+      }
+    }
+    return failure;
+  }
+
+  private SnapshotLease openVersion(long version) {
     RootPointer pointer = getRecentPointer(version);
+    VersionSet versions = VersionSet.of(version);
     retention.pin(versions);
     Snapshot snapshot =
         pointer.version() == version
             ? Snapshot.open(reader, pointer)
-            : new VersionIndex(reader, Head.read(reader, pointer))
-                .findSnapshot(version)
-                .orElseThrow(() -> retention.read().createExpiredError(version));
-    return createLease(snapshot, versions);
+            : openIndexed(pointer, version);
+    return new SnapshotLease(snapshot, createLease(versions));
+  }
+
+  private Snapshot openIndexed(RootPointer pointer, long version) {
+    Snapshot snapshot =
+        new VersionIndex(reader, Head.read(reader, pointer))
+            .findSnapshot(version)
+            .orElseThrow(() -> retention.read().createExpiredError(version));
+    if (snapshot.getRootManifest().commit().isDiscarded()) {
+      throw new LockstepException(
+          ErrorCode.VERSION_NOT_FOUND,
+          "version %d was incomplete in the store, and a catalog restore discarded it"
+              .formatted(version));
+    }
+    return snapshot;
   }
 
   /**
@@ -134,6 +165,7 @@ public final class SnapshotResolver implements AutoCloseable {
    * be retained.
    */
   private RootPointer getRecentPointer(long minVersion) {
+    Duration maxConfirmationAge = retention.getPolicy().getMaxConfirmationAge();
     if (heads
         .findCachedHead()
         .filter(head -> !scheduler.hasElapsed(head.confirmedAtNanos(), maxConfirmationAge))
@@ -143,9 +175,8 @@ public final class SnapshotResolver implements AutoCloseable {
     return heads.readAtLeast(minVersion);
   }
 
-  private SnapshotLease createLease(Snapshot snapshot, VersionSet versions) {
-    SnapshotLease lease =
-        new SnapshotLease(snapshot, versions, scheduler.getNanos(), leases::remove);
+  private VersionLease createLease(VersionSet versions) {
+    VersionLease lease = new VersionLease(versions, scheduler.getNanos(), leases::remove);
     leases.add(lease);
     return lease;
   }
@@ -153,24 +184,49 @@ public final class SnapshotResolver implements AutoCloseable {
   // A lease's confirmation is at most half the slack old when it opens, and the lease is pinned at
   // most two intervals later. That leaves a quarter of the slack for a slow catalog.
   private void runRenewals() {
-    Duration interval = maxConfirmationAge.dividedBy(4);
-    while (!scheduler.waitFor(closed, interval)) {
+    while (waitForRenewal()) {
       try {
         // Fresh confirmations let pinned and min_version reads continue through a catalog failover.
         heads.readLatest();
         VersionSet retained = retention.readRetainedVersions();
+        Duration interval = getRenewalInterval(retention.getPolicy());
         List<VersionSet> inUse =
             leases.stream()
                 .filter(lease -> scheduler.hasElapsed(lease.getConfirmedAtNanos(), interval))
-                .map(SnapshotLease::getVersions)
+                .map(VersionLease::getVersions)
+                .filter(retained::containsAll)
                 .toList();
         if (!inUse.isEmpty()) {
-          retention.pin(VersionSet.union(inUse).intersect(retained));
+          retention.pin(VersionSet.union(inUse));
         }
       } catch (RuntimeException e) {
         LOG.warn("cannot renew snapshot leases: {}", e.toString());
       }
     }
+  }
+
+  /** Waits for one renewal interval or a change of the period. Returns false once closed. */
+  private boolean waitForRenewal() {
+    RetentionPolicy policy = retention.getPolicy();
+    Duration remaining = getRenewalInterval(policy);
+    while (remaining.compareTo(POLICY_POLL_INTERVAL) > 0) {
+      if (scheduler.waitFor(closed, POLICY_POLL_INTERVAL)) {
+        return false;
+      }
+      try {
+        if (!retention.readPolicyStale().equals(policy)) {
+          return true;
+        }
+      } catch (LockstepException _) {
+        return true; // The renewal reads the period again, and logs its failure.
+      }
+      remaining = remaining.minus(POLICY_POLL_INTERVAL);
+    }
+    return !scheduler.waitFor(closed, remaining);
+  }
+
+  private static Duration getRenewalInterval(RetentionPolicy policy) {
+    return policy.getMaxConfirmationAge().dividedBy(4);
   }
 
   @Override

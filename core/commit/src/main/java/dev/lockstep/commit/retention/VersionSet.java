@@ -5,6 +5,8 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.root.VersionIndex;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -15,6 +17,8 @@ public record VersionSet(ImmutableRangeSet<Long> ranges) {
   /** The end of a range that includes all future versions. */
   private static final long UNBOUNDED = Long.MAX_VALUE;
 
+  private static final int INDEX_PAGE_SIZE = 4_096;
+
   public static VersionSet of(long version) {
     return between(version, version + 1);
   }
@@ -22,6 +26,25 @@ public record VersionSet(ImmutableRangeSet<Long> ranges) {
   /** Returns {@code firstVersion} and every later version. */
   public static VersionSet from(long firstVersion) {
     return between(firstVersion, UNBOUNDED);
+  }
+
+  /**
+   * Returns the indexed and all future versions. The index can hold millions, so the search for
+   * gaps ends at the first page of consecutive versions. That can only add versions to the result.
+   */
+  static VersionSet fromIndex(VersionIndex index) {
+    RangeSet<Long> versions = TreeRangeSet.create(from(0).ranges);
+    long nextVersion = 0;
+    boolean hasGap = true;
+    while (hasGap) {
+      hasGap = false;
+      for (Snapshot snapshot : index.listSnapshots(nextVersion, INDEX_PAGE_SIZE)) {
+        hasGap |= snapshot.getVersion() > nextVersion;
+        versions.remove(Range.closedOpen(nextVersion, snapshot.getVersion()));
+        nextVersion = snapshot.getVersion() + 1;
+      }
+    }
+    return new VersionSet(ImmutableRangeSet.copyOf(versions));
   }
 
   private static VersionSet between(long start, long end) {

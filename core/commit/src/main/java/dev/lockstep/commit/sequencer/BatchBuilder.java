@@ -179,6 +179,7 @@ final class BatchBuilder {
     OutcomeUpdate update =
         outcomeWriter.writeOutcomes(editor.getSharedWriter(), editor.getOutcomes(), outcomes);
     editor.setOutcomes(update.getRef());
+    editor.setPublishedVersion(publisher.getPublishedPointer().version());
     SealedPack pack = editor.seal();
     CompletableFuture<RootPointer> publication = batch.getPublication();
     publisher.addBatch(batch, new Publisher.Content(pack, update));

@@ -53,14 +53,15 @@ final class IntentTable {
   }
 
   /** Creates a durable intent, unless the key has an outcome or another open attempt. */
-  SequencerResponse openAttempt(OpenRequest request) {
+  SequencerResponse openAttempt(OpenRequest request, long baseVersion) {
     if (intentsByKey.size() >= MAX_OPEN_INTENTS) {
       return Responses.createError(
           ErrorCode.OVERLOADED,
           "MAX_OPEN_INTENTS=%d commits are in progress; retry later".formatted(MAX_OPEN_INTENTS));
     }
     // The id is chosen here, so a duplicate request can never revive a resolved attempt.
-    Intent intent = createIntent(request, StagingPrefix.generate(scheduler.getRandom()));
+    Intent intent =
+        createIntent(request, StagingPrefix.generate(scheduler.getRandom()), baseVersion);
     OpenIntent created = new OpenIntent(intent, scheduler);
     OpenIntent existing = intentsByKey.putIfAbsent(intent.key(), created);
     if (existing != null) {
@@ -90,7 +91,9 @@ final class IntentTable {
     }
     OpenIntent intent = found.get();
     Optional<Operation> update =
-        intent.startClaim(createIntent(request, intent.getIntent().stagingPrefix()));
+        intent.startClaim(
+            createIntent(
+                request, intent.getIntent().stagingPrefix(), intent.getIntent().baseVersion()));
     return update.isPresent()
         ? writeIntent(intent, update.get())
         : answerDuplicate(intent, request);
@@ -207,7 +210,7 @@ final class IntentTable {
     return Responses.createOpened(intent.getIntent().getAttemptId());
   }
 
-  private Intent createIntent(OpenRequest request, StagingPrefix stagingPrefix) {
+  private Intent createIntent(OpenRequest request, StagingPrefix stagingPrefix, long baseVersion) {
     return new Intent(
         request.getKey(),
         stagingPrefix,
@@ -215,6 +218,7 @@ final class IntentTable {
         request.getOwnerToken(),
         request.hasFingerprint() ? new Fingerprint(request.getFingerprint()) : null,
         scheduler.getWallTime(),
+        baseVersion,
         null);
   }
 }

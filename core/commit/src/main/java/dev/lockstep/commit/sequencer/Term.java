@@ -36,6 +36,7 @@ final class Term {
   private final IntentTable intents;
   private final SerialSection serialSection;
   private final CommitHandler commitHandler;
+  private final Publisher publisher;
   private final Signal requestFinished;
   private final AtomicInteger activeRequestCount = new AtomicInteger();
 
@@ -46,11 +47,13 @@ final class Term {
       IntentTable intents,
       SerialSection serialSection,
       CommitHandler commitHandler,
+      Publisher publisher,
       Scheduler scheduler) {
     this.fence = fence;
     this.intents = intents;
     this.serialSection = serialSection;
     this.commitHandler = commitHandler;
+    this.publisher = publisher;
     this.requestFinished = new Signal(scheduler);
   }
 
@@ -94,7 +97,7 @@ final class Term {
     SerialSection serial = new SerialSection(fence, builder, publisher, reservations, scheduler);
     CommitHandler commitHandler =
         new CommitHandler(context, intents, serial, publisher, reservations);
-    Term term = new Term(fence, intents, serial, commitHandler, scheduler);
+    Term term = new Term(fence, intents, serial, commitHandler, publisher, scheduler);
     IntentRecovery recovery =
         new IntentRecovery(context, fence, intents, request -> term.handleRequest(request.build()));
     fence.startDedicatedTask("the serial section", serial::runBatches);
@@ -158,7 +161,7 @@ final class Term {
           ErrorCode.OVERLOADED,
           "earlier commits are waiting for the sequencer, the object store or the catalog; retry later");
     }
-    return intents.openAttempt(request);
+    return intents.openAttempt(request, publisher.getPublishedPointer().version());
   }
 
   private SequencerResponse discardAttempt(OpenIntent intent) {

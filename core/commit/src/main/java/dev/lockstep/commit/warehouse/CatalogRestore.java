@@ -4,16 +4,22 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.proto.CommitProtos.WarehouseRecord;
+import dev.lockstep.commit.retention.SettingsBackups;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -29,22 +35,28 @@ public final class CatalogRestore {
   /** Beyond any epoch that the lost catalog handed out without leaving a pack. */
   private static final long EPOCH_GAP = 1 << 20;
 
+  /** The restored root pointer, and how it was chosen. */
+  public record Result(RootPointer root, RestorePlan plan) {}
+
   private CatalogRestore() {}
 
   /**
-   * Fills the empty {@code catalog} and returns its root pointer. All nodes must be stopped. Open
-   * intents are not restored, so their attempts count as discarded.
+   * Fills the empty {@code catalog}. All nodes must be stopped. Open intents are not restored, so
+   * their attempts count as discarded.
    *
+   * @param acceptsDataLoss whether to discard even versions that may have been acknowledged
    * @throws LockstepException with {@code INVALID_REQUEST} if {@code catalog} is in use, if {@code
-   *     store} holds no warehouse, or if a sequencer is still writing to it
+   *     store} holds no warehouse, or if a sequencer is still writing to it; with {@code
+   *     DATA_CORRUPTED} for a loss that is not accepted
    */
-  public static RootPointer restoreCatalog(
-      Catalog catalog, ObjectStore store, Scheduler scheduler) {
-    return restoreCatalog(catalog, store, () -> scheduler.sleep(OBSERVATION_TIME));
+  public static Result restoreCatalog(
+      Catalog catalog, ObjectStore store, boolean acceptsDataLoss, Scheduler scheduler) {
+    return restoreCatalog(catalog, store, acceptsDataLoss, () -> scheduler.sleep(OBSERVATION_TIME));
   }
 
   /** Runs {@code observation} between two listings that must be equal. */
-  static RootPointer restoreCatalog(Catalog catalog, ObjectStore store, Runnable observation) {
+  static Result restoreCatalog(
+      Catalog catalog, ObjectStore store, boolean acceptsDataLoss, Runnable observation) {
     if (catalog.read(Warehouse.PATH).isPresent()) {
       throw Warehouse.createRefusal(
           "the catalog holds a warehouse; only an empty catalog can be restored");
@@ -56,11 +68,16 @@ public final class CatalogRestore {
     List<PackId> candidates = PackHistory.listCandidates(store);
     observation.run();
     checkUnchanged(store, candidates);
-    RootPointer last = findLastRoot(store, candidates);
-
-    // A sequencer of the lost catalog refuses to start once it sees this pack's epoch.
-    long epoch = last.head().pack().epoch() + EPOCH_GAP;
-    SealedPack pack = HeadEditor.open(new NodeFetcher(store::getRange), last, epoch).seal();
+    RestorePlan plan =
+        RestorePlan.create(store, candidates, SettingsBackups.readHighestTaggedVersion(store));
+    if (plan.mayDiscardAcknowledged() && !acceptsDataLoss) {
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "the restore would discard "
+              + plan.formatDiscardedVersions()
+              + "; they may have been acknowledged, so recover the objects or give --accept-data-loss");
+    }
+    SealedPack pack = sealFirstPack(store, plan);
     pack.encodeObjects().forEach(store::putIfAbsent);
 
     WarehouseRecord record =
@@ -73,7 +90,7 @@ public final class CatalogRestore {
           ErrorCode.UNAVAILABLE,
           "the catalog answered %s; run the restore again".formatted(result));
     }
-    return pack.getPointer();
+    return new Result(pack.getPointer(), plan);
   }
 
   private static void checkUnchanged(ObjectStore store, List<PackId> candidates) {
@@ -84,12 +101,24 @@ public final class CatalogRestore {
     }
   }
 
-  private static RootPointer findLastRoot(ObjectStore store, List<PackId> candidates) {
-    return PackHistory.findLastCompleteRoot(store, candidates)
-        .orElseThrow(
-            () ->
-                new LockstepException(
-                    ErrorCode.DATA_CORRUPTED,
-                    "%s holds no complete metadata pack".formatted(store.getLocation())));
+  private static SealedPack sealFirstPack(ObjectStore store, RestorePlan plan) {
+    // A sequencer of the lost catalog refuses to start once it sees this pack's epoch.
+    long epoch = plan.root().head().pack().epoch() + EPOCH_GAP;
+    HeadEditor editor = HeadEditor.open(new NodeFetcher(store::getRange), plan.root(), epoch);
+    if (plan.hasDiscardedVersions()) {
+      // Placeholders keep the history consecutive, and their numbers from being assigned again.
+      while (editor.getVersion() < plan.highestVersion()) {
+        applyEmptyCommit(editor, CommitInfo.DISCARD_MESSAGE);
+      }
+      applyEmptyCommit(editor, "restore the catalog");
+    }
+    editor.setPublishedVersion(editor.getVersion());
+    return editor.seal();
+  }
+
+  /** The commit gets the timestamp of its predecessor, because timestamps never decrease. */
+  private static void applyEmptyCommit(HeadEditor editor, String message) {
+    Change noChange = new Change.Expire(List.of(), List.of());
+    editor.apply(new ChangeSet(List.of(noChange), ReadSet.EMPTY, message), "", Instant.EPOCH);
   }
 }

@@ -1,13 +1,7 @@
 package dev.lockstep.commit.warehouse;
 
-import dev.lockstep.format.ledger.ObjectLedger;
-import dev.lockstep.format.pack.NodeFetcher;
-import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.PackId;
-import dev.lockstep.format.root.Head;
-import dev.lockstep.format.root.PackSummary;
 import dev.lockstep.format.root.RootPointer;
-import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.util.List;
@@ -47,39 +41,6 @@ public final class PackHistory {
         .filter(pack -> pack.epoch() == epoch)
         .limit(MAX_UNPUBLISHED_PACKS + 1)
         .toList();
-  }
-
-  /**
-   * Returns the newest of {@code candidates} whose predecessors were stored too. Packs are stored
-   * concurrently, so a crash can leave gaps. Cleanup leaves gaps as well, but it removes an object
-   * from the ledger first.
-   */
-  static Optional<RootPointer> findLastCompleteRoot(ObjectStore store, List<PackId> candidates) {
-    List<PackSummary> summaries =
-        candidates.stream()
-            .map(pack -> PackSummary.read(pack, store.getObject(pack.getObjectKey())))
-            .toList();
-    RootPointer base = summaries.isEmpty() ? null : summaries.getLast().previous();
-    long baseVersion = base == null ? 0 : base.version();
-    return summaries.stream()
-        .map(PackSummary::pointer)
-        .filter(root -> isComplete(store, root, baseVersion))
-        .findFirst();
-  }
-
-  /**
-   * Returns whether the objects that follow {@code baseVersion} in the ledger exist. That includes
-   * data packs, which the sequencer may store concurrently with the metadata.
-   */
-  private static boolean isComplete(ObjectStore store, RootPointer root, long baseVersion) {
-    NodeReader reader = new NodeFetcher(store::getRange);
-    try {
-      return new ObjectLedger(reader, Head.read(reader, root).ledger())
-          .listSince(baseVersion).stream()
-              .allMatch(object -> store.findSize(object.objectKey()).isPresent());
-    } catch (ObjectNotFoundException _) {
-      return false;
-    }
   }
 
   private static Stream<PackId> parsePacks(Stream<ObjectSummary> objects) {

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.outcome.Outcome.Committed;
+import dev.lockstep.commit.retention.Retention;
+import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.testing.TestCluster;
@@ -20,14 +24,18 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.StoreLocation;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +45,7 @@ class WarehouseTest {
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final ObjectStore store = new InMemoryObjectStore();
   private final NodeCache cache = new NodeCache(store::getRange, 10_000_000);
+  private boolean recordsPublishedVersion = true;
 
   @Test
   void createsOneWarehouseForConcurrentNodes() {
@@ -96,7 +105,7 @@ class WarehouseTest {
     }
     InMemoryCatalog restored = new InMemoryCatalog();
 
-    assertThat(restoreCatalog(restored, store, () -> {}).version()).isEqualTo(2);
+    assertThat(restore(restored, false).root().version()).isEqualTo(2);
 
     try (TestCluster cluster = new TestCluster(restored, store)) {
       CommitService node = cluster.startNode("new");
@@ -118,7 +127,7 @@ class WarehouseTest {
     RootPointer published = writePack(start, 2, "published", true);
     writePack(writePack(published, 2, "not_stored", false), 2, "after_gap", true);
 
-    RootPointer restored = restoreCatalog(new InMemoryCatalog(), store, () -> {});
+    RootPointer restored = restore(new InMemoryCatalog(), false).root();
 
     assertThat(Snapshot.open(cache, restored).listDatasets())
         .extracting(dataset -> dataset.name())
@@ -128,18 +137,108 @@ class WarehouseTest {
   @Test
   void refusesRestoreOfLiveOrMissingWarehouse() {
     InMemoryCatalog empty = new InMemoryCatalog();
-    assertRefused(() -> restoreCatalog(empty, store, () -> {}), "holds no warehouse");
+    assertRefused(() -> restoreCatalog(empty, store, false, () -> {}), "holds no warehouse");
     RootPointer start = openWarehouse(catalog, store);
 
-    assertRefused(() -> restoreCatalog(catalog, store, () -> {}), "only an empty catalog");
+    assertRefused(() -> restoreCatalog(catalog, store, false, () -> {}), "only an empty catalog");
     assertRefused(
-        () -> restoreCatalog(empty, store, () -> writePack(start, 1, "live", true)), "is live");
+        () -> restoreCatalog(empty, store, false, () -> writePack(start, 1, "live", true)),
+        "is live");
     assertThat(empty.read(RootEntry.PATH)).isEmpty();
+  }
+
+  @Test
+  void keepsAcknowledgedCommitsAfterLostDataPack() {
+    String lostKey = commitAppends(10).getFirst();
+    store.deleteObjects(List.of(lostKey));
+
+    CatalogRestore.Result result = restore(new InMemoryCatalog(), false);
+
+    assertThat(result.root().version()).isEqualTo(11);
+    assertThat(result.plan().hasDiscardedVersions()).isFalse();
+    assertThat(result.plan().lostKeys()).containsExactly(lostKey);
+  }
+
+  @Test
+  void reportsDiscardedVersionAndNeverReusesIt() {
+    String missingKey = commitAppends(2).getLast();
+    store.deleteObjects(List.of(missingKey));
+    InMemoryCatalog restored = new InMemoryCatalog();
+
+    assertThat(restore(restored, false).plan().formatDiscardedVersions())
+        .contains("3 to 3", missingKey);
+
+    try (TestCluster cluster = new TestCluster(restored, store)) {
+      CommitService node = cluster.startNode("new");
+      assertThat(new TestCommits(store).commitChanges(node, "append-1", appendFiles(0)))
+          .isEqualTo(new Committed(5));
+      try (SnapshotResolver resolver =
+          SnapshotResolver.start(openRetention(restored, node), node, cache, SCHEDULER)) {
+        assertThat(resolver.createPin(new VersionSelector.Exact(2)).version()).isEqualTo(2);
+        assertRefused(() -> resolver.createPin(new VersionSelector.Exact(3)), "discarded");
+      }
+    }
+  }
+
+  @Test
+  void discardsTaggedVersionOnlyIfLossIsAccepted() {
+    commitAppends(2);
+    RootPointer tagged = RootEntry.readLatest(catalog).pointer();
+    try (TestCluster cluster = new TestCluster(catalog, store)) {
+      openRetention(catalog, cluster.startNode("tagger")).createTag("audit", tagged.version());
+    }
+    store.deleteObjects(
+        store
+            .streamObjects(PackId.ROOT)
+            .map(ObjectSummary::key)
+            .filter(key -> key.compareTo(tagged.head().pack().getObjectKey()) >= 0)
+            .toList());
+    InMemoryCatalog restored = new InMemoryCatalog();
+
+    assertRefused(() -> restore(restored, false), "versions 3 to 3");
+    assertThat(restore(restored, true).root().version()).isEqualTo(4);
+  }
+
+  @Test
+  void refusesToDiscardVersionsOfFormatOne() {
+    recordsPublishedVersion = false;
+    RootPointer missing =
+        writePack(writePack(openWarehouse(catalog, store), 1, "a", true), 1, "b", false);
+    writePack(missing, 1, "c", true);
+
+    assertRefused(
+        () -> restore(new InMemoryCatalog(), false), missing.head().pack().getObjectKey());
+  }
+
+  /** Commits a table as version 1 and then appends, and returns their data pack keys. */
+  private List<String> commitAppends(int appendCount) {
+    List<String> keys = new ArrayList<>();
+    try (TestCluster cluster = new TestCluster(catalog, store)) {
+      CommitService node = cluster.startNode("lost");
+      new TestCommits(store).commitChanges(node, "schema", createTables(1));
+      for (int index = 0; index < appendCount; index++) {
+        Attempt attempt = TestCommits.openAttempt(node, "append-" + index);
+        TestCommits.uploadAndSubmit(node, attempt, appendFiles(0));
+        keys.add(attempt.getStagingPrefix().getDataPackKey());
+      }
+    }
+    return keys;
+  }
+
+  private CatalogRestore.Result restore(InMemoryCatalog target, boolean acceptsDataLoss) {
+    return restoreCatalog(target, store, acceptsDataLoss, () -> {});
+  }
+
+  private Retention openRetention(InMemoryCatalog target, CommitService node) {
+    return Retention.open(target, store, node.getHeadTracker(), null, SCHEDULER);
   }
 
   private RootPointer writePack(RootPointer base, long epoch, String dataset, boolean isStored) {
     HeadEditor editor = HeadEditor.open(cache, base, epoch);
     editor.apply(ChangeSet.of(new Change.CreateDataset(dataset)), dataset, Instant.EPOCH);
+    if (recordsPublishedVersion) {
+      editor.setPublishedVersion(0);
+    }
     SealedPack pack = editor.seal();
     cache.add(pack.getNodes());
     if (isStored) {

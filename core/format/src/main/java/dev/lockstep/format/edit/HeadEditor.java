@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class HeadEditor {
   private final Map<String, Optional<Dataset>> changedDatasets = new LinkedHashMap<>();
   private final List<ChangeSet> changeSets = new ArrayList<>();
   private BatchState state;
+  private OptionalLong publishedVersion = OptionalLong.empty();
 
   private HeadEditor(
       NodeReader reader,
@@ -249,6 +251,11 @@ public final class HeadEditor {
     state = state.withOutcomes(outcomes);
   }
 
+  /** Records in the pack that a catalog restore must not discard {@code version}. */
+  public void setPublishedVersion(long version) {
+    publishedVersion = OptionalLong.of(version);
+  }
+
   /** Finishes the pack. Call it once. */
   public SealedPack seal() {
     NodeWriter writer = getSharedWriter();
@@ -273,6 +280,7 @@ public final class HeadEditor {
     }
     RootPointer pointer =
         new RootPointer(state.version(), state.root(), writer.write(Head.CODEC, head));
-    return new SealedPack(pack, new PackSummary(pointer, basePointer), changedDatasets, changeSets);
+    return new SealedPack(
+        pack, new PackSummary(pointer, basePointer, publishedVersion), changedDatasets, changeSets);
   }
 }

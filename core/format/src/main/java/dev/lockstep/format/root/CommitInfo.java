@@ -19,7 +19,14 @@ public record CommitInfo(
     String message,
     boolean maintenance,
     List<TableName> changedTables) {
+  public static final String DISCARD_MESSAGE = "discarded by a catalog restore";
+
   public CommitInfo {
     changedTables = List.copyOf(changedTables);
+  }
+
+  /** Returns whether this is the placeholder for a commit that a catalog restore discarded. */
+  public boolean isDiscarded() {
+    return maintenance && message.equals(DISCARD_MESSAGE);
   }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.format.Messages;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.format.proto.RootProtos;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +13,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pointer the root pointer that publishes the pack
  * @param previous the root pointer that it replaces; null in the first pack
+ * @param publishedVersion a version that was published before the pack was sealed; empty in format
+ *     version 1
  */
-public record PackSummary(RootPointer pointer, @Nullable RootPointer previous) {
+public record PackSummary(
+    RootPointer pointer, @Nullable RootPointer previous, OptionalLong publishedVersion) {
   public ByteString toBytes() {
-    return RootProtos.PackSummary.newBuilder()
-        .setPointer(pointer.toBytes())
-        .setPreviousPointer(previous == null ? ByteString.EMPTY : previous.toBytes())
-        .build()
-        .toByteString();
+    var proto =
+        RootProtos.PackSummary.newBuilder()
+            .setPointer(pointer.toBytes())
+            .setPreviousPointer(previous == null ? ByteString.EMPTY : previous.toBytes());
+    publishedVersion.ifPresent(proto::setPublishedVersion);
+    return proto.build().toByteString();
   }
 
   public static PackSummary read(PackId pack, byte[] content) {
@@ -30,6 +35,9 @@ public record PackSummary(RootPointer pointer, @Nullable RootPointer previous) {
         RootPointer.fromBytes(proto.getPointer()),
         proto.getPreviousPointer().isEmpty()
             ? null
-            : RootPointer.fromBytes(proto.getPreviousPointer()));
+            : RootPointer.fromBytes(proto.getPreviousPointer()),
+        proto.hasPublishedVersion()
+            ? OptionalLong.of(proto.getPublishedVersion())
+            : OptionalLong.empty());
   }
 }

@@ -27,8 +27,8 @@ public final class Checkpointer {
 
   private final MaintenanceContext context;
   private final MaintenanceMetrics metrics;
-  private final Duration packAge;
-  private final PointerTimeline timeline;
+  private Duration packAge;
+  private PointerTimeline timeline;
   private long packsBefore;
   private long checkpointsBefore;
 
@@ -41,6 +41,11 @@ public final class Checkpointer {
 
   /** Commits a bounded number of checkpoint steps, if any are due. Call it from one thread. */
   public void runStep() {
+    Duration rotationInterval = context.retention().getPolicy().getRotationInterval();
+    if (!rotationInterval.equals(packAge)) {
+      packAge = rotationInterval;
+      timeline = new PointerTimeline(context.scheduler(), packAge);
+    }
     RootPointer pointer = context.heads().readLatest();
     timeline.record(pointer);
     LedgerSummary ledger = context.openLedger(pointer).getSummary();

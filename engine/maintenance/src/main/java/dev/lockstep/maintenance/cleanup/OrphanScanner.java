@@ -3,8 +3,8 @@ package dev.lockstep.maintenance.cleanup;
 import com.google.common.collect.Iterators;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
+import dev.lockstep.commit.retention.SettingsBackups;
 import dev.lockstep.commit.retention.SnapshotLease;
-import dev.lockstep.commit.retention.TagBackups;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.data.StagingPrefix;
@@ -57,7 +57,7 @@ public final class OrphanScanner {
     ObjectStore store = context.store();
     CleanupReport report =
         abortUploads(dryRun)
-            .merge(deleteOrphans(TagBackups.listObsoleteKeys(store), dryRun))
+            .merge(deleteOrphans(SettingsBackups.listObsoleteKeys(store), dryRun))
             .merge(deleteExpiredExports(dryRun));
     Set<String> chunk = new LinkedHashSet<>();
     for (String prefix : List.of(StagingPrefix.ROOT, PackId.ROOT)) {

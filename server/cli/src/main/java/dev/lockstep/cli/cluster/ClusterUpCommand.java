@@ -3,6 +3,7 @@ package dev.lockstep.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.lockstep.cli.client.RetentionCommand;
 import dev.lockstep.cli.option.ExternalStoreOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -74,6 +75,11 @@ final class ClusterUpCommand extends ClusterSubcommand {
             .map(ClusterSettings::options)
             .orElse(ClusterOptions.DEFAULTS);
     LocalCluster cluster = LocalCluster.start(directory, overrideOptions(previousOptions));
+    if (retention != null && !cluster.readClusterFile().getProcesses(Role.NODE).isEmpty()) {
+      // The nodes' setting cannot shorten the period of an existing warehouse.
+      RetentionCommand.setLocalPeriod(
+          cluster.readClusterFile().getUrls(Role.NODE), cluster.getSettings().token(), retention);
+    }
     for (ClusterFile.ProcessInfo node : cluster.readClusterFile().getProcesses(Role.NODE)) {
       getOutput().printf("%s: %s, PostgreSQL port %d%n", node.name(), node.url(), node.pgPort());
     }

@@ -1,8 +1,11 @@
 package dev.lockstep.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.hash.Hashing;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.storage.S3Config;
@@ -24,8 +27,15 @@ public final class BackendOptions {
   @Option(
       names = "--catalog-secret",
       showDefaultValue = CommandLine.Help.Visibility.NEVER,
-      description = "The password of the catalog.")
+      description = "The password of the catalog. Default: derived from the cluster secret.")
   private @Nullable String catalogSecret;
+
+  // Not marked as required, because `catalog restore` can do with the catalog secret alone.
+  @Option(
+      names = "--cluster-secret",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "Required. Authenticates nodes to each other.")
+  private @Nullable String clusterSecret;
 
   @Option(
       names = "--catalog-tls",
@@ -81,9 +91,19 @@ public final class BackendOptions {
         storeKmsKeyId);
   }
 
+  public String getClusterSecret() {
+    checkArgument(clusterSecret != null, "--cluster-secret is required");
+    return clusterSecret;
+  }
+
+  /** A hash, because the catalog receives its password and must not learn the cluster secret. */
+  private String deriveCatalogSecret() {
+    return Hashing.sha256().hashString("catalog:" + getClusterSecret(), UTF_8).toString();
+  }
+
   public ZooKeeperCatalogConfig createCatalogConfig(@Nullable TlsFiles tls) {
     return ZooKeeperCatalogConfig.of(catalogAddress)
-        .withSecret(catalogSecret)
+        .withSecret(requireNonNullElseGet(catalogSecret, this::deriveCatalogSecret))
         .withTls(usesCatalogTls ? tls : null);
   }
 }

@@ -8,9 +8,9 @@ import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
-import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
     name = "restore",
     description =
         "Rebuild a lost catalog from the object store, with every acknowledged commit. Nodes must"
-            + " be stopped and the catalog empty. Pins and issued tokens are not restored.")
+            + " be stopped and the catalog empty. Issued tokens are not restored.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class CatalogRestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
@@ -43,18 +43,33 @@ final class CatalogRestoreCommand implements Callable<Integer> {
       description = "The config file of any node, which names the catalog and the store.")
   private @Nullable Path nodeConfigFile;
 
+  @Option(
+      names = "--accept-data-loss",
+      description = "Discard commits that the store has lost objects of, even acknowledged ones.")
+  private boolean acceptsDataLoss;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfigFile config = loadNodeConfig();
     try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig());
         S3ObjectStore store = S3ObjectStore.open(config.createStoreConfig())) {
-      RootPointer root = CatalogRestore.restoreCatalog(catalog, store, SystemScheduler.INSTANCE);
-      command
-          .commandLine()
-          .getOut()
-          .printf("Restored the catalog at version %d. Start the nodes.%n", root.version());
+      printResult(
+          CatalogRestore.restoreCatalog(catalog, store, acceptsDataLoss, SystemScheduler.INSTANCE));
     }
     return ExitCode.OK;
+  }
+
+  private void printResult(CatalogRestore.Result result) {
+    PrintWriter output = command.commandLine().getOut();
+    if (result.plan().hasDiscardedVersions()) {
+      output.printf("Discarded %s.%n", result.plan().formatDiscardedVersions());
+    }
+    for (String key : result.plan().lostKeys()) {
+      output.printf(
+          "Warning: the store lacks %s of a restored commit. Run 'lockstep verify'.%n", key);
+    }
+    output.printf(
+        "Restored the catalog at version %d. Start the nodes.%n", result.root().version());
   }
 
   private NodeConfigFile loadNodeConfig() throws IOException, InterruptedException {

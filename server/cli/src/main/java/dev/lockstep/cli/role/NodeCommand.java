@@ -76,13 +76,6 @@ public final class NodeCommand implements Callable<Integer> {
   private int rpcPort = 7402;
 
   @Option(
-      names = "--cluster-secret",
-      required = true,
-      showDefaultValue = CommandLine.Help.Visibility.NEVER,
-      description = "Authenticates nodes to each other.")
-  private String clusterSecret;
-
-  @Option(
       names = "--admin-token",
       required = true,
       showDefaultValue = CommandLine.Help.Visibility.NEVER,
@@ -98,9 +91,10 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--retention",
-      defaultValue = "1h",
-      description = "How long a version stays readable after its last use.")
-  private Duration retention;
+      description =
+          "How long a version stays readable after its last use. It never shortens the period"
+              + " of an existing warehouse. Default: that period, or 1h for a new warehouse.")
+  private @Nullable Duration retention;
 
   @Option(
       names = "--import-prefixes",
@@ -194,7 +188,7 @@ public final class NodeCommand implements Callable<Integer> {
             httpPort,
             pgPort,
             rpcPort,
-            new RpcSecurity(clusterSecret, tls.getTlsFiles())),
+            new RpcSecurity(backends.getClusterSecret(), tls.getTlsFiles())),
         duties,
         adminToken,
         retention,

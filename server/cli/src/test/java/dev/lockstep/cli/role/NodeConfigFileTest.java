@@ -8,6 +8,16 @@ import org.junit.jupiter.api.Test;
 
 final class NodeConfigFileTest {
   @Test
+  void derivesOmittedCatalogSecretFromClusterSecret() {
+    Map<String, String> file =
+        Map.of("catalog", "127.0.0.1:2181", "store", "s3://file/prefix", "cluster-secret", "abc");
+
+    // The output of: printf catalog:abc | sha256sum
+    assertThat(new NodeConfigFile(new ConfigValues(file, Map.of())).createCatalogConfig().secret())
+        .isEqualTo("05f5d413d9a76cafcc608b47189ca1719a826286d6db68cad6d3989bc1d4f0a1");
+  }
+
+  @Test
   void takesOptionsThatTheFileOmitsFromTheEnvironment() {
     ConfigValues values =
         new ConfigValues(

@@ -109,7 +109,11 @@ final class QueryApi {
       throws IOException {
     exchange.setHeader(VERSION, Long.toString(context.snapshot().getVersion()));
     OutputStream output = exchange.openStream(ARROW_MEDIA_TYPE);
-    services.localExecutor().writeArrow(exchange.getPrincipal(), request, context, output);
+    try {
+      services.localExecutor().writeArrow(exchange.getPrincipal(), request, context, output);
+    } catch (RuntimeException e) {
+      throw services.resolver().translateFailure(context.snapshot().getVersion(), e);
+    }
     output.close();
   }
 

@@ -2,14 +2,19 @@ package dev.lockstep.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.commit.retention.Pin;
+import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
+import dev.lockstep.server.json.JsonReader;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
-/** Pins and tags. */
+/** The retention period, pins and tags. */
 final class RetentionApi {
   private final NodeServices services;
 
@@ -19,11 +24,36 @@ final class RetentionApi {
 
   List<Route> getRoutes() {
     return List.of(
+        new Route("GET", "/v1/retention", this::getPeriod),
+        new Route("PUT", "/v1/retention", this::setPeriod),
         new Route("POST", "/v1/pins", this::createPin),
         new Route("PUT", "/v1/pins/{id}", this::renewPin),
         new Route("GET", "/v1/tags", this::listTags),
         new Route("PUT", "/v1/tags/{name}", this::createTag),
         new Route("DELETE", "/v1/tags/{name}", this::deleteTag));
+  }
+
+  private void getPeriod(Exchange exchange) throws IOException {
+    Long periodMillis = services.retention().readPeriod().map(Duration::toMillis).orElse(null);
+    exchange.sendJson(Json.createObject().put("period_ms", periodMillis));
+  }
+
+  private void setPeriod(Exchange exchange) throws IOException {
+    exchange.getPrincipal().grants().checkAdmin();
+    services.retention().setPolicy(exchange.parseBody(RetentionApi::readPolicy));
+    getPeriod(exchange);
+  }
+
+  private static RetentionPolicy readPolicy(JsonReader reader) throws IOException {
+    Map<String, Long> fields = new HashMap<>();
+    reader.readObject(
+        name -> {
+          if (!name.equals("period_ms")) {
+            throw reader.createUnknownFieldError();
+          }
+          fields.put(name, reader.readNonNegativeLong());
+        });
+    return RetentionPolicy.ofMillis(reader.requireField(fields.get("period_ms"), "period_ms"));
   }
 
   private void createPin(Exchange exchange) throws IOException {

@@ -64,6 +64,8 @@ public final class LocalExecutor {
         if (!datasets.isEmpty()) {
           membership.recordQueryTime(datasets.getFirst(), busyTime);
         }
+      } catch (RuntimeException e) {
+        throw snapshots.translateFailure(opened, e);
       }
       return snapshotTime;
     }

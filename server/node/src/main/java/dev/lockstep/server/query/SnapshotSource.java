@@ -34,6 +34,11 @@ public final class SnapshotSource {
     return new OpenSnapshot(feed.addHints(lease.getSnapshot()), lease);
   }
 
+  /** Returns the error to report for {@code failure} of a read of {@code opened}. */
+  public RuntimeException translateFailure(OpenSnapshot opened, RuntimeException failure) {
+    return resolver.translateFailure(opened.snapshot().getVersion(), failure);
+  }
+
   /** Returns the number of the selected version. */
   public long resolveVersion(VersionSelector selector) {
     try (OpenSnapshot opened = openSnapshot(selector, List.of())) {

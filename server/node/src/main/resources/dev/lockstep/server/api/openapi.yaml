@@ -113,6 +113,29 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/State"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/retention:
+    get:
+      operationId: getRetention
+      summary: Get the retention period of the warehouse.
+      responses:
+        "200": {$ref: "#/components/responses/Retention"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setRetention
+      summary: Set the retention period. Every retained version gets the new period from now.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [period_ms]
+              additionalProperties: false
+              properties:
+                period_ms: {type: integer, minimum: 1000}
+      responses:
+        "200": {$ref: "#/components/responses/Retention"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pins:
     post:
       operationId: createPin
@@ -411,6 +434,16 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Selector"}}
   responses:
+    Retention:
+      description: The retention period. While it is null, no version expires.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [period_ms]
+            additionalProperties: false
+            properties:
+              period_ms: {type: [integer, "null"]}
     Error:
       description: A failure. Retryable ones carry `Retry-After`.
       content:

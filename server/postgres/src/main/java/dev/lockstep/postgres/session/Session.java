@@ -160,7 +160,7 @@ public final class Session implements AutoCloseable {
     if (cause instanceof ConnectionFailure failure) {
       throw failure;
     }
-    PostgresException error = Errors.translate(cause);
+    PostgresException error = Errors.translate(block.translateFailure(cause));
     if (error.getState() == SqlState.INVALID_PASSWORD) {
       throw new ConnectionFailure(error);
     }

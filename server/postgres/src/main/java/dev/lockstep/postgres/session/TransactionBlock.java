@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.NodeServices;
@@ -95,8 +96,12 @@ final class TransactionBlock {
     }
   }
 
+  private boolean isReadOnly() {
+    return settings.getValue(Setting.READ_ONLY).equals("on");
+  }
+
   void checkWritable() {
-    if (settings.getValue(Setting.READ_ONLY).equals("on")) {
+    if (isReadOnly()) {
       throw SqlState.READ_ONLY_SQL_TRANSACTION.createError(
           "cannot write in a read-only transaction");
     }
@@ -113,6 +118,10 @@ final class TransactionBlock {
       SnapshotSource.OpenSnapshot opened =
           services.snapshots().openSnapshot(settings.getSelector(), List.of());
       cleanups.push(opened::close);
+      // Readers of one tag could otherwise keep all later versions from expiring, for ever.
+      if (!isReadOnly() && !(settings.getSelector() instanceof VersionSelector.Tagged)) {
+        holdHistory(opened.snapshot().getVersion());
+      }
       transaction =
           services.transactions().begin(opened.snapshot(), principal.getDatasetRights(), null);
       cleanups.push(transaction::close);
@@ -126,7 +135,8 @@ final class TransactionBlock {
     Transaction current = openTransaction();
     if (!hasWritten) {
       hasWritten = true;
-      cleanups.push(services.resolver().openHistory(current.getBaseVersion())::close);
+      services.resolver().pinHistory(current.getBaseVersion());
+      holdHistory(current.getBaseVersion());
       try {
         settings
             .findValue(Setting.IDEMPOTENCY_KEY)
@@ -139,6 +149,17 @@ final class TransactionBlock {
       }
     }
     return current.apply(operation);
+  }
+
+  private void holdHistory(long baseVersion) {
+    cleanups.push(services.resolver().holdHistory(baseVersion)::close);
+  }
+
+  /** Returns the error to report for {@code failure} of a statement. */
+  RuntimeException translateFailure(RuntimeException failure) {
+    return transaction == null
+        ? failure
+        : services.resolver().translateFailure(transaction.getBaseVersion(), failure);
   }
 
   /** Commits. The transaction has ended afterwards, even if this throws. */

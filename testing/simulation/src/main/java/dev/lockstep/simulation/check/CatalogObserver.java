@@ -67,8 +67,9 @@ public final class CatalogObserver {
     observedTransactionCount = catalog.getTransactionCount();
     catalog.getState().read(Retention.PATH).ifPresent(this::checkRetention);
     Set<String> previousAttemptIds = openAttemptIds;
-    openAttemptIds =
-        Intents.listIntents(catalog.getState()).stream().map(Intent::getAttemptId).collect(toSet());
+    List<Intent> intents = Intents.listIntents(catalog.getState());
+    intents.forEach(this::checkBaseVersion);
+    openAttemptIds = intents.stream().map(Intent::getAttemptId).collect(toSet());
     store.setOpenAttempts(openAttemptIds);
     RootPointer next =
         catalog
@@ -93,6 +94,13 @@ public final class CatalogObserver {
     Promise.RETENTION.checkKept(
         retainedVersions.containsAll(next), "%s grew to %s", retainedVersions, next);
     retainedVersions = next;
+  }
+
+  private void checkBaseVersion(Intent intent) {
+    Promise.RETENTION.checkKept(
+        retainedVersions.containsAll(VersionSet.from(intent.baseVersion())),
+        "the base version of %s has expired",
+        intent);
   }
 
   private void checkSwap(RootPointer next, Set<String> previousAttemptIds) {

@@ -25,7 +25,12 @@ public record RestoreCheck(ObjectStore store, CatalogObserver observer, History 
         .streamObjects("")
         .forEach(item -> copy.putIfAbsent(item.key(), store.getObject(item.key())));
 
-    RootPointer root = CatalogRestore.restoreCatalog(new InMemoryCatalog(), copy, scheduler);
+    CatalogRestore.Result result =
+        CatalogRestore.restoreCatalog(
+            new InMemoryCatalog(), copy, /* acceptsDataLoss= */ false, scheduler);
+    RootPointer root = result.root();
+    Promise.RESTORE.checkKept(
+        result.plan().lostKeys().isEmpty(), "an incomplete commit was adopted: %s", result);
 
     Snapshot snapshot = Snapshot.open(new NodeFetcher(copy::getRange), root);
     for (int index = 0; index < Tables.TABLE_COUNT; index++) {

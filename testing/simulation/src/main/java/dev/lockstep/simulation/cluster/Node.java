@@ -46,7 +46,7 @@ public record Node(
     SequencerHooks hooks = SequencerHooks.DEFAULT.withRecoveryChecker(checker);
     CommitService commits = CommitService.start(config.withHooks(hooks), catalog, store, cache);
     Retention retention =
-        new Retention(catalog, store, commits.getHeadTracker(), RETENTION, scheduler);
+        Retention.open(catalog, store, commits.getHeadTracker(), RETENTION, scheduler);
     SnapshotResolver snapshots = SnapshotResolver.start(retention, commits, cache, scheduler);
     return new Node(scheduler, catalog, store, cache, checker, commits, retention, snapshots);
   }

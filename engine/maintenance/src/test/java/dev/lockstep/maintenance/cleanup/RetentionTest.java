@@ -1,0 +1,201 @@
+package dev.lockstep.maintenance.cleanup;
+
+import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.catalog.Entry;
+import dev.lockstep.catalog.Operation;
+import dev.lockstep.commit.proto.RetentionProtos;
+import dev.lockstep.commit.retention.Retention;
+import dev.lockstep.commit.retention.RetentionPolicy;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectNotFoundException;
+import dev.lockstep.storage.ObjectStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What holds versions across differently configured nodes, upgrades and catalog losses. */
+class RetentionTest {
+  private static final RetentionPolicy SHORT = new RetentionPolicy(Duration.ofSeconds(10));
+  private static final RetentionPolicy LONG = new RetentionPolicy(Duration.ofDays(30));
+
+  private MaintainedWarehouse warehouse;
+  private MaintenanceContext context;
+  private long oldVersion;
+
+  @BeforeEach
+  void createHistory(@TempDir Path directory) {
+    warehouse = new MaintainedWarehouse(directory);
+    context = warehouse.context;
+    oldVersion = warehouse.getLatest().getVersion();
+    IntStream.range(0, 10).forEach(index -> warehouse.createTable("table_" + index, false));
+  }
+
+  @AfterEach
+  void closeWarehouse() {
+    warehouse.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresShorterNodeSetting(boolean losesCatalog) {
+    if (losesCatalog) {
+      deleteRecord();
+    }
+    Retention node = startNode(SHORT);
+
+    runRotations(node, Duration.ofMinutes(1), 60);
+
+    assertThat(node.readPeriod()).hasValue(RETENTION);
+    assertThat(isRetained(oldVersion)).isTrue();
+  }
+
+  @Test
+  void lengthensByNodeSettingAndShortensByCommand() {
+    startNode(LONG);
+    warehouse.passTime(RETENTION.multipliedBy(3));
+    assertThat(isRetained(oldVersion)).isTrue();
+
+    startNode(null).setPolicy(SHORT);
+
+    runRotations(context.retention(), Duration.ofSeconds(1), 10);
+    assertThat(isRetained(oldVersion)).isTrue();
+    runRotations(context.retention(), Duration.ofSeconds(1), 20);
+    assertThat(isRetained(oldVersion)).isFalse();
+  }
+
+  @Test
+  void infersPeriodOfFormatOneRecord() {
+    var record =
+        RetentionProtos.RetentionRecord.newBuilder()
+            .addRetainedVersions(0)
+            .addRetainedVersions(Long.MAX_VALUE);
+    record
+        .addGenerationsBuilder()
+        .setDurationMillis(Duration.ofHours(60).toMillis())
+        .addAllVersions(record.getRetainedVersionsList());
+    record.addGenerationsBuilder().addVersions(oldVersion + 1).addVersions(Long.MAX_VALUE);
+    deleteRecord();
+    deleteBackups();
+    context.catalog().transact(new Operation.Create(Retention.PATH, record.build().toByteString()));
+
+    assertThat(startNode(null).readPeriod()).hasValue(LONG.period());
+  }
+
+  @Test
+  void expiresNothingWhilePeriodIsUnknown() {
+    deleteBackups();
+    deleteRecord();
+    Retention node = startNode(null);
+
+    runRotations(node, RETENTION, 30);
+
+    assertThat(node.readPeriod()).isEmpty();
+    assertThat(isRetained(oldVersion)).isTrue();
+  }
+
+  @Test
+  void backsUpTagChangesWhoseFirstBackupFailed() {
+    Retention healthy = context.retention();
+    healthy.createTag("deleted", oldVersion);
+    ObjectStore unavailableStore =
+        new ForwardingObjectStore(warehouse.objects) {
+          @Override
+          public void putIfAbsent(String key, byte[] content) {
+            throw new LockstepException(ErrorCode.UNAVAILABLE, "injected outage");
+          }
+        };
+    Retention failing =
+        Retention.open(
+            context.catalog(), unavailableStore, context.heads(), null, warehouse.scheduler);
+
+    assertFails(ErrorCode.UNAVAILABLE, () -> failing.createTag("created", oldVersion));
+    assertFails(ErrorCode.CONFLICT, () -> healthy.createTag("created", oldVersion + 1));
+    deleteRecord();
+    assertThat(healthy.listTags()).containsOnlyKeys("created", "deleted");
+
+    assertFails(ErrorCode.UNAVAILABLE, () -> failing.deleteTag("deleted"));
+    assertFails(ErrorCode.VERSION_NOT_FOUND, () -> healthy.deleteTag("deleted"));
+    deleteRecord();
+    assertThat(healthy.listTags()).containsOnlyKeys("created");
+  }
+
+  @Test
+  void keepsVersionsExpiredAfterCatalogLoss() {
+    context.retention().createTag("audit", oldVersion);
+    warehouse.passTime(RETENTION.multipliedBy(3));
+
+    deleteRecord();
+
+    assertThat(context.retention().readRetainedVersions().getFirst()).isEqualTo(oldVersion);
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> context.snapshots().pinHistory(oldVersion));
+  }
+
+  @Test
+  void holdsBaseVersionOfIntentUntilItCloses() {
+    long baseVersion = warehouse.getLatest().getVersion();
+    try (var _ = context.committer().openMaintenanceAttempt()) {
+      warehouse.createTable("later", false);
+      warehouse.passTime(RETENTION.multipliedBy(3));
+      assertThat(context.retention().readRetainedVersions().getLastRangeStart())
+          .isEqualTo(baseVersion);
+    }
+
+    warehouse.passTime(RETENTION.multipliedBy(2));
+    assertThat(isRetained(baseVersion)).isFalse();
+  }
+
+  @Test
+  void reportsMissingObjectAsExpiryOnlyForExpiredVersion() {
+    RuntimeException failure = new ObjectNotFoundException("data/missing");
+    assertThat(context.snapshots().translateFailure(oldVersion, failure)).isSameAs(failure);
+
+    warehouse.passTime(RETENTION.multipliedBy(2));
+
+    assertThat(context.snapshots().translateFailure(oldVersion, failure))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
+  }
+
+  private Retention startNode(RetentionPolicy nodePolicy) {
+    return Retention.open(
+        context.catalog(), warehouse.objects, context.heads(), nodePolicy, warehouse.scheduler);
+  }
+
+  private void runRotations(Retention node, Duration interval, int count) {
+    for (int index = 0; index < count; index++) {
+      node.rotateIfDue();
+      warehouse.scheduler.advance(interval);
+    }
+  }
+
+  private boolean isRetained(long version) {
+    return context.retention().readRetainedVersions().contains(version);
+  }
+
+  /** A catalog restore leaves no record. */
+  private void deleteRecord() {
+    Entry record = context.catalog().read(Retention.PATH).orElseThrow();
+    context.catalog().transact(new Operation.Delete(record.path(), record.revision()));
+  }
+
+  private void deleteBackups() {
+    warehouse.objects.deleteObjects(warehouse.listKeys("tags/"));
+  }
+
+  private static void assertFails(ErrorCode expectedCode, ThrowingCallable call) {
+    assertThatThrownBy(call).hasFieldOrPropertyWithValue("code", expectedCode);
+  }
+}
