@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout per statement, including the time that the caller takes to read the result; null
  *     for the engine's default
  * @param localFiles the content of files that are not in the object store yet
+ * @param yieldPoint the scheduler's part of {@link #runCheckpoint}
  */
 public record QueryContext(
     Snapshot snapshot,
@@ -21,28 +22,46 @@ public record QueryContext(
     @Nullable String defaultDataset,
     @Nullable Duration timeout,
     Cancellation cancellation,
-    Function<FileLocation, Optional<byte[]>> localFiles) {
+    Function<FileLocation, Optional<byte[]>> localFiles,
+    Runnable yieldPoint) {
 
   public static QueryContext of(Snapshot snapshot, AccessPolicy accessPolicy) {
     return new QueryContext(
-        snapshot, accessPolicy, null, null, new Cancellation(), _ -> Optional.empty());
+        snapshot, accessPolicy, null, null, new Cancellation(), _ -> Optional.empty(), () -> {});
   }
 
   public QueryContext withDefaultDataset(@Nullable String dataset) {
-    return new QueryContext(snapshot, accessPolicy, dataset, timeout, cancellation, localFiles);
+    return new QueryContext(
+        snapshot, accessPolicy, dataset, timeout, cancellation, localFiles, yieldPoint);
   }
 
   public QueryContext withTimeout(@Nullable Duration newTimeout) {
     return new QueryContext(
-        snapshot, accessPolicy, defaultDataset, newTimeout, cancellation, localFiles);
+        snapshot, accessPolicy, defaultDataset, newTimeout, cancellation, localFiles, yieldPoint);
   }
 
   public QueryContext withCancellation(Cancellation newCancellation) {
     return new QueryContext(
-        snapshot, accessPolicy, defaultDataset, timeout, newCancellation, localFiles);
+        snapshot, accessPolicy, defaultDataset, timeout, newCancellation, localFiles, yieldPoint);
   }
 
   public QueryContext withLocalFiles(Function<FileLocation, Optional<byte[]>> files) {
-    return new QueryContext(snapshot, accessPolicy, defaultDataset, timeout, cancellation, files);
+    return new QueryContext(
+        snapshot, accessPolicy, defaultDataset, timeout, cancellation, files, yieldPoint);
+  }
+
+  public QueryContext withYieldPoint(Runnable newYieldPoint) {
+    return new QueryContext(
+        snapshot, accessPolicy, defaultDataset, timeout, cancellation, localFiles, newYieldPoint);
+  }
+
+  /**
+   * Lets other work run if the statement has used its quantum, and throws if it is cancelled. Call
+   * it between batches and after blocking waits, without holding a lock. It usually costs one read
+   * of the clock.
+   */
+  public void runCheckpoint() {
+    cancellation.checkActive();
+    yieldPoint.run();
   }
 }

@@ -109,7 +109,9 @@ public final class StatementBinder {
     if (!shadowed.isEmpty()) {
       template = parse(SessionKeywords.quoteAll(parsed.sql(), shadowed)).template();
     }
-    Arguments arguments = new Arguments(parsed.literals(), parameters, now, defaultDataset);
+    Arguments arguments =
+        new Arguments(
+            parsed.literals(), parameters, now, defaultDataset, context.snapshot().getVersion());
     arguments.checkParameterCount(template.parameterCount());
     return bindArguments(template, escapeBlobs(template, arguments, findings), inherited, findings);
   }

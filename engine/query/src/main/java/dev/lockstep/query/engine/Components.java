@@ -8,7 +8,6 @@ import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.Compiler;
@@ -68,7 +67,7 @@ record Components(
     Execution execution =
         database.openExecution(
             Objects.requireNonNullElse(context.timeout(), config.defaultTimeout()));
-    Runnable listener = () -> execution.abort(new QueryCancelledException());
+    Runnable listener = () -> execution.abort(context.cancellation().getCause());
     execution.register(() -> context.cancellation().removeListener(listener));
     context.cancellation().addListener(listener);
     return execution;

@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param literals the statement's literals, as SQL
  * @param parameters the request's parameters, as SQL
+ * @param version the version that the statement reads
  */
 public record Arguments(
-    List<String> literals, List<String> parameters, Instant now, @Nullable String defaultDataset) {
+    List<String> literals,
+    List<String> parameters,
+    Instant now,
+    @Nullable String defaultDataset,
+    long version) {
 
   public void checkParameterCount(int expectedCount) {
     if (parameters.size() != expectedCount) {

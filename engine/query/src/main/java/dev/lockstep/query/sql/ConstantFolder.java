@@ -97,7 +97,8 @@ public final class ConstantFolder {
     Slots slots = new Slots();
     for (ObjectNode node : Ast.listNodes(expression)) {
       SessionValue.find(node)
-          .filter(value -> now != null && value != SessionValue.SCHEMA)
+          .filter(
+              value -> now != null && value != SessionValue.SCHEMA && value != SessionValue.VERSION)
           .map(value -> slots.addIdentifier((arguments, _) -> value.render(arguments)))
           .ifPresent(slot -> Ast.replaceWithColumn(node, slot));
     }
@@ -105,7 +106,7 @@ public final class ConstantFolder {
       return Optional.empty();
     }
     Arguments arguments =
-        new Arguments(List.of(), List.of(), now == null ? Instant.EPOCH : now, null);
+        new Arguments(List.of(), List.of(), now == null ? Instant.EPOCH : now, null, 0);
     return Optional.of(slots.split(Ast.formatExpression(execution, expression)).render(arguments));
   }
 }

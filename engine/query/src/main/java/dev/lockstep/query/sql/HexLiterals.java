@@ -82,6 +82,7 @@ public final class HexLiterals {
         values.subList(0, literalCount),
         values.subList(literalCount, values.size()),
         arguments.now(),
-        arguments.defaultDataset());
+        arguments.defaultDataset(),
+        arguments.version());
   }
 }

@@ -8,6 +8,7 @@ import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A function of the request, such as {@code now()}. Each becomes a literal, so that pruning and
@@ -18,14 +19,15 @@ enum SessionValue {
   LOCAL_TIMESTAMP("localtimestamp", Set.of("current_localtimestamp")),
   DATE("current_date", Set.of("current_date", "today")),
   SCHEMA("current_schema", Set.of("current_schema")),
-  CATALOG("current_catalog", Set.of("current_catalog", "current_database"));
+  CATALOG("current_catalog", Set.of("current_catalog", "current_database")),
+  VERSION(null, Set.of("lockstep_version"));
 
-  private final String keyword;
+  private final @Nullable String keyword;
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
   private final Set<String> functionNames;
 
-  SessionValue(String keyword, Set<String> functionNames) {
+  SessionValue(@Nullable String keyword, Set<String> functionNames) {
     this.keyword = keyword;
     this.functionNames = functionNames;
   }
@@ -35,7 +37,7 @@ enum SessionValue {
   }
 
   static boolean isKeyword(String name) {
-    return Stream.of(values()).anyMatch(value -> value.keyword.equals(name));
+    return Stream.of(values()).anyMatch(value -> name.equals(value.keyword));
   }
 
   /** Returns the value that {@code node} calls for, if any. */
@@ -48,7 +50,7 @@ enum SessionValue {
     // The parser makes the keyword a column reference. A quoted or qualified name is longer.
     String name = Identifiers.normalize(node.path("column_names").path(0).asText(""));
     boolean bare = node.path("query_location_length").asInt() == name.length();
-    return Stream.of(values()).filter(value -> bare && value.keyword.equals(name)).findFirst();
+    return Stream.of(values()).filter(value -> bare && name.equals(value.keyword)).findFirst();
   }
 
   String render(Arguments arguments) {
@@ -58,6 +60,7 @@ enum SessionValue {
       case LOCAL_TIMESTAMP -> SqlLiterals.render(now);
       case DATE -> SqlLiterals.render(now.toLocalDate());
       case SCHEMA -> SqlLiterals.cast(SqlLiterals.render(arguments.defaultDataset()), "VARCHAR");
+      case VERSION -> SqlLiterals.cast(Long.toString(arguments.version()), "BIGINT");
       case CATALOG -> SqlLiterals.cast(SqlLiterals.quote(Scan.CATALOG_NAME), "VARCHAR");
     };
   }

@@ -6,6 +6,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.sql.lexer.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Splits SQL text into tokens, with the quoting and comment rules of DuckDB and PostgreSQL. */
 public final class Lexer {
@@ -22,15 +23,22 @@ public final class Lexer {
   private static final CharMatcher LINE_PART = CharMatcher.noneOf("\r\n");
 
   private final String sql;
+  private final Consumer<String> commentConsumer;
   private int position;
 
-  private Lexer(String sql) {
+  private Lexer(String sql, Consumer<String> commentConsumer) {
+    this.commentConsumer = commentConsumer;
     this.sql = sql;
   }
 
   /** Returns the tokens of {@code sql}, without whitespace and comments. */
   public static List<Token> tokenize(String sql) {
-    Lexer lexer = new Lexer(sql);
+    return tokenize(sql, _ -> {});
+  }
+
+  /** Also passes the text inside each outermost block comment to {@code commentConsumer}. */
+  public static List<Token> tokenize(String sql, Consumer<String> commentConsumer) {
+    Lexer lexer = new Lexer(sql, commentConsumer);
     // DuckDB reads statements as C strings, so it would ignore everything after a NUL.
     int nulIndex = sql.indexOf('\0');
     if (nulIndex >= 0) {
@@ -80,6 +88,7 @@ public final class Lexer {
         position++;
       }
     } while (depth > 0);
+    commentConsumer.accept(sql.substring(start + 2, position - 2));
   }
 
   private Kind scanToken() {

@@ -76,6 +76,28 @@ public final class SqlStatements {
     return statements;
   }
 
+  /**
+   * Cuts {@code script} into at least one part, each with one statement at most and with the
+   * comments around it. Comments after the last semicolon belong to the last statement.
+   */
+  public static List<String> splitWithComments(String script) {
+    List<String> parts = new ArrayList<>();
+    int start = 0;
+    int end = 0;
+    boolean isInStatement = false;
+    for (Token token : script.contains(";") ? Lexer.tokenize(script) : List.<Token>of()) {
+      if (token.matches(";")) {
+        end = isInStatement ? token.getEndOffset() : end;
+      } else if (end > start) {
+        parts.add(script.substring(start, end));
+        start = end;
+      }
+      isInStatement = !token.matches(";");
+    }
+    parts.add(script.substring(start));
+    return parts;
+  }
+
   /** Returns the kind of one statement. */
   public static StatementKind classify(String sql) {
     TokenCursor cursor = new TokenCursor(Lexer.tokenize(sql));

@@ -1,10 +1,14 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
 import dev.lockstep.server.query.ExpectedSchemas;
 import dev.lockstep.server.query.QueryRequest;
+import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.server.query.SqlStatement;
 import dev.lockstep.server.service.Limits;
 import java.io.IOException;
@@ -39,13 +43,18 @@ final class QueryFields {
   }
 
   QueryRequest toRequest() {
+    VersionSelector merged = selector.getSelector();
+    for (SqlStatement statement : statements) {
+      merged =
+          SelectorComments.mergeSelectors(merged, SelectorComments.parseSelector(statement.sql()));
+    }
+    if (pending != null && !(merged instanceof VersionSelector.Latest)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "a lockstep comment cannot select a version in a request with \"pending\", which reads its base_version");
+    }
     return new QueryRequest(
-        statements,
-        selector.getSelector(),
-        dataset,
-        timeout,
-        new Cancellation(),
-        ExpectedSchemas.NONE);
+        statements, merged, dataset, timeout, new Cancellation(), ExpectedSchemas.NONE);
   }
 
   Optional<CommitFields> findPending() {

@@ -10,4 +10,8 @@ public record SqlStatement(String sql, List<@Nullable Object> parameters) {
   public SqlStatement {
     parameters = Collections.<@Nullable Object>unmodifiableList(new ArrayList<>(parameters));
   }
+
+  public static SqlStatement of(String sql) {
+    return new SqlStatement(sql, List.of());
+  }
 }
