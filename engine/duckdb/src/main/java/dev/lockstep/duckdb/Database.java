@@ -1,69 +1,59 @@
 package dev.lockstep.duckdb;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.process.Supervisor;
+import dev.lockstep.duckdb.protocol.InstanceSettings;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
-import java.time.ZoneOffset;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
-import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Embedded DuckDB. Thread-safe.
+ * DuckDB for one directory and one memory limit. Thread-safe.
  *
  * <p>DuckDB's thread count is per instance, and handing the tasks of a short statement to other
- * threads costs more than it gains. So statements run on their own thread in a serial instance,
- * which also holds the in-memory tables, and only large scans move to a parallel one.
+ * threads costs more than it gains. So statements run on their own thread in a serial instance, and
+ * only large scans move to a parallel one.
  */
 public final class Database implements AutoCloseable {
   /** With less than this for each thread, DuckDB's operators fail instead of spilling. */
   private static final long MIN_BYTES_PER_THREAD = 96 << 20;
 
-  private static final double PARALLEL_MEMORY_SHARE = 0.375;
-
-  private final Instance serial;
-  private final @Nullable Instance parallel;
+  private final Supervisor supervisor = Supervisor.getInstance();
   private final Set<Execution> executions = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastExecutionId = new AtomicLong();
+  private final ConnectionPool idleConnections = new ConnectionPool();
+  private final Quarantine quarantine = new Quarantine();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("query-timer").daemon().factory());
-  private final Workers workers;
-  private final ErrorTranslator errors;
-  private final RowSourceFunction rowSources = new RowSourceFunction();
+  private final Path directory;
+  private final int threadCount;
+  private final long memoryLimitBytes;
+  private final long id;
 
+  /** SQL can read and write files only below {@code directory}, which must be absolute. */
   public Database(Path directory, int threadCount, long memoryLimitBytes) {
-    // The driver converts timestamps inside lists and structs through the default time zone, which
-    // shifts those that fall into a daylight-saving gap.
-    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+    this.directory = directory;
+    this.threadCount = threadCount;
+    this.memoryLimitBytes = memoryLimitBytes;
+    this.id =
+        supervisor.addDatabase(
+            Maps.toMap(
+                List.of(Workload.values()), workload -> workload.getMemoryBytes(memoryLimitBytes)));
     timer.setRemoveOnCancelPolicy(true);
-    workers = new Workers(threadCount, timer);
-    errors = new ErrorTranslator(directory, memoryLimitBytes);
-    long parallelBytes = (long) (memoryLimitBytes * PARALLEL_MEMORY_SHARE);
-    int parallelThreadCount = (int) Math.min(threadCount, parallelBytes / MIN_BYTES_PER_THREAD);
-    parallel =
-        parallelThreadCount > 1
-            ? new Instance(directory, "parallel", parallelThreadCount, parallelBytes, rowSources)
-            : null;
-    serial =
-        new Instance(
-            directory,
-            "serial",
-            1,
-            memoryLimitBytes - (parallel == null ? 0 : parallelBytes),
-            rowSources);
-    NativeLibraries.unlinkExtractedFiles();
   }
 
   /** Starts the clock of a unit of work. The caller must close it. */
   public Execution openExecution(Duration timeout) {
-    Execution execution = new Execution(this, timeout);
+    Execution execution = new Execution(this, lastExecutionId.incrementAndGet(), timeout);
     executions.add(execution);
     execution.register(() -> executions.remove(execution));
     Future<?> expiry = timer.schedule(execution::expire, timeout.toMillis(), TimeUnit.MILLISECONDS);
@@ -71,26 +61,22 @@ public final class Database implements AutoCloseable {
     return execution;
   }
 
-  Instance.Lease leaseConnection(boolean preferParallel, Duration timeout) throws SQLException {
-    return (preferParallel && parallel != null ? parallel : serial).leaseConnection(timeout);
+  /** Both instances of a workload may use all its memory, since they are rarely full together. */
+  InstanceSettings getSettings(Workload workload, boolean parallel) {
+    long memoryBytes = workload.getMemoryBytes(memoryLimitBytes);
+    return new InstanceSettings(
+        id,
+        directory,
+        parallel ? Math.clamp(memoryBytes / MIN_BYTES_PER_THREAD, 1, threadCount) : 1,
+        memoryBytes);
   }
 
-  void releaseConnection(Instance.Lease lease, boolean reusable) {
-    Optional<Instance.Lease> discarded =
-        reusable ? lease.instance().returnConnection(lease) : Optional.of(lease);
-    discarded.ifPresent(found -> workers.startCleanup(found::close));
+  ConnectionPool getIdleConnections() {
+    return idleConnections;
   }
 
-  Workers getWorkers() {
-    return workers;
-  }
-
-  ErrorTranslator getErrors() {
-    return errors;
-  }
-
-  RowSourceFunction getRowSources() {
-    return rowSources;
+  Quarantine getQuarantine() {
+    return quarantine;
   }
 
   @Override
@@ -99,10 +85,7 @@ public final class Database implements AutoCloseable {
         new LockstepException(ErrorCode.UNAVAILABLE, "the node is shutting down");
     executions.forEach(execution -> execution.abort(shutdown));
     timer.shutdownNow();
-    workers.close();
-    serial.close();
-    if (parallel != null) {
-      parallel.close();
-    }
+    idleConnections.closeConnections();
+    supervisor.removeDatabase(id);
   }
 }

@@ -2,7 +2,8 @@ package dev.lockstep.duckdb;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import java.nio.file.Path;
+import dev.lockstep.duckdb.process.ExitCause;
+import dev.lockstep.duckdb.protocol.InstanceSettings;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,36 +29,48 @@ public final class ErrorTranslator {
   private static final Pattern ARROW_WRAPPER =
       Pattern.compile("(?s)^\\[errno [^{]*\\{errno=-?\\d+, message=(.*)}$");
 
-  private final String directory;
-  private final long memoryLimitBytes;
+  private ErrorTranslator() {}
 
-  ErrorTranslator(Path directory, long memoryLimitBytes) {
-    this.directory = directory.toString();
-    this.memoryLimitBytes = memoryLimitBytes;
-  }
-
-  LockstepException translate(Exception error) {
-    String cause = ARROW_WRAPPER.matcher(String.valueOf(error.getMessage())).replaceFirst("$1");
-    String message = GENERATED_TEXT.matcher(cause).replaceAll("");
+  static LockstepException translateError(String error, InstanceSettings settings) {
+    String message =
+        GENERATED_TEXT.matcher(ARROW_WRAPPER.matcher(error).replaceFirst("$1")).replaceAll("");
     if (message.startsWith("Out of Memory Error")) {
-      return new LockstepException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the statement exceeded the node's query memory limit of %d MiB; read or aggregate fewer rows"
-              .formatted(memoryLimitBytes >> 20),
-          error);
+      return message.contains("max_temp_directory_size")
+          ? createLimitError("spill", settings.getSpillLimitBytes())
+          : translateExit(ExitCause.MEMORY, settings);
     }
-    if (USER_ERROR.matcher(message).lookingAt() && !message.contains(directory)) {
-      return new LockstepException(ErrorCode.INVALID_SQL, message, error);
+    if (USER_ERROR.matcher(message).lookingAt()
+        && !message.contains(settings.directory().toString())) {
+      return new LockstepException(ErrorCode.INVALID_SQL, message);
     }
-    LOG.warn("DuckDB failed", error);
+    LOG.warn("DuckDB failed: {}", error);
     return message.startsWith("IO Error")
         ? new LockstepException(
             ErrorCode.UNAVAILABLE,
-            "reading or writing the node's local disk failed; retry the statement",
-            error)
+            "reading or writing the node's local disk failed; retry the statement")
         : new LockstepException(
             ErrorCode.INTERNAL,
-            "the statement failed inside the SQL engine; the node's log has the cause",
-            error);
+            "the statement failed inside the SQL engine; the node's log has the cause");
+  }
+
+  static LockstepException translateExit(ExitCause cause, InstanceSettings settings) {
+    return switch (cause) {
+      case MEMORY -> createLimitError("memory", settings.memoryLimitBytes());
+      case CRASH ->
+          new LockstepException(
+              ErrorCode.INTERNAL,
+              "the statement crashed the SQL engine, which is a defect of DuckDB; rewrite the statement");
+      case STOPPED ->
+          new LockstepException(
+              ErrorCode.UNAVAILABLE,
+              "the SQL engine restarted while the statement ran; retry the statement");
+    };
+  }
+
+  private static LockstepException createLimitError(String resource, long limitBytes) {
+    return new LockstepException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "the statement exceeded the node's query %s limit of %d MiB; read or aggregate fewer rows"
+            .formatted(resource, limitBytes >> 20));
   }
 }

@@ -3,133 +3,110 @@ package dev.lockstep.duckdb;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.protocol.Message;
+import dev.lockstep.duckdb.protocol.MessageType;
+import dev.lockstep.duckdb.protocol.RowCodec;
 import dev.lockstep.sql.ResultColumn;
-import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.sql.SQLException;
-import java.sql.SQLTimeoutException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.LongAdder;
-import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One statement or session: its connection, its resources and its timeout. Every wait goes through
  * it, so that an abort ends the wait at once. One thread uses it; any thread may abort it.
+ *
+ * <p>The {@code queryAll} and {@code describe} methods run in the planning process, and cannot read
+ * the temporary objects that {@link #execute} creates.
  */
 public final class Execution implements AutoCloseable {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  /** The heap that one row may take as Java values. */
+  private static final long MAX_ROW_BYTES =
+      Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  /** Work on a connection. */
-  @FunctionalInterface
-  public interface Task<T> {
-    T run(DuckDBConnection connection) throws SQLException, IOException;
-  }
+  /** A syntax tree or a plan is one value, many times the size of its statement. */
+  private static final long MAX_PLANNING_RESULT_BYTES = 2 * MAX_ROW_BYTES;
+
+  /** A file that DuckDB has written, and its CRC-32C. */
+  public record CopyResult(long rowCount, int checksum) {}
 
   private final Database database;
+  private final long id;
   private final Duration timeout;
 
   /** Never completes normally. */
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   private final List<Runnable> inputChecks = new CopyOnWriteArrayList<>();
+  private final List<RowSource> rowSources = new ArrayList<>();
 
   // Guarded by this.
   private final Deque<Runnable> cleanups = new ArrayDeque<>();
-  private Instance.@Nullable Lease lease;
-  private boolean parallel;
-  private boolean connectionReusable = true;
-  private int runningTaskCount;
 
-  private long queueNanos;
-  private final LongAdder cpuNanos = new LongAdder();
+  private Workload workload = Workload.QUERIES;
+  private @Nullable RemoteSession session;
+  private @Nullable Integer shapeHash;
+  private long cpuNanos;
 
-  Execution(Database database, Duration timeout) {
+  Execution(Database database, long id, Duration timeout) {
     this.database = database;
+    this.id = id;
     this.timeout = timeout;
   }
 
-  /** Runs {@code task} on a worker thread and waits for it. */
-  public <T> T run(Lane lane, Task<T> task) {
-    long startNanos = System.nanoTime();
-    CompletableFuture<T> result =
-        database.getWorkers().start(lane, this::checkActive, () -> runAndCountCpuTime(task));
-    queueNanos += System.nanoTime() - startNanos;
-    return await(result);
-  }
-
-  private <T> T runAndCountCpuTime(Task<T> task) {
-    long startNanos = THREADS.getCurrentThreadCpuTime();
-    T result = runHere(task);
-    cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startNanos);
-    return result;
-  }
-
-  /** Runs {@code task} on the calling thread, which must be a platform thread. */
-  public <T> T runHere(Task<T> task) {
-    try {
-      DuckDBConnection connection = beginTask();
-      try {
-        T result = task.run(connection);
-        inputChecks.forEach(Runnable::run);
-        return result;
-      } finally {
-        endTask();
-      }
-    } catch (SQLException | IOException e) {
-      checkActive();
-      inputChecks.forEach(Runnable::run);
-      throw e instanceof SQLTimeoutException
-          ? createTimeoutError()
-          : database.getErrors().translate(e);
-    }
-  }
-
   /**
-   * Runs {@code check} after each task. It throws if the task's input was damaged, which makes both
-   * the task's result and its error meaningless.
+   * Chooses the process, which is that of users' queries by default. Call it before any statement.
    */
-  public void addInputCheck(Runnable check) {
-    inputChecks.add(check);
+  public void setWorkload(Workload newWorkload) {
+    workload = newWorkload;
   }
 
-  private synchronized DuckDBConnection beginTask() throws SQLException {
-    checkActive();
-    if (lease == null) {
-      lease = database.leaseConnection(parallel, timeout);
+  /** Names the user's statement without its literals, for the quarantine. The first call counts. */
+  public void setShape(String shape) {
+    if (shapeHash == null) {
+      shapeHash = shape.hashCode();
     }
-    runningTaskCount++;
-    return lease.connection();
   }
 
-  /** Runs later tasks on several threads, where they cannot read in-memory or temporary tables. */
-  public synchronized void switchToParallel() {
-    checkActive();
-    if (lease != null) {
-      database.releaseConnection(lease, connectionReusable);
-      lease = null;
+  Optional<Quarantine.Shape> findShape(Workload target) {
+    return Optional.ofNullable(shapeHash).map(hash -> new Quarantine.Shape(target, hash));
+  }
+
+  /** Runs later statements on several threads, where they cannot read earlier temporary objects. */
+  public void switchToParallel() {
+    getSession().disconnect();
+    session = new RemoteSession(database, this, workload, true);
+  }
+
+  private RemoteSession getSession() {
+    if (session == null) {
+      session = new RemoteSession(database, this, workload, false);
     }
-    parallel = true;
+    return session;
   }
 
-  private synchronized void endTask() {
-    runningTaskCount--;
+  private Message createRequest(MessageType type, String sql) {
+    return new Message(type).writeLong(id).writeString(sql);
   }
 
-  public long execute(Lane lane, String sql) {
-    return run(lane, connection -> Jdbc.execute(connection, sql));
+  private Message sendPlanningRequest(Message request) {
+    RemoteSession planning = new RemoteSession(database, this, Workload.PLANNING, false);
+    try {
+      return planning.sendRequest(request);
+    } finally {
+      planning.disconnect();
+    }
   }
 
   /** Runs a query whose result is small, and returns all of it. */
   public RowBatch queryAll(String sql) {
-    return run(
-        Lane.INTERACTIVE, connection -> new RowReader(connection, sql).readBatch(Long.MAX_VALUE));
+    return queryAll(List.of(), sql);
   }
 
   /**
@@ -137,24 +114,85 @@ public final class Execution implements AutoCloseable {
    * that is rolled back. So the temporary tables that they create are private to this call.
    */
   public RowBatch queryAll(List<String> setupStatements, String sql) {
-    return run(
-        Lane.INTERACTIVE,
-        connection -> {
-          Jdbc.execute(connection, "BEGIN");
-          try {
-            for (String statement : setupStatements) {
-              Jdbc.execute(connection, statement);
-            }
-            return new RowReader(connection, sql).readBatch(Long.MAX_VALUE);
-          } finally {
-            Jdbc.execute(connection, "ROLLBACK");
-          }
-        });
+    return RowCodec.decodeBatch(
+        sendPlanningRequest(
+            createRequest(MessageType.QUERY_ALL, sql)
+                .writeList(setupStatements, Message::writeString)
+                .writeLong(MAX_PLANNING_RESULT_BYTES)));
   }
 
   /** Binds a query without running it. */
   public List<ResultColumn> describeColumns(String sql) {
-    return run(Lane.INTERACTIVE, connection -> Jdbc.describeColumns(connection, sql));
+    return RowCodec.decodeColumns(
+        sendPlanningRequest(createRequest(MessageType.DESCRIBE_COLUMNS, sql)));
+  }
+
+  /** Returns the types of the parameters that {@code sql} contains. */
+  public List<String> describeParameters(String sql) {
+    return sendPlanningRequest(createRequest(MessageType.DESCRIBE_PARAMETERS, sql))
+        .readList(Message::readString);
+  }
+
+  /** Runs statements without a result. Temporary objects last until this execution ends. */
+  public void execute(String sql) {
+    getSession().sendRequest(createRequest(MessageType.EXECUTE, sql));
+  }
+
+  /** Starts a query and returns its first rows. The next statement discards unread rows. */
+  public RowBatch startQuery(String sql) {
+    RowBatch batch =
+        RowCodec.decodeBatch(
+            getSession()
+                .sendRequest(createRequest(MessageType.QUERY_ROWS, sql).writeLong(MAX_ROW_BYTES)));
+    if (!batch.rows().isEmpty()) {
+      getSession().recordObservation();
+    }
+    return batch;
+  }
+
+  /** Returns more rows of the started query, whose previous batch must not have been the last. */
+  public RowBatch readBatch() {
+    return RowCodec.decodeBatch(getSession().receivePart());
+  }
+
+  /** Starts a query whose result is an Arrow stream. It must be this execution's last statement. */
+  public ArrowStream startArrowQuery(String sql) {
+    return new ArrowStream(
+        getSession(), getSession().sendRequest(createRequest(MessageType.QUERY_ARROW, sql)));
+  }
+
+  /** Runs {@code sql}, a COPY to {@code pipe}, and stores its output as {@code file}. */
+  public CopyResult copyToFile(String sql, Path pipe, Path file) {
+    Message result =
+        getSession()
+            .sendRequest(
+                createRequest(MessageType.COPY, sql)
+                    .writeString(pipe.toString())
+                    .writeString(file.toString()));
+    getSession().recordObservation();
+    return new CopyResult(result.readLong(), result.readInt());
+  }
+
+  /** Returns a FROM item that reads {@code source} until this execution ends. */
+  public String registerRowSource(RowSource source) {
+    rowSources.add(source);
+    return source.renderScan(id, rowSources.size() - 1);
+  }
+
+  RowSource getRowSource(int index) {
+    return rowSources.get(index);
+  }
+
+  /**
+   * Runs {@code check} after each part of a result. It throws if the statement's input was damaged,
+   * which makes both the result and an error meaningless.
+   */
+  public void addInputCheck(Runnable check) {
+    inputChecks.add(check);
+  }
+
+  void checkInputs() {
+    inputChecks.forEach(Runnable::run);
   }
 
   /** Waits for {@code future}, which keeps running if this execution is aborted. */
@@ -171,13 +209,9 @@ public final class Execution implements AutoCloseable {
    */
   public Execution openChild() {
     Execution child = database.openExecution(timeout);
+    child.setWorkload(workload);
     register(child::close);
     return child;
-  }
-
-  /** Returns a FROM item that reads {@code source} until this execution ends. */
-  public String registerRowSource(RowSource source) {
-    return database.getRowSources().add(source, this);
   }
 
   /** Runs {@code cleanup} when this execution ends; at once if it already has. */
@@ -192,11 +226,6 @@ public final class Execution implements AutoCloseable {
     checkActive();
   }
 
-  /** Sets whether the connection is free of state, such as a temporary table or an open result. */
-  public synchronized void setConnectionReusable(boolean reusable) {
-    connectionReusable = reusable;
-  }
-
   /** Throws the cause of the end of this execution, if it has ended. */
   public void checkActive() {
     if (termination.isDone()) {
@@ -204,24 +233,21 @@ public final class Execution implements AutoCloseable {
     }
   }
 
-  public Duration getQueueTime() {
-    return Duration.ofNanos(queueNanos);
+  void addCpuNanos(long nanos) {
+    cpuNanos += nanos;
   }
 
-  /** Returns the CPU time of the worker threads that have run this execution's tasks. */
+  /** Returns the CPU time of the finished requests, without that of parallel threads. */
   public Duration getCpuTime() {
-    return Duration.ofNanos(cpuNanos.sum());
+    return Duration.ofNanos(cpuNanos);
   }
 
   void expire() {
-    abort(createTimeoutError());
-  }
-
-  private LockstepException createTimeoutError() {
-    return new LockstepException(
-        ErrorCode.LIMIT_EXCEEDED,
-        "the statement exceeded its timeout of %d ms; narrow its filters or raise the timeout"
-            .formatted(timeout.toMillis()));
+    abort(
+        new LockstepException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the statement exceeded its timeout of %d ms; narrow its filters or raise the timeout"
+                .formatted(timeout.toMillis())));
   }
 
   /** Ends this execution and releases its resources. Only the first cause counts. */
@@ -229,9 +255,6 @@ public final class Execution implements AutoCloseable {
     synchronized (this) {
       if (!termination.completeExceptionally(cause)) {
         return;
-      }
-      if (lease != null) {
-        database.releaseConnection(lease, connectionReusable && runningTaskCount == 0);
       }
     }
     cleanups.forEach(Runnable::run);

@@ -1,23 +1,39 @@
 package dev.lockstep.duckdb;
 
 import dev.lockstep.sql.ResultColumn;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive rows of a result.
  *
- * @param estimatedBytes the heap that {@code rows} take
  * @param last whether the result ended without an error after these rows
  */
 public record RowBatch(
-    List<ResultColumn> columns,
-    List<List<@Nullable Object>> rows,
-    long estimatedBytes,
-    boolean last) {
+    List<ResultColumn> columns, List<List<@Nullable Object>> rows, boolean last) {
+  public static final int VALUE_OVERHEAD_BYTES = 40;
 
   /** Returns the first value of the first row. */
   public @Nullable Object getScalar() {
     return rows.getFirst().getFirst();
+  }
+
+  /** Returns roughly the heap size of a value or a row. */
+  public static long estimateBytes(@Nullable Object value) {
+    long byteCount = VALUE_OVERHEAD_BYTES;
+    switch (value) {
+      case String text -> byteCount += text.length();
+      case byte[] bytes -> byteCount += bytes.length;
+      case Map<?, ?> map -> byteCount += estimateBytes(map.keySet()) + estimateBytes(map.values());
+      case Collection<?> elements -> {
+        for (Object element : elements) {
+          byteCount += estimateBytes(element);
+        }
+      }
+      case null, default -> {}
+    }
+    return byteCount;
   }
 }

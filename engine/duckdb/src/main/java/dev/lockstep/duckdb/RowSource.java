@@ -1,43 +1,67 @@
 package dev.lockstep.duckdb;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import dev.lockstep.duckdb.protocol.VectorLayout;
 import dev.lockstep.format.schema.Column;
-import java.util.Iterator;
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.scan.vector.BatchSource;
+import dev.lockstep.scan.vector.RowBatcher;
+import dev.lockstep.sql.SqlLiterals;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows that Java produces while DuckDB scans them.
+ * Rows that the node produces while DuckDB scans them.
  *
- * @param columns of any type but UUID, JSON and BLOB; a VARCHAR column takes the first two as text
- * @param opener starts one pass over the rows, on a DuckDB thread; a statement may make several
+ * @param columns named by letters, digits and underscores
+ * @param opener starts one pass over some of the columns, on the thread of the statement; a
+ *     statement makes any number of passes
  */
-public record RowSource(List<Column> columns, long estimatedRowCount, Supplier<Cursor> opener) {
-  /** One pass over the rows. */
-  @FunctionalInterface
-  public interface Cursor {
-    /** Writes up to {@code capacity} rows, and returns their number, which is 0 at the end. */
-    int writeRows(List<VectorWriter> vectors, int capacity);
-  }
-
-  /** Returns a source for which {@code opener} returns lists of canonical Java values. */
+public record RowSource(
+    List<Column> columns, long estimatedRowCount, Function<List<Column>, BatchSource> opener) {
+  /** Returns a source of lists of canonical Java values. */
   public static RowSource ofRows(
-      List<Column> columns,
-      long estimatedRowCount,
-      Supplier<Iterator<List<@Nullable Object>>> opener) {
-    return new RowSource(columns, estimatedRowCount, () -> createCursor(opener.get()));
+      List<Column> columns, long estimatedRowCount, Iterable<List<@Nullable Object>> rows) {
+    return new RowSource(
+        columns,
+        estimatedRowCount,
+        selected -> {
+          List<Integer> indexes = selected.stream().map(columns::indexOf).toList();
+          return new RowBatcher(
+              selected,
+              Iterators.transform(
+                  rows.iterator(),
+                  row -> Lists.<Integer, @Nullable Object>transform(indexes, row::get)));
+        });
   }
 
-  private static Cursor createCursor(Iterator<List<@Nullable Object>> rows) {
-    return (vectors, capacity) -> {
-      int rowCount = 0;
-      for (; rowCount < capacity && rows.hasNext(); rowCount++) {
-        List<@Nullable Object> row = rows.next();
-        for (int i = 0; i < row.size(); i++) {
-          vectors.get(i).writeValue(rowCount, row.get(i));
-        }
+  String renderScan(long executionId, int sourceIndex) {
+    String call =
+        VectorLayout.FUNCTION_NAME
+            + "("
+            + executionId
+            + ", "
+            + sourceIndex
+            + ", "
+            + estimatedRowCount
+            + ", "
+            + SqlLiterals.quote(VectorLayout.formatColumns(columns))
+            + ")";
+    List<String> conversions = new ArrayList<>();
+    for (Column column : columns) {
+      String name = Identifiers.quote(column.name());
+      switch (column.type().kind()) {
+        case UUID, JSON -> conversions.add(SqlLiterals.cast(name, column.type()) + " AS " + name);
+        case BLOB -> conversions.add("from_base64(" + name + ") AS " + name);
+        default -> {}
       }
-      return rowCount;
-    };
+    }
+    return conversions.isEmpty()
+        ? call
+        : "(SELECT * REPLACE (" + String.join(", ", conversions) + ") FROM " + call + ")";
   }
 }

@@ -1,4 +1,4 @@
-/** The embedded DuckDB instance: connections, admission, timeouts, values and errors. */
+/** Runs SQL on DuckDB, in child processes whose failure the node survives. */
 @NullMarked
 package dev.lockstep.duckdb;
 

@@ -15,8 +15,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs read-only SQL on snapshots. Blocking and thread-safe; native work runs on a bounded pool of
- * platform threads, so callers may be virtual threads.
+ * Runs read-only SQL on snapshots. Blocking and thread-safe; callers may be virtual threads.
  *
  * <p>A parameter is null, a canonical Java value of a column type, a {@link BigInteger}, a {@link
  * LocalTime}, an {@link OffsetDateTime} or a {@link List} of those. A string takes the type that
@@ -68,6 +67,9 @@ public interface QueryEngine extends AutoCloseable {
 
   /** Opens a session for trusted SQL. The access policy applies only to its {@code bindSelect}. */
   InternalSession openSession(QueryContext context);
+
+  /** Like {@link #openSession}, for a user's read: it runs beside queries, not beside commits. */
+  InternalSession openReadSession(QueryContext context);
 
   /**
    * Keeps a small file in memory, so that a later read needs no store request. Content that does

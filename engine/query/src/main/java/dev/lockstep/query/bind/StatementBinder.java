@@ -3,8 +3,6 @@ package dev.lockstep.query.bind;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.duckdb.Jdbc;
-import dev.lockstep.duckdb.Lane;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Identifiers;
@@ -128,8 +126,7 @@ public final class StatementBinder {
                       new Findings(findings.openViews))
                   .render(BoundScan::renderEmpty);
           try {
-            return execution.run(
-                Lane.INTERACTIVE, connection -> Jdbc.describeParameters(connection, sql));
+            return execution.describeParameters(sql);
           } catch (LockstepException e) {
             if (e.getCode() != ErrorCode.INVALID_SQL) {
               throw e;

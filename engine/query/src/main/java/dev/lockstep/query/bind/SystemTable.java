@@ -44,6 +44,6 @@ record SystemTable(List<Column> columns, List<List<@Nullable Object>> rows) {
   }
 
   String render(Execution execution) {
-    return execution.registerRowSource(RowSource.ofRows(columns, rows.size(), rows::iterator));
+    return execution.registerRowSource(RowSource.ofRows(columns, rows.size(), rows));
   }
 }

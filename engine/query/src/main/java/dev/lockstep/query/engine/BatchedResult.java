@@ -11,24 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands out the rows of one batch after another. No thread is held between two batches. */
 final class BatchedResult implements QueryResult {
-  /** Releases what the result holds. It may be called more than once. */
-  @FunctionalInterface
-  interface Finisher {
-    void finish(boolean complete);
-  }
-
   private final Supplier<RowBatch> batches;
-  private final Finisher finisher;
+  private final Runnable finisher;
   private final List<TableScan> scans;
   private final Supplier<QueryStats> stats;
   private RowBatch batch;
   private int rowIndex;
   private @Nullable RuntimeException failure;
 
+  /** {@code finisher} releases what the result holds. It may be called more than once. */
   BatchedResult(
       RowBatch firstBatch,
       Supplier<RowBatch> batches,
-      Finisher finisher,
+      Runnable finisher,
       List<TableScan> scans,
       Supplier<QueryStats> stats) {
     this.batch = firstBatch;
@@ -37,7 +32,7 @@ final class BatchedResult implements QueryResult {
     this.scans = scans;
     this.stats = stats;
     if (firstBatch.last()) {
-      finisher.finish(true);
+      finisher.run();
     }
   }
 
@@ -66,11 +61,11 @@ final class BatchedResult implements QueryResult {
       rowIndex = 0;
     } catch (RuntimeException e) {
       failure = e;
-      finisher.finish(false);
+      finisher.run();
       throw e;
     }
     if (batch.last()) {
-      finisher.finish(true);
+      finisher.run();
     }
   }
 
@@ -86,6 +81,6 @@ final class BatchedResult implements QueryResult {
 
   @Override
   public void close() {
-    finisher.finish(batch.last());
+    finisher.run();
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.duckdb.Workload;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
@@ -51,8 +52,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs SQL on embedded DuckDB. Java owns names, versions, access control, pruning and all remote
- * I/O; DuckDB sees only generated SQL over local files and row sources.
+ * Runs SQL on DuckDB. Java owns names, versions, access control, pruning and all remote I/O; DuckDB
+ * sees only generated SQL over local files and row sources.
  */
 public final class DuckDbQueryEngine implements QueryEngine {
   private static final Logger LOG = LoggerFactory.getLogger(DuckDbQueryEngine.class);
@@ -130,7 +131,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
           createRun(execution, context, explain.map(Explain::statement).orElse(sql), parameters);
       return explain.isPresent() ? explain.get().run(run) : run.openResult();
     } catch (RuntimeException | Error e) {
-      execution.setConnectionReusable(false);
       execution.close();
       throw e;
     }
@@ -158,15 +158,10 @@ public final class DuckDbQueryEngine implements QueryEngine {
       return writeArrow(
           context, "SELECT unnest(CAST($1 AS VARCHAR[])) AS plan", List.of(lines), output);
     }
-    ArrowCursor cursor = new ArrowCursor();
     try (Execution execution = components.openExecution(context)) {
-      execution.setConnectionReusable(false);
       StatementRun run = createRun(execution, context, sql, parameters);
-      run.start(cursor::open);
-      cursor.writeAll(run, output);
+      run.start(execution::startArrowQuery).writeTo(output);
       return run.getStats();
-    } finally {
-      cursor.closeInBackground();
     }
   }
 
@@ -224,10 +219,20 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
+  public InternalSession openReadSession(QueryContext context) {
+    return openSession(context, Workload.QUERIES);
+  }
+
+  @Override
   public InternalSession openSession(QueryContext context) {
+    return openSession(context, Workload.WRITES);
+  }
+
+  private InternalSession openSession(QueryContext context, Workload workload) {
     return new Session(
         components,
         context,
+        workload,
         () -> temporaryDirectory.resolve(lastTemporaryNumber.incrementAndGet() + ".parquet"));
   }
 

@@ -56,7 +56,7 @@ record Explain(String statement, boolean analyze) {
     }
     List<List<@Nullable Object>> rows = new ArrayList<>();
     lines.forEach(line -> rows.add(Collections.singletonList(line)));
-    return run.wrapRows(new RowBatch(COLUMNS, rows, 0, true));
+    return run.wrapRows(new RowBatch(COLUMNS, rows, true));
   }
 
   static String describeScan(BoundScan scan, ScanPlan plan, TableTotals totals, FileLoader loader) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.duckdb.Lane;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.BoundScan;
@@ -26,8 +25,6 @@ import java.util.function.Supplier;
 
 /** Chooses where each scan of one execution reads from, and brings that data to the node. */
 final class ScanSources {
-  /** A statement that reads more rows than this is admitted as heavy. */
-  private static final long MAX_INTERACTIVE_ROWS = 5_000_000;
 
   /** One thread scans this many rows in about 50 ms. */
   private static final long MAX_SERIAL_ROWS = 2_000_000;
@@ -46,7 +43,6 @@ final class ScanSources {
   private final Snapshot snapshot;
   private final FileLoader loader;
   private final List<Split> pinnedSplits = new ArrayList<>();
-  private long rowCount;
 
   ScanSources(Components components, Execution execution, QueryContext context) {
     this.components = components;
@@ -150,7 +146,6 @@ final class ScanSources {
     List<Split> selected = new ArrayList<>();
     long byteCount = 0;
     for (List<Split> splits : groups) {
-      rowCount += splits.stream().mapToLong(Split::rowCount).sum();
       if (shouldPin(byteCount + Split.sumBytes(splits))) {
         byteCount += Split.sumBytes(splits);
         selected.addAll(splits);
@@ -182,10 +177,6 @@ final class ScanSources {
 
   FileLoader getLoader() {
     return loader;
-  }
-
-  Lane chooseLane(Lane shortWorkLane) {
-    return rowCount > MAX_INTERACTIVE_ROWS ? Lane.HEAVY : shortWorkLane;
   }
 
   /**

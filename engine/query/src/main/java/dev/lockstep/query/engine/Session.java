@@ -3,10 +3,10 @@ package dev.lockstep.query.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import dev.lockstep.duckdb.ChecksummedOutput;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.duckdb.Jdbc;
-import dev.lockstep.duckdb.Lane;
+import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.duckdb.Workload;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
@@ -64,10 +64,15 @@ final class Session implements InternalSession {
   private final List<TableScan> scans = new ArrayList<>();
   private boolean deterministic = true;
 
-  Session(Components components, QueryContext context, Supplier<Path> temporaryPaths) {
+  Session(
+      Components components,
+      QueryContext context,
+      Workload workload,
+      Supplier<Path> temporaryPaths) {
     this.decodedFiles = components.decodedFiles();
     this.lookupColumns = components.lookupColumns();
     this.execution = components.openExecution(context);
+    execution.setWorkload(workload);
     this.binder = components.compiler().createBinder(execution, context);
     this.sources = new ScanSources(components, execution, context);
     this.temporaryPaths = temporaryPaths;
@@ -164,12 +169,7 @@ final class Session implements InternalSession {
 
   @Override
   public QueryResult query(String sql) {
-    RowCursor cursor =
-        execution.run(
-            sources.chooseLane(Lane.SESSION), connection -> RowCursor.open(connection, sql));
-    if (!cursor.getFirstBatch().last()) {
-      execution.setConnectionReusable(false);
-    }
+    RowBatch firstBatch = execution.startQuery(sql);
     QueryStats.Timings untimed =
         new QueryStats.Timings(
             Duration.ZERO,
@@ -180,9 +180,9 @@ final class Session implements InternalSession {
             Duration.ZERO);
     FetchCounters counters = sources.getLoader().getCounters();
     return new BatchedResult(
-        cursor.getFirstBatch(),
-        () -> execution.run(sources.chooseLane(Lane.SESSION), _ -> cursor.readBatch()),
-        _ -> {},
+        firstBatch,
+        execution::readBatch,
+        () -> {},
         getScans(),
         () ->
             new QueryStats(
@@ -196,8 +196,7 @@ final class Session implements InternalSession {
 
   @Override
   public void execute(String sql) {
-    execution.setConnectionReusable(false);
-    execution.execute(sources.chooseLane(Lane.SESSION), sql);
+    execution.execute(sql);
   }
 
   @Override
@@ -222,15 +221,8 @@ final class Session implements InternalSession {
                     .map(column -> column.getPhysicalName() + ": " + column.id())
                     .collect(joining(", ")));
     Path file = createTemporaryPath();
-    // Within the task, which can outlive this call: DuckDB would block on a pipe without a reader.
-    return execution.run(
-        sources.chooseLane(Lane.SESSION),
-        connection -> {
-          try (ChecksummedOutput output = new ChecksummedOutput(pipe, file)) {
-            long rowCount = Jdbc.execute(connection, copy);
-            return new ParquetOutput(output.finishFile(), rowCount);
-          }
-        });
+    Execution.CopyResult result = execution.copyToFile(copy, pipe, file);
+    return new ParquetOutput(new LocalFile(file, result.checksum()), result.rowCount());
   }
 
   @Override

@@ -3,8 +3,6 @@ package dev.lockstep.query.engine;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.duckdb.Jdbc;
-import dev.lockstep.duckdb.Lane;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
@@ -69,8 +67,7 @@ final class StatementDescriber {
     List<String> placeholders =
         IntStream.rangeClosed(1, count).mapToObj(number -> "$" + number).toList();
     String sql = binder.bind(parsed, placeholders).renderer().render(BoundScan::renderEmpty);
-    List<String> types =
-        execution.run(Lane.INTERACTIVE, connection -> Jdbc.describeParameters(connection, sql));
+    List<String> types = execution.describeParameters(sql);
     // The driver's positions are parameter numbers only if none is skipped.
     return (types.size() == count ? types : Collections.nCopies(count, "UNKNOWN"))
         .stream()

@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.duckdb.Lane;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
@@ -18,9 +17,6 @@ import dev.lockstep.query.cache.FetchCounters;
 import dev.lockstep.query.scan.ScanPlan;
 import dev.lockstep.query.scan.TableTotals;
 import dev.lockstep.query.sql.StatementParser;
-import java.io.IOException;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,8 +45,6 @@ final class StatementRun {
   private long prunedFileCount;
   private Duration fetchTime = Duration.ZERO;
   private Duration executeTime = Duration.ZERO;
-  private Duration executeCpuTime = Duration.ZERO;
-  private Duration queueTime = Duration.ZERO;
 
   /** Parses, binds and prunes. It reads no data file. */
   StatementRun(
@@ -95,33 +89,21 @@ final class StatementRun {
 
   /** Returns the rows. The result closes the execution. */
   QueryResult openResult() {
-    RowCursor cursor = start(RowCursor::open);
     return new BatchedResult(
-        cursor.getFirstBatch(),
-        () -> runTask(_ -> cursor.readBatch()),
-        this::finish,
+        start(execution::startQuery),
+        () -> runTask(execution::readBatch),
+        execution::close,
         statement.listTableScans(),
         this::getStats);
   }
 
   QueryResult wrapRows(RowBatch rows) {
     return new BatchedResult(
-        rows, () -> rows, this::finish, statement.listTableScans(), this::getStats);
+        rows, () -> rows, execution::close, statement.listTableScans(), this::getStats);
   }
 
-  private void finish(boolean complete) {
-    execution.setConnectionReusable(complete);
-    execution.close();
-  }
-
-  /** Starts a query and fetches its first batch. */
-  @FunctionalInterface
-  interface Opener<T> {
-    T open(Connection connection, String sql) throws SQLException, IOException;
-  }
-
-  /** Fetches the data and starts the query. The connection is not reused unless the result ends. */
-  <T> T start(Opener<T> opener) {
+  /** Fetches the data and starts the query. */
+  <T> T start(Function<String, T> opener) {
     long startNanos = components.clock().getNanos();
     Function<BoundScan, String> fromClauses = sources.open(plans, /* mayRunInParallel= */ true);
     fetchTime = components.clock().getElapsedSince(startNanos);
@@ -135,11 +117,9 @@ final class StatementRun {
                           scan.render(
                               fromClauses.apply(scan)
                                   + sources.getBarrier(scan, requireNonNull(plans.get(scan)))));
-          return runTask(connection -> opener.open(connection, sql));
+          return runTask(() -> opener.apply(sql));
         };
-    T started = startWithRetry(attempt);
-    execution.setConnectionReusable(false);
-    return started;
+    return startWithRetry(attempt);
   }
 
   private <T> T startWithRetry(Supplier<T> attempt) {
@@ -157,15 +137,10 @@ final class StatementRun {
     }
   }
 
-  <T> T runTask(Execution.Task<T> task) {
+  private <T> T runTask(Supplier<T> task) {
     long startNanos = components.clock().getNanos();
-    Duration queuedBefore = execution.getQueueTime();
-    Duration cpuTimeBefore = execution.getCpuTime();
-    T result = execution.run(sources.chooseLane(Lane.INTERACTIVE), task);
-    Duration queued = execution.getQueueTime().minus(queuedBefore);
-    queueTime = queueTime.plus(queued);
-    executeTime = executeTime.plus(components.clock().getElapsedSince(startNanos)).minus(queued);
-    executeCpuTime = executeCpuTime.plus(execution.getCpuTime()).minus(cpuTimeBefore);
+    T result = task.get();
+    executeTime = executeTime.plus(components.clock().getElapsedSince(startNanos));
     return result;
   }
 
@@ -190,7 +165,7 @@ final class StatementRun {
         counters.getMissCount(),
         counters.getFetchedBytes(),
         new QueryStats.Timings(
-            parseTime, planTime, fetchTime, queueTime, executeTime, executeCpuTime));
+            parseTime, planTime, fetchTime, Duration.ZERO, executeTime, execution.getCpuTime()));
   }
 
   /** Has DuckDB check names and types, over empty tables. */

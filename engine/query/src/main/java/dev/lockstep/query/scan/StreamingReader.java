@@ -7,7 +7,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
-import dev.lockstep.duckdb.RowReader;
 import dev.lockstep.duckdb.RowSource;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -22,6 +21,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,6 @@ public final class StreamingReader implements FileScan.Reader {
   private static final long MAX_BATCH_BYTES = 256 << 20;
   private static final int MAX_BATCH_SPLITS = 256;
   private static final int BATCHES_PER_CACHE = 8;
-  private static final long ROW_BUFFER_BYTES = 1 << 20;
   private static final Set<TypeKind> NATIVE_KINDS =
       Set.of(
           TypeKind.BOOLEAN,
@@ -129,13 +128,12 @@ public final class StreamingReader implements FileScan.Reader {
       }
       FileSet files = new FileSet(columns, members);
       Execution child = execution.openChild();
-      child.setConnectionReusable(false);
       FileLoader childLoader = loader.withExecution(child);
       childLoader.load(files.listSplits());
       String sql = "SELECT " + selectList + " FROM " + files.render(childLoader, true);
-      RowReader reader = child.runHere(connection -> new RowReader(connection, sql));
+      AtomicBoolean started = new AtomicBoolean();
       return () -> {
-        RowBatch batch = child.runHere(_ -> reader.readBatch(ROW_BUFFER_BYTES));
+        RowBatch batch = started.getAndSet(true) ? child.readBatch() : child.startQuery(sql);
         if (batch.last()) {
           child.close();
         }

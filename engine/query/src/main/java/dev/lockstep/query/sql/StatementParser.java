@@ -39,6 +39,7 @@ public final class StatementParser {
     List<Literal> literals = Literal.findAll(sql);
     String key =
         "\0" + Literal.replaceAll(sql, literals, literal -> "\0" + literal.kind().name().charAt(0));
+    execution.setShape(key);
     Template template = templates.getIfPresent(key);
     if (template == null) {
       template = templates.getIfPresent(sql);

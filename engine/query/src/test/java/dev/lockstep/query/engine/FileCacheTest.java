@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
-import dev.lockstep.duckdb.Jdbc;
+import dev.lockstep.duckdb.child.Jdbc;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Bounds;

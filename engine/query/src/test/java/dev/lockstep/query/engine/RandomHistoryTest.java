@@ -3,9 +3,9 @@ package dev.lockstep.query.engine;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.duckdb.Jdbc;
 import dev.lockstep.duckdb.RowBatch;
-import dev.lockstep.duckdb.RowReader;
+import dev.lockstep.duckdb.child.Jdbc;
+import dev.lockstep.duckdb.child.RowReader;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.query.AccessPolicy;
@@ -79,7 +79,8 @@ class RandomHistoryTest extends EngineTestBase {
       throws SQLException {
     String sql = "SELECT k, n::BIGINT, d + 0, s FROM %s WHERE " + predicate + " ORDER BY ALL";
     RowBatch expected =
-        new RowReader(model, sql.replace("%s", version.expectedTable())).readBatch(Long.MAX_VALUE);
+        new RowReader(model, sql.replace("%s", version.expectedTable()), Long.MAX_VALUE)
+            .readAllRows();
     for (DuckDbQueryEngine reader : readers) {
       QueryResult result =
           reader.execute(
@@ -158,7 +159,8 @@ class RandomHistoryTest extends EngineTestBase {
         "SELECT k, n::%s, d, s FROM t WHERE k %% 5 = %d"
             .formatted(widened ? "BIGINT" : "INTEGER", random.nextInt(5));
     return Stream.concat(
-            new RowReader(model, sql).readBatch(Long.MAX_VALUE).rows().stream().map(List::toArray),
+            new RowReader(model, sql, Long.MAX_VALUE)
+                .readAllRows().rows().stream().map(List::toArray),
             others.stream())
         .toList();
   }

@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.duckdb.Jdbc;
 import dev.lockstep.duckdb.RowBatch;
-import dev.lockstep.duckdb.RowReader;
+import dev.lockstep.duckdb.child.Jdbc;
+import dev.lockstep.duckdb.child.RowReader;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.StatementDescription;
@@ -163,7 +163,7 @@ class SqlCompatibilityTest extends EngineTestBase {
   }
 
   private void compare(Connection plain, String sql) throws SQLException {
-    RowBatch expected = new RowReader(plain, sql).readBatch(Long.MAX_VALUE);
+    RowBatch expected = new RowReader(plain, sql, Long.MAX_VALUE).readAllRows();
     QueryResult result = assertDoesNotThrow(() -> execute(sql), sql);
     assertThat(result.getColumns()).as(sql).isEqualTo(expected.columns());
     assertThat(result.readAllRows()).as(sql).isEqualTo(expected.rows());

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
-import dev.lockstep.duckdb.Jdbc;
 import dev.lockstep.duckdb.RowBatch;
-import dev.lockstep.duckdb.RowReader;
+import dev.lockstep.duckdb.child.Jdbc;
+import dev.lockstep.duckdb.child.RowReader;
 import dev.lockstep.query.QueryResult;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
@@ -49,7 +49,7 @@ class TpchTest extends EngineTestBase {
   private void compareQueries(Connection plain) throws Exception {
     for (int number = 1; number <= 22; number++) {
       String sql = readQuery(number);
-      RowBatch expected = new RowReader(plain, sql).readBatch(Long.MAX_VALUE);
+      RowBatch expected = new RowReader(plain, sql, Long.MAX_VALUE).readAllRows();
       QueryResult result =
           engine.execute(createContext().withDefaultDataset("tpch"), sql, List.of());
       assertThat(result.getColumns()).as(sql).isEqualTo(expected.columns());

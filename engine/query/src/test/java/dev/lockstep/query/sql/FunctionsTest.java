@@ -2,7 +2,7 @@ package dev.lockstep.query.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.duckdb.RowReader;
+import dev.lockstep.duckdb.child.RowReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -22,7 +22,7 @@ class FunctionsTest {
         """;
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
       List<List<Object>> functions =
-          new RowReader(connection, sql).readBatch(Long.MAX_VALUE).rows();
+          new RowReader(connection, sql, Long.MAX_VALUE).readAllRows().rows();
 
       assertThat(functions).hasSizeGreaterThan(20);
       for (List<Object> function : functions) {

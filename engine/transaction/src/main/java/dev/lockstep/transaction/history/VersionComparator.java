@@ -175,6 +175,6 @@ public record VersionComparator(
   }
 
   private InternalSession openSession() {
-    return engine.openSession(QueryContext.of(after, policy));
+    return engine.openReadSession(QueryContext.of(after, policy));
   }
 }

@@ -116,7 +116,7 @@ final class QueryRunner {
       }
       case Command.SystemQuery(CatalogQuery query) -> {
         QueryContext context = openContext(cancellation);
-        InternalSession session = services.engine().openSession(context);
+        InternalSession session = services.engine().openReadSession(context);
         try {
           yield recordRead(
               runSystemQuery(query, statement.parameters(), context, session), session::close);
@@ -179,7 +179,7 @@ final class QueryRunner {
                 List<Expression> nulls =
                     statement.bindParameters(
                         Arrays.asList(new Object[statement.getParameterCount()]));
-                try (InternalSession session = services.engine().openSession(context);
+                try (InternalSession session = services.engine().openReadSession(context);
                     QueryResult result = runSystemQuery(query, nulls, context, session)) {
                   return new StatementDescription(
                       Lists.transform(result.getColumns(), CatalogQuery::restoreLabel),

@@ -1,6 +1,6 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.duckdb.RowReader;
+import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextEncoder;
@@ -103,7 +103,7 @@ final class RowSender {
         return new Batch(batchRows, true);
       }
       batchRows.add(row);
-      byteCount += RowReader.estimateBytes(row);
+      byteCount += RowBatch.estimateBytes(row);
     }
     return new Batch(batchRows, false);
   }

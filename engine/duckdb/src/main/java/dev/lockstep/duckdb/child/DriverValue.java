@@ -1,13 +1,17 @@
-package dev.lockstep.duckdb;
+package dev.lockstep.duckdb.child;
 
+import static dev.lockstep.duckdb.child.DriverInternals.getField;
+import static dev.lockstep.duckdb.child.DriverInternals.getMethod;
+import static dev.lockstep.duckdb.child.DriverInternals.readField;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBArray;
 import org.duckdb.DuckDBColumnType;
@@ -29,9 +33,10 @@ record DriverValue(Object vector, int index) {
   private static final Field FIELD_OFFSET = getField(DuckDBStruct.class, "offset");
   private static final Field TYPE = getField(ELEMENTS.getType(), "duckdb_type");
   private static final Field OBJECTS = getField(ELEMENTS.getType(), "varlen_data");
-  private static final Method IS_NULL = getMethod("isNull");
-  private static final Method GET_LONG = getMethod("getLongFromConstlen");
-  private static final Method GET_OBJECT = getMethod("getObject");
+  private static final Method IS_NULL = getMethod(ELEMENTS.getType(), "isNull", int.class);
+  private static final Method GET_LONG =
+      getMethod(ELEMENTS.getType(), "getLongFromConstlen", int.class);
+  private static final Method GET_OBJECT = getMethod(ELEMENTS.getType(), "getObject", int.class);
 
   static DriverValue ofCurrentRow(ResultSet resultSet, int columnIndex) {
     return new DriverValue(
@@ -66,9 +71,11 @@ record DriverValue(Object vector, int index) {
     }
     Object elements = readField(ELEMENTS, container);
     int offset = (int) readField(ELEMENT_OFFSET, container);
-    return IntStream.range(0, (int) readField(ELEMENT_COUNT, container))
-        .mapToObj(i -> new DriverValue(elements, offset + i))
-        .toList();
+    int count = (int) readField(ELEMENT_COUNT, container);
+    // A view, so that the caller can refuse a huge list before it takes any memory.
+    return Lists.transform(
+        ContiguousSet.closedOpen(offset, offset + count).asList(),
+        i -> new DriverValue(elements, i));
   }
 
   private @Nullable Object invokeMethod(Method method) throws SQLException {
@@ -76,34 +83,6 @@ record DriverValue(Object vector, int index) {
       return method.invoke(vector, index);
     } catch (ReflectiveOperationException e) {
       throw new SQLException("the driver cannot read a value of type=" + getType(), e);
-    }
-  }
-
-  private static Object readField(Field field, Object target) {
-    try {
-      return requireNonNull(field.get(target));
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("cannot read field=" + field, e);
-    }
-  }
-
-  private static Field getField(Class<?> type, String name) {
-    try {
-      Field field = type.getDeclaredField(name);
-      field.setAccessible(true);
-      return field;
-    } catch (NoSuchFieldException e) {
-      throw new LinkageError("the DuckDB driver lacks field=" + name, e);
-    }
-  }
-
-  private static Method getMethod(String name) {
-    try {
-      Method method = ELEMENTS.getType().getDeclaredMethod(name, int.class);
-      method.setAccessible(true);
-      return method;
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("the DuckDB driver lacks method=" + name, e);
     }
   }
 }

@@ -1,9 +1,8 @@
-package dev.lockstep.duckdb;
+package dev.lockstep.duckdb.child;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.data.LocalFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -23,7 +22,7 @@ import java.util.zip.CRC32C;
  * A file that DuckDB writes through a named pipe, so that its checksum is computed before it
  * reaches the disk. DuckDB's Parquet writer computes none. See journal/local-file-integrity.md.
  */
-public final class ChecksummedOutput implements AutoCloseable {
+final class ChecksummedOutput implements AutoCloseable {
   private static final MethodHandle MKFIFO = findMkfifo();
   private static final int OWNER_READ_WRITE = 0b110_000_000;
 
@@ -33,10 +32,10 @@ public final class ChecksummedOutput implements AutoCloseable {
   /** Keeps the reader from blocking in open(), and from seeing the end before DuckDB writes. */
   private final FileChannel idleWriter;
 
-  private final FutureTask<LocalFile> copy;
+  private final FutureTask<Integer> copy;
 
   /** Creates the pipe {@code pipe}, and starts to copy what it receives to {@code file}. */
-  public ChecksummedOutput(Path pipe, Path file) throws IOException {
+  ChecksummedOutput(Path pipe, Path file) throws IOException {
     createPipe(pipe);
     idleWriter = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
     try {
@@ -50,8 +49,8 @@ public final class ChecksummedOutput implements AutoCloseable {
     Thread.ofPlatform().name("parquet-output").daemon().start(copy);
   }
 
-  /** Returns the complete file. DuckDB must have closed the pipe. */
-  public LocalFile finishFile() throws IOException {
+  /** Returns the CRC-32C of the complete file. DuckDB must have closed the pipe. */
+  int finishFile() throws IOException {
     close();
     return Futures.await(copy);
   }
@@ -61,7 +60,7 @@ public final class ChecksummedOutput implements AutoCloseable {
     idleWriter.close();
   }
 
-  private static LocalFile copyContent(InputStream input, Path file) throws IOException {
+  private static int copyContent(InputStream input, Path file) throws IOException {
     try (input) {
       CRC32C checksum = new CRC32C();
       byte[] buffer = new byte[BUFFER_BYTES];
@@ -78,7 +77,7 @@ public final class ChecksummedOutput implements AutoCloseable {
             "the node cannot write %s; its disk is full or faulty".formatted(file),
             e);
       }
-      return new LocalFile(file, (int) checksum.getValue());
+      return (int) checksum.getValue();
     }
   }
 

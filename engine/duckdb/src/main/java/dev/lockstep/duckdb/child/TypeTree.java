@@ -1,4 +1,4 @@
-package dev.lockstep.duckdb;
+package dev.lockstep.duckdb.child;
 
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;

@@ -1,9 +1,10 @@
-package dev.lockstep.duckdb;
+package dev.lockstep.duckdb.child;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.sql.ResultColumn;
 import java.sql.Blob;
@@ -20,7 +21,6 @@ import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,18 +29,22 @@ import java.util.concurrent.TimeUnit;
 import org.duckdb.DuckDBStruct;
 import org.jspecify.annotations.Nullable;
 
-/** Converts a JDBC result to the Java values that {@link QueryResult} documents. */
-public final class RowReader {
-  private static final int VALUE_OVERHEAD_BYTES = 40;
+/** Converts a JDBC result to the Java values of a query result. */
+public final class RowReader implements AutoCloseable {
   private static final long INFINITE_DAYS = Integer.MAX_VALUE;
 
   private final ResultSet resultSet;
   private final List<ResultColumn> columns;
 
   private final List<TypeTree> types;
+  private final long maxRowBytes;
+  private long rowBytes;
 
-  /** Starts the query {@code sql}. */
-  public RowReader(Connection connection, String sql) throws SQLException {
+  /**
+   * Starts the query {@code sql}. A row that needs more heap than {@code maxRowBytes} is refused.
+   */
+  public RowReader(Connection connection, String sql, long maxRowBytes) throws SQLException {
+    this.maxRowBytes = maxRowBytes;
     ResultSet started = Jdbc.query(connection, sql);
     List<ResultColumn> reported = readColumns(started.getMetaData());
     if (Jdbc.hasGarbledType(reported)) {
@@ -75,19 +79,58 @@ public final class RowReader {
     while (byteCount < maxBytes) {
       if (!resultSet.next()) {
         resultSet.close();
-        return new RowBatch(columns, rows, byteCount, true);
+        return new RowBatch(columns, rows, true);
       }
+      rowBytes = RowBatch.VALUE_OVERHEAD_BYTES;
       @Nullable Object[] row = new Object[columns.size()];
       for (int i = 0; i < row.length; i++) {
         row[i] = readValue(DriverValue.ofCurrentRow(resultSet, i), types.get(i));
       }
       rows.add(Arrays.asList(row));
-      byteCount += estimateBytes(rows.getLast());
+      byteCount += rowBytes;
     }
-    return new RowBatch(columns, rows, byteCount, false);
+    return new RowBatch(columns, rows, false);
   }
 
-  private static @Nullable Object readValue(DriverValue value, TypeTree type) throws SQLException {
+  /** Returns all rows, which together must fit the limit of one row. */
+  public RowBatch readAllRows() throws SQLException {
+    RowBatch batch = readBatch(maxRowBytes);
+    if (!batch.last()) {
+      throw createSizeError();
+    }
+    return batch;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    resultSet.close();
+  }
+
+  private LockstepException createSizeError() {
+    return new LockstepException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "a row of the result needs more than %d MiB of memory; return fewer or shorter values in each row"
+            .formatted(maxRowBytes >> 20));
+  }
+
+  /** Refuses a list or map by its length alone, before any element is converted. */
+  private List<DriverValue> listElements(DriverValue value) {
+    List<DriverValue> elements = value.listChildren();
+    if (elements.size() > (maxRowBytes - rowBytes) / RowBatch.VALUE_OVERHEAD_BYTES) {
+      throw createSizeError();
+    }
+    return elements;
+  }
+
+  private void countBytes(long byteCount) {
+    rowBytes += byteCount;
+    if (rowBytes > maxRowBytes) {
+      throw createSizeError();
+    }
+  }
+
+  private @Nullable Object readValue(DriverValue value, TypeTree type) throws SQLException {
+    countBytes(RowBatch.VALUE_OVERHEAD_BYTES);
     if (value.isNull()) {
       return null;
     }
@@ -106,14 +149,14 @@ public final class RowReader {
       }
       case LIST, ARRAY -> {
         List<@Nullable Object> elements = new ArrayList<>();
-        for (DriverValue element : value.listChildren()) {
+        for (DriverValue element : listElements(value)) {
           elements.add(readValue(element, type.children().getFirst()));
         }
         yield elements;
       }
       case MAP -> {
         Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
-        for (DriverValue entry : value.listChildren()) {
+        for (DriverValue entry : listElements(value)) {
           List<DriverValue> pair = entry.listChildren();
           entries.put(
               readValue(pair.get(0), type.children().get(0)),
@@ -129,6 +172,7 @@ public final class RowReader {
               type.fieldNames().isEmpty() ? "element" + (i + 1) : type.fieldNames().get(i),
               readValue(children.get(i), type.children().get(i)));
         }
+        countBytes(RowBatch.estimateBytes(fields.keySet()));
         yield fields;
       }
       case UNION -> {
@@ -136,7 +180,11 @@ public final class RowReader {
         int tag = ((Number) requireNonNull(members.getFirst().getObject())).intValue();
         yield readValue(members.get(tag + 1), type.children().get(tag));
       }
-      default -> convert(value.getObject());
+      default -> {
+        Object scalar = convert(value.getObject());
+        countBytes(RowBatch.estimateBytes(scalar) - RowBatch.VALUE_OVERHEAD_BYTES);
+        yield scalar;
+      }
     };
   }
 
@@ -181,22 +229,5 @@ public final class RowReader {
       }
       default -> value.toString();
     };
-  }
-
-  /** Returns roughly the heap size of a value or a row. */
-  public static long estimateBytes(@Nullable Object value) {
-    long byteCount = VALUE_OVERHEAD_BYTES;
-    switch (value) {
-      case String text -> byteCount += text.length();
-      case byte[] bytes -> byteCount += bytes.length;
-      case Map<?, ?> map -> byteCount += estimateBytes(map.keySet()) + estimateBytes(map.values());
-      case Collection<?> elements -> {
-        for (Object element : elements) {
-          byteCount += estimateBytes(element);
-        }
-      }
-      case null, default -> {}
-    }
-    return byteCount;
   }
 }

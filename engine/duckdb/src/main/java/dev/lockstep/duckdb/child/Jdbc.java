@@ -1,4 +1,4 @@
-package dev.lockstep.duckdb;
+package dev.lockstep.duckdb.child;
 
 import static java.util.Objects.requireNonNull;
 

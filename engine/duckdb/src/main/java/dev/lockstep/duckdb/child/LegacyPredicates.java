@@ -1,7 +1,8 @@
-package dev.lockstep.duckdb;
+package dev.lockstep.duckdb.child;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.sql.SqlLiterals;

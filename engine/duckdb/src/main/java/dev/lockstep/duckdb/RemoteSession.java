@@ -1,0 +1,229 @@
+package dev.lockstep.duckdb;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.duckdb.process.ChildProcess;
+import dev.lockstep.duckdb.process.ExitCause;
+import dev.lockstep.duckdb.process.ProcessGroup;
+import dev.lockstep.duckdb.process.Supervisor;
+import dev.lockstep.duckdb.protocol.InstanceSettings;
+import dev.lockstep.duckdb.protocol.Message;
+import dev.lockstep.duckdb.protocol.MessageType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A DuckDB connection that outlives its process. One thread uses it; any thread may disconnect it.
+ *
+ * <p>When a shared process fails, the responsible statement is unknown. So each of its statements
+ * is repeated in the isolated process, where only the responsible one fails again.
+ */
+final class RemoteSession {
+  private static final int MAX_ATTEMPTS = 5;
+  private static final int MAX_QUARANTINE_QUEUE_LENGTH = 8;
+  private static final Duration ABORT_POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** After this wait behind other statements, a first repetition uses the shared process again. */
+  private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Database database;
+  private final Execution execution;
+  private final Workload workload;
+  private final InstanceSettings settings;
+  private final ProcessGroup processes;
+
+  /** The requests that recreate the temporary objects on a new connection. */
+  private final List<Message> stateRequests = new ArrayList<>();
+
+  private boolean stateObserved;
+  private int suspicionCount;
+  private @Nullable ChildProcess process;
+
+  // Guarded by this.
+  private @Nullable Lease lease;
+  private boolean isolated;
+
+  RemoteSession(Database database, Execution execution, Workload workload, boolean parallel) {
+    this.database = database;
+    this.execution = execution;
+    this.workload = workload;
+    this.settings = database.getSettings(workload, parallel);
+    this.processes = Supervisor.getInstance().getGroup(workload);
+  }
+
+  /** Returns the result of {@code request}, or its first part. */
+  Message sendRequest(Message request) {
+    if (!stateObserved && !isIsolated() && isQuarantined()) {
+      disconnect();
+    }
+    for (int attempt = 1; ; attempt++) {
+      try {
+        Message result = checkResult(connect().sendRequest(request));
+        if (request.getType() == MessageType.EXECUTE) {
+          stateRequests.add(request);
+        }
+        return result;
+      } catch (IOException e) {
+        handleLostConnection(!stateObserved && attempt < MAX_ATTEMPTS);
+      }
+    }
+  }
+
+  /** Returns the next part of the current result. */
+  Message receivePart() {
+    Lease current = getLease();
+    execution.checkActive();
+    try {
+      return checkResult(requireNonNull(current).receiveResult(MessageType.CONTINUE));
+    } catch (IOException e) {
+      handleLostConnection(false);
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Notes that the caller has seen rows. Recreated temporary tables might contradict them. */
+  void recordObservation() {
+    stateObserved |= !stateRequests.isEmpty();
+  }
+
+  private Message checkResult(Message result) {
+    if (result.getType() != MessageType.PART) {
+      execution.addCpuNanos(result.removeLastLong());
+    }
+    execution.checkInputs();
+    if (result.getType() == MessageType.ERROR) {
+      String text = result.readString();
+      String code = result.readString();
+      throw code.isEmpty()
+          ? ErrorTranslator.translateError(text, settings)
+          : new LockstepException(ErrorCode.valueOf(code), text);
+    }
+    if (result.getType() == MessageType.DONE && isIsolated()) {
+      execution.findShape(workload).ifPresent(database.getQuarantine()::recordSuccess);
+    }
+    return result;
+  }
+
+  private Lease connect() throws IOException {
+    Lease current = getLease();
+    execution.checkActive();
+    if (current != null) {
+      return current;
+    }
+    ChildProcess target =
+        acquireIsolation() ? processes.getIsolatedProcess() : processes.getSharedProcess();
+    process = target;
+    ConnectionPool pool = database.getIdleConnections();
+    ChildConnection idle = pool.takeConnection(target, settings);
+    Lease created =
+        new Lease(
+            idle == null ? ChildConnection.open(target, settings, execution) : idle,
+            pool,
+            new SourceFeeder(execution));
+    synchronized (this) {
+      lease = created;
+    }
+    execution.register(this::disconnect);
+    for (Message request : stateRequests) {
+      checkResult(created.sendRequest(request));
+    }
+    return created;
+  }
+
+  /** Returns whether the statement needs the isolated process, and now has it. */
+  private boolean acquireIsolation() {
+    boolean quarantined = isQuarantined();
+    if (isIsolated() || (suspicionCount == 0 && !quarantined)) {
+      return isIsolated();
+    }
+    Semaphore permit = processes.getIsolationPermit();
+    if (suspicionCount == 0 && permit.getQueueLength() >= MAX_QUARANTINE_QUEUE_LENGTH) {
+      throw new LockstepException(
+          ErrorCode.OVERLOADED,
+          "statements of this shape run one at a time since one stopped the SQL engine, and %d are waiting; retry later"
+              .formatted(MAX_QUARANTINE_QUEUE_LENGTH));
+    }
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    while (!Uninterruptibles.tryAcquireUninterruptibly(permit, ABORT_POLL_INTERVAL)) {
+      execution.checkActive();
+      if (suspicionCount == 1
+          && !isQuarantined()
+          && MonotonicClock.SYSTEM.hasElapsed(startNanos, ISOLATION_TIMEOUT)) {
+        return false;
+      }
+    }
+    synchronized (this) {
+      isolated = true;
+    }
+    execution.register(this::disconnect);
+    return true;
+  }
+
+  /** Returns only if the request is {@code repeatable} and not known to be the cause. */
+  private void handleLostConnection(boolean repeatable) {
+    if (Thread.currentThread().isInterrupted()) {
+      execution.abort(
+          new LockstepException(ErrorCode.UNAVAILABLE, "the statement was interrupted"));
+    }
+    execution.checkActive();
+    ExitCause cause = execution.await(requireNonNull(process).reportLostConnection());
+    boolean responsible = isIsolated() && cause != ExitCause.STOPPED;
+    disconnect();
+    suspicionCount += cause == ExitCause.STOPPED ? 0 : 1;
+    if (repeatable && !responsible) {
+      return;
+    }
+    if (cause != ExitCause.STOPPED) {
+      execution
+          .findShape(workload)
+          .ifPresent(
+              shape ->
+                  database
+                      .getQuarantine()
+                      .addShape(shape, responsible && cause == ExitCause.CRASH));
+    }
+    execution.abort(
+        ErrorTranslator.translateExit(responsible ? cause : ExitCause.STOPPED, settings));
+    execution.checkActive();
+  }
+
+  private boolean isQuarantined() {
+    return execution
+        .findShape(workload)
+        .filter(database.getQuarantine()::containsShape)
+        .isPresent();
+  }
+
+  private synchronized @Nullable Lease getLease() {
+    return lease;
+  }
+
+  private synchronized boolean isIsolated() {
+    return isolated;
+  }
+
+  /** Releases the connection, and cancels its request. */
+  synchronized void disconnect() {
+    if (lease != null) {
+      if (isolated) {
+        // Otherwise the request could still fail the process, and the next one would be blamed.
+        lease.killBusyProcess();
+      }
+      lease.close();
+      lease = null;
+    }
+    if (isolated) {
+      isolated = false;
+      processes.getIsolationPermit().release();
+    }
+  }
+}

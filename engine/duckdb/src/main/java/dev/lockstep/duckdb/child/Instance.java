@@ -1,0 +1,77 @@
+package dev.lockstep.duckdb.child;
+
+import dev.lockstep.duckdb.protocol.InstanceSettings;
+import dev.lockstep.sql.SqlLiterals;
+import java.sql.SQLException;
+import java.util.Properties;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
+
+/** One in-memory DuckDB instance that can reach no file outside its directory. Thread-safe. */
+final class Instance implements AutoCloseable {
+  private final RowSourceFunction rowSources = new RowSourceFunction();
+  private final DuckDBConnection root;
+  private final boolean parallel;
+
+  Instance(InstanceSettings settings) {
+    parallel = settings.threadCount() > 1;
+    Properties properties = new Properties();
+    properties.setProperty("threads", Integer.toString(settings.threadCount()));
+    properties.setProperty("memory_limit", settings.memoryLimitBytes() + "B");
+    properties.setProperty(
+        "temp_directory", settings.getSpillDirectory(ProcessHandle.current().pid()).toString());
+    properties.setProperty("autoinstall_known_extensions", "false");
+    properties.setProperty("autoload_known_extensions", "false");
+    properties.setProperty("disable_database_invalidation", "true");
+    properties.setProperty("enable_external_file_cache", "false");
+    properties.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
+    try {
+      root = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
+      rowSources.register(root);
+      LegacyPredicates.registerFunction(root);
+      // I/O threads and compressed operators cost a short statement more than they gain; see
+      // journal/query-binding.md. Statistics propagation loses the NULL of a CASE without ELSE.
+      Jdbc.execute(
+          root,
+          """
+          SET GLOBAL TimeZone = 'UTC';
+          SET GLOBAL Calendar = 'gregorian';
+          SET async_threads = 0;
+          SET max_temp_directory_size = '%dB';
+          SET disabled_optimizers = 'statistics_propagation,%s';
+          SET allowed_directories = [%s];
+          SET enable_external_access = false;
+          SET allowed_configs = ['streaming_buffer_size'];
+          SET lock_configuration = true
+          """
+              .formatted(
+                  settings.getSpillLimitBytes(),
+                  parallel ? "" : "compressed_materialization",
+                  SqlLiterals.quote(settings.directory().toString())));
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot start DuckDB with " + settings, e);
+    }
+  }
+
+  DuckDBConnection openConnection() throws SQLException {
+    DuckDBConnection connection = root.duplicate();
+    if (parallel) {
+      // Threads stall when a streamed result fills its buffer, which has 1 MB by default.
+      Jdbc.execute(connection, "SET SESSION streaming_buffer_size = '16MiB'");
+    }
+    return connection;
+  }
+
+  RowSourceFunction getRowSources() {
+    return rowSources;
+  }
+
+  @Override
+  public void close() {
+    try {
+      root.close();
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot close DuckDB", e);
+    }
+  }
+}
