@@ -21,7 +21,6 @@ public final class ArrowStream {
     for (Message part = firstPart; ; part = session.receivePart()) {
       ByteBuffer bytes = part.getBuffer();
       output.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
-      output.flush();
       if (part.getType() == MessageType.DONE) {
         return;
       }

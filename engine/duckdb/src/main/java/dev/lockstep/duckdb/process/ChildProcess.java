@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +69,7 @@ public final class ChildProcess {
   private final Path directory;
   private final Process process;
   private final Writer commands;
-  private final CompletableFuture<Void> readiness = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> readiness = new CompletableFuture<>();
   private final CompletableFuture<ExitCause> exitCause = new CompletableFuture<>();
   private final Set<InstanceSettings> instances = ConcurrentHashMap.newKeySet();
 
@@ -162,7 +163,7 @@ public final class ChildProcess {
   }
 
   /** Completes when the process accepts connections, or fails if it never will. */
-  public CompletableFuture<Void> getReadiness() {
+  public CompletableFuture<@Nullable Void> getReadiness() {
     return readiness;
   }
 
