@@ -166,8 +166,9 @@ final class IcebergTarget implements Target {
         WritableTable.parseVersion(requireNonNull(locations.get(dataset.getFactTable()))),
         results,
         fileCount.sum(),
-        0,
-        fetchedBytes.sum());
+        fetchedBytes.sum(),
+        List.of(),
+        List.of());
   }
 
   @Override

@@ -29,7 +29,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -102,14 +101,7 @@ public final class PeerCommand implements Callable<Integer> {
     List<Probe> probes = new ArrayList<>(ClusterProbes.createProbes(directory));
     pidsByRole.forEach(
         (role, pid) ->
-            probes.add(
-                Probes.createProcessProbe(
-                    role,
-                    () ->
-                        ProcessHandle.of(pid).stream()
-                            .flatMap(
-                                process ->
-                                    Stream.concat(Stream.of(process), process.children())))));
+            probes.add(Probes.createProcessProbe(role, () -> ProcessHandle.of(pid).stream())));
     IcebergTarget.Settings peerSettings =
         new IcebergTarget.Settings(
             directory.resolve("peer-cache"), cacheMib << 20, compactionFileCount, compactionPause);

@@ -8,6 +8,7 @@ import dev.lockstep.benchmark.targets.DuckDbTarget;
 import dev.lockstep.benchmark.targets.LockstepTarget;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
+import dev.lockstep.benchmark.targets.QueryProtocol;
 import dev.lockstep.benchmark.targets.Target;
 import dev.lockstep.catalogserver.MemberAddress;
 import dev.lockstep.cli.cluster.LocalCluster;
@@ -81,9 +82,16 @@ public final class BenchCommand implements Callable<Integer> {
   private List<ClusterSchedule.Fault> faults = List.of();
 
   @Option(
-      names = "--no-affinity",
-      description = "Spread queries over all nodes, instead of those that responses recommend.")
-  private boolean ignoresPreferredNodes;
+      names = "--affinity",
+      negatable = true,
+      description = "Send queries to the nodes that responses recommend, instead of random ones.")
+  private boolean followsPreferredNodes;
+
+  @Option(
+      names = "--protocol",
+      description =
+          "How queries are sent: json (default), arrow, or postgresql on the port after each node's HTTP port.")
+  private QueryProtocol protocol = QueryProtocol.JSON;
 
   @Option(
       names = "--metrics",
@@ -126,6 +134,9 @@ public final class BenchCommand implements Callable<Integer> {
     checkArgument(faults.isEmpty() || settings.warmUp().isPositive(), "--faults needs a --warm-up");
     checkArgument(
         !restartsNodes || connection.getDirectory().isPresent(), "--restart-nodes needs --dir");
+    checkArgument(
+        !followsPreferredNodes || protocol != QueryProtocol.POSTGRESQL,
+        "--affinity needs --protocol json or arrow");
     if (isLimit) {
       checkArgument(!connection.isPresent(), "--limit cannot be combined with --dir or --url");
       try (Target target = new DuckDbTarget()) {
@@ -163,7 +174,11 @@ public final class BenchCommand implements Callable<Integer> {
         !queryUrls.isEmpty(), "--commit-url names all nodes, which leaves none for queries");
     try (LockstepTarget target =
         new LockstepTarget(
-            queryUrls, commitUrls.isEmpty() ? urls : commitUrls, token, !ignoresPreferredNodes)) {
+            queryUrls,
+            commitUrls.isEmpty() ? urls : commitUrls,
+            token,
+            followsPreferredNodes,
+            protocol)) {
       if (connection.getDirectory().isEmpty()) {
         return report.runBench(settings, target, probes, checks);
       }

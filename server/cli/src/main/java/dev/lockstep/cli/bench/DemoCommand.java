@@ -12,6 +12,7 @@ import dev.lockstep.benchmark.run.BenchRun;
 import dev.lockstep.benchmark.run.RetentionChecks;
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.targets.LockstepTarget;
+import dev.lockstep.benchmark.targets.QueryProtocol;
 import dev.lockstep.benchmark.workload.FleetWorkload;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.cli.cluster.ClusterFile;
@@ -64,6 +65,8 @@ public final class DemoCommand implements Callable<Integer> {
               /* historyDayCount= */ 3),
           /* commitInterval= */ Duration.ofSeconds(2),
           /* queriesPerSecond= */ 10,
+          /* preloadedWindow= */ Duration.ZERO,
+          /* hasRamp= */ false,
           /* warmUp= */ Duration.ZERO,
           /* duration= */ Duration.ofSeconds(30),
           /* requestTimeout= */ Duration.ofSeconds(60),
@@ -126,7 +129,8 @@ public final class DemoCommand implements Callable<Integer> {
             + "Dashboards join those tables. A separate model checks every answer.%n%n",
         SETTINGS.workload().writerCount(), SETTINGS.workload().tableCount());
     try (LockstepTarget target =
-        new LockstepTarget(file.getNodeUrls(), file.getNodeUrls(), file.token(), false)) {
+        new LockstepTarget(
+            file.getNodeUrls(), file.getNodeUrls(), file.token(), false, QueryProtocol.JSON)) {
       BenchRun.Listener listener =
           new BenchRun.Listener() {
             @Override

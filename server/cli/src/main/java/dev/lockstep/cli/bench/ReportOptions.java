@@ -128,7 +128,7 @@ public final class ReportOptions {
         Stream.of(Measurements.QUERY, Measurements.COMMIT)
             .map(
                 series ->
-                    "%s %6.1f/s p50 %7.1f p99 %7.1f gap %5.0f ms"
+                    "%s %6.1f/s p50 %7.2f p99 %7.2f gap %5.0f ms"
                         .formatted(
                             series,
                             measurements.getRequestCount(series) / sample.lengthSeconds(),

@@ -65,13 +65,23 @@ public final class RunOptions {
       names = "--warm-up",
       paramLabel = "DURATION",
       defaultValue = "30s",
-      description = "Checked, but not measured. The load rises during its first half.")
+      description = "Not in the percentiles, but no request may fail in it.")
   private Duration warmUp = Duration.ZERO;
+
+  @Option(names = "--ramp", description = "Raise the load during the first half of the warm-up.")
+  private boolean hasRamp;
+
+  @Option(
+      names = "--preload-window",
+      paramLabel = "DURATION",
+      defaultValue = "5m",
+      description = "Preload the events of this much ingest. The default fills every query window.")
+  private Duration preloadedWindow = Duration.ZERO;
 
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
-      defaultValue = "60s",
+      defaultValue = "120s",
       description = "The measured time.")
   private Duration duration = Duration.ZERO;
 
@@ -234,6 +244,8 @@ public final class RunOptions {
         workloadSettings,
         Duration.ofNanos(Math.round(commitInterval.toNanos() / load)),
         queryRate * scale * load,
+        preloadedWindow,
+        hasRamp,
         warmUp,
         duration,
         requestTimeout,

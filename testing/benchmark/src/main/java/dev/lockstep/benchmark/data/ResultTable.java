@@ -10,4 +10,9 @@ public record ResultTable(List<List<Object>> rows) {
   public static ResultTable ofRow(Object... values) {
     return new ResultTable(List.of(List.of(values)));
   }
+
+  /** Returns the first value of the first row, which must be an integer. */
+  public long getLong() {
+    return Long.parseLong(rows.getFirst().getFirst().toString());
+  }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One SELECT statement.
+ * One SQL statement.
  *
  * @param parameters the Long or String values of $1, $2 and so on
  * @param scans what {@code sql} reads, for targets that do not analyze SQL themselves
@@ -16,5 +16,10 @@ public record Statement(String sql, List<Object> parameters, List<Scan> scans) {
   public Statement {
     parameters = List.copyOf(parameters);
     scans = List.copyOf(scans);
+  }
+
+  /** Returns a statement that reads no table of the workload. */
+  public static Statement of(String sql, Object... parameters) {
+    return new Statement(sql, List.of(parameters), List.of());
   }
 }

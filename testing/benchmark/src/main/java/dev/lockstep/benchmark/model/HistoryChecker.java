@@ -1,13 +1,17 @@
 package dev.lockstep.benchmark.model;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
+import dev.lockstep.common.Futures;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +40,7 @@ public final class HistoryChecker {
   private final Dataset dataset;
   private final Findings findings;
   private final DatasetModel model;
+  private final Executor replayExecutor;
   private final Queue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::version).thenComparing(event -> event instanceof Read));
@@ -51,7 +56,11 @@ public final class HistoryChecker {
   private long appliedVersion;
   private boolean hasUnresolvedCommit;
 
-  public HistoryChecker(Dataset dataset, Findings findings) {
+  /**
+   * Creates a checker that updates and inspects the model on {@code executor}, one event at a time.
+   */
+  public HistoryChecker(Dataset dataset, Findings findings, Executor executor) {
+    this.replayExecutor = MoreExecutors.newSequentialExecutor(executor);
     this.dataset = dataset;
     this.findings = findings;
     this.model = new DatasetModel(dataset);
@@ -148,9 +157,27 @@ public final class HistoryChecker {
       }
     }
     while (!events.isEmpty() && isReplayable(events.element())) {
-      switch (events.remove()) {
+      Event event = events.remove();
+      replayExecutor.execute(() -> replayEvent(event));
+    }
+  }
+
+  /** Waits until the events that no request in flight can precede have been replayed. */
+  public void awaitReplay() {
+    Futures.await(CompletableFuture.supplyAsync(() -> true, replayExecutor));
+  }
+
+  private void replayEvent(Event event) {
+    try {
+      switch (event) {
         case Write write -> replayWrite(write);
         case Read read -> read.inspection().accept(model);
+      }
+    } catch (RuntimeException e) {
+      findings.addViolation(
+          "the model of %s failed at version %d: %s".formatted(dataset.name(), event.version(), e));
+      if (event instanceof Read read) {
+        read.onSkip().run();
       }
     }
   }

@@ -78,7 +78,10 @@ public record BenchResult(
     if (!isCorrect()) {
       return EXIT_VIOLATION;
     }
-    return measurements.getCount(Measurements.FAILURES) > 0 ? EXIT_FAILED_REQUESTS : 0;
+    double failureCount =
+        measurements.getCount(Measurements.FAILURES)
+            + measurements.getCount(Measurements.WARM_UP_FAILURES);
+    return failureCount > 0 ? EXIT_FAILED_REQUESTS : 0;
   }
 
   /** Returns the derived figures, without those whose inputs the target does not report. */
@@ -88,6 +91,7 @@ public record BenchResult(
     Map<String, Double> figures = new LinkedHashMap<>();
     figures.put("acknowledged_commits_per_s", commitCount / durationSeconds);
     figures.put("failed_requests", measurements.getCount(Measurements.FAILURES));
+    figures.put("failed_warm_up_requests", measurements.getCount(Measurements.WARM_UP_FAILURES));
     figures.put("client_retries", getReportedCount(Probe.CLIENT_RETRIES));
     figures.put(
         "true_conflicts_percent",
@@ -96,11 +100,15 @@ public record BenchResult(
         "false_conflicts_percent",
         100 * measurements.getCount(Measurements.FALSE_CONFLICTS) / commitCountWithWarmUp);
     longestGapsMs.forEach((series, gap) -> figures.put("longest_" + series + "_gap_ms", gap));
-    figures.put(
-        "result_cache_hit_percent",
-        100
-            * measurements.getCount(Measurements.RESULT_CACHE_HITS)
-            / measurements.getCount(Measurements.STATEMENTS));
+    for (String series : measurements.getHistograms().keySet()) {
+      int suffixIndex = series.indexOf(Measurements.INTERVAL);
+      if (suffixIndex > 0) {
+        figures.merge(
+            "worst_10_s_%s_p99_ms".formatted(series.substring(0, suffixIndex)),
+            measurements.getPercentileMs(series, 99),
+            Math::max);
+      }
+    }
     figures.put(
         "files_per_query",
         measurements.getCount(Measurements.FILES)
@@ -128,6 +136,11 @@ public record BenchResult(
                     count / durationSeconds);
               } else if (series.startsWith(Probe.CPU_SECONDS)) {
                 figures.put(series.replace(Probe.CPU_SECONDS, "cores"), count / durationSeconds);
+              } else if (series.startsWith(Measurements.EXECUTOR + "{")
+                  || series.startsWith(Measurements.FALLBACK + "{")) {
+                figures.put(
+                    series.replaceFirst("\\{", "_percent{"),
+                    100 * count / measurements.getCount(Measurements.STATEMENTS));
               }
             });
     figures.values().removeIf(value -> !Double.isFinite(value));
@@ -143,9 +156,12 @@ public record BenchResult(
         "%-30s %9s %9s %9s %9s %9s%n"
             .formatted("latency in ms", "count", "per s", "p50", "p99", "max"));
     for (String series : measurements.getHistograms().keySet()) {
+      if (series.contains(Measurements.INTERVAL)) {
+        continue;
+      }
       long count = measurements.getRequestCount(series);
       text.append(
-          "%-30s %9d %9.1f %9.1f %9.1f %9.1f%n"
+          "%-30s %9d %9.1f %9.2f %9.2f %9.2f%n"
               .formatted(
                   series,
                   count,

@@ -16,14 +16,21 @@ public final class Measurements {
   /** The time between consecutive successes of a series. Only samples have it. */
   public static final String GAP = "_gap";
 
+  /** Precedes the index of the 10 s interval in which the requests of a series were scheduled. */
+  public static final String INTERVAL = ".interval_";
+
   public static final String FAILURES = "failures";
+  public static final String WARM_UP_FAILURES = "warm_up_failures";
 
   /** Commits acknowledged in the measured time, whenever they were scheduled. */
   public static final String ACKNOWLEDGED_COMMITS = "acknowledged_commits";
 
   public static final String STATEMENTS = "statements";
   public static final String FILES = "files";
-  public static final String RESULT_CACHE_HITS = "result_cache_hits";
+
+  // Statements, with the executor or the reason as a label.
+  public static final String EXECUTOR = "executor";
+  public static final String FALLBACK = "fallback";
 
   // The checker's counts include the warm-up.
   public static final String COMMITS_WITH_WARM_UP = "commits_with_warm_up";

@@ -2,12 +2,14 @@ package dev.lockstep.benchmark.run;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.benchmark.data.Dataset;
+import dev.lockstep.benchmark.data.Timeline;
 import dev.lockstep.benchmark.model.Findings;
 import dev.lockstep.benchmark.report.BenchResult;
 import dev.lockstep.benchmark.report.Sample;
 import dev.lockstep.benchmark.targets.LockstepTarget;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
+import dev.lockstep.benchmark.targets.StubServer;
 import dev.lockstep.benchmark.targets.Target;
 import dev.lockstep.benchmark.workload.DatasetLayout;
 import dev.lockstep.benchmark.workload.Query;
@@ -42,6 +44,10 @@ public final class BenchRun {
 
   private static final int CONCURRENT_AUDIT_COUNT = 8;
   private static final int TABLES_PER_AUDIT = 8;
+  private static final int MAX_CLIENT_WARM_UP_REQUESTS = 20_000;
+
+  /** Lets the threads of the generator start before the first request is due. */
+  private static final Duration THREAD_START_DELAY = Duration.ofMillis(300);
 
   private final RunSettings settings;
   private final Target target;
@@ -69,15 +75,19 @@ public final class BenchRun {
    */
   public BenchResult execute(List<Probe> clusterProbes, RetentionChecks retentionChecks) {
     listener.onPhase("Creating tables and loading history");
-    Preloader.preloadDatasets(settings.workload(), target, drivers);
+    Preloader.preloadDatasets(settings, target, drivers);
+    warmUpClient();
     listener.onPreloaded();
     RunClock clock = new RunClock(settings, getStartDelay());
     Recorder recorder = new Recorder(clock, settings.requestTimeout());
     List<Probe> probes = new ArrayList<>(target.listProbes());
     probes.add(Probes.createProcessProbe("bench", () -> Stream.of(ProcessHandle.current())));
     listener.onPhase("Running ingest and dashboards");
-    try (Dashboards dashboards = new Dashboards(settings, clock, recorder)) {
+    try (StubServer stub = new StubServer();
+        Dashboards dashboards = new Dashboards(settings, clock, recorder);
+        ExecutorService threads = Executors.newCachedThreadPool()) {
       List<Runnable> tasks = new ArrayList<>();
+      tasks.add(() -> dashboards.sendStubQueries(drivers.getFirst(), stub.getTarget()));
       for (DatasetDriver driver : drivers) {
         tasks.add(() -> dashboards.sendQueries(driver));
         IntStream.range(0, driver.getDataset().writerCount())
@@ -99,7 +109,7 @@ public final class BenchRun {
           new Sampler(
               settings, clock, recorder, probes, sample -> listener.onSample(sample, findings)));
       tasks.stream()
-          .map(task -> CompletableFuture.runAsync(task, Futures.VIRTUAL_THREADS))
+          .map(task -> CompletableFuture.runAsync(task, threads))
           .toList()
           .forEach(Futures::await);
     }
@@ -108,12 +118,25 @@ public final class BenchRun {
         Executors.newFixedThreadPool(CONCURRENT_AUDIT_COUNT, Thread.ofVirtual().factory())) {
       drivers.forEach(driver -> executor.execute(() -> auditDataset(driver)));
     }
+    drivers.forEach(driver -> driver.getChecker().awaitReplay());
     return recorder.createResult(target.getName(), settings, findings);
+  }
+
+  /** Gets the client compiled, which takes more requests than the warm-up of a small shard has. */
+  private void warmUpClient() {
+    DatasetDriver driver = drivers.getFirst();
+    Query query = driver.getQueryGenerator().createReconcileQuery(0, Timeline.RUN_START);
+    long requestCount = Math.min(MAX_CLIENT_WARM_UP_REQUESTS, settings.warmUp().toMillis());
+    try (StubServer stub = new StubServer()) {
+      for (long index = 0; index < requestCount; index++) {
+        stub.getTarget().query(driver.getDataset(), query.statements(), Target.ANY_NODE);
+      }
+    }
   }
 
   private Duration getStartDelay() {
     if (settings.startTime() == null) {
-      return Duration.ZERO;
+      return THREAD_START_DELAY;
     }
     Duration delay = Duration.between(Instant.now(), settings.startTime());
     if (delay.isNegative()) {

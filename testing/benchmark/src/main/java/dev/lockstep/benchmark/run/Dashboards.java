@@ -1,17 +1,21 @@
 package dev.lockstep.benchmark.run;
 
 import dev.lockstep.benchmark.report.Measurements;
+import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Target;
+import dev.lockstep.benchmark.workload.NamedQuery;
 import dev.lockstep.benchmark.workload.Query;
 import dev.lockstep.benchmark.workload.QueryClass;
 import dev.lockstep.benchmark.workload.QueryGenerator;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.benchmark.workload.Zipf;
+import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Sends queries as a Poisson process, whether or not earlier ones have been answered. */
@@ -24,12 +28,21 @@ final class Dashboards implements AutoCloseable {
   /** Audits of tables that no dashboard reads, per dashboard query. */
   private static final double SPOT_CHECK_FRACTION = 0.002;
 
+  private static final double MAX_STUB_QUERIES_PER_SECOND = 50;
+
+  /** A query's thread starts this early and waits, so that the handoff is not measured. */
+  private static final long HANDOFF_NANOS = Duration.ofMillis(5).toNanos();
+
   private static final long QUERY_STREAM = -3;
+  private static final long STUB_STREAM = -5;
 
   private final RunSettings settings;
   private final RunClock clock;
   private final Recorder recorder;
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Platform threads, which the kernel wakes directly when a response arrives. */
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+
   private final Semaphore permits = new Semaphore(MAX_QUERIES_IN_FLIGHT);
 
   Dashboards(RunSettings settings, RunClock clock, Recorder recorder) {
@@ -42,44 +55,50 @@ final class Dashboards implements AutoCloseable {
   void sendQueries(DatasetDriver driver) {
     WorkloadSettings workload = settings.workload();
     int datasetIndex = driver.getDataset().index();
-    double queriesPerNano =
+    double queriesPerSecond =
         settings.queriesPerSecond()
-            * new Zipf(workload.datasetCount(), workload.skew()).getShare(datasetIndex)
-            / 1e9;
+            * new Zipf(workload.datasetCount(), workload.skew()).getShare(datasetIndex);
     RandomGenerator random = workload.createRandom(QUERY_STREAM, datasetIndex);
     QueryGenerator generator = driver.getQueryGenerator();
-    for (double time = clock.getStartOffset() + random.nextExponential() / queriesPerNano;
-        time < clock.getEndOffset();
-        time += random.nextExponential() / queriesPerNano) {
-      long offset = (long) time;
-      if (clock.isSkippedByRamp(offset, random)) {
-        continue;
-      }
-      QueryClass queryClass = generator.drawClass(random);
-      Query query =
-          generator.drawQuery(
-              queryClass, generator.drawTenant(random), clock.toEventTime(offset), random);
-      clock.waitUntil(offset);
-      startQuery(driver, query, offset, Target.ANY_NODE, listSeries(queryClass, datasetIndex));
-      if (random.nextDouble() < SPOT_CHECK_FRACTION) {
-        startQuery(
-            driver,
-            generator.drawSpotCheck(random),
-            offset,
-            Target.ANY_NODE,
-            List.of("spot_check"));
-      }
-    }
+    runPoissonProcess(
+        queriesPerSecond,
+        random,
+        offset -> {
+          NamedQuery next = generator.drawQuery(clock.toEventTime(offset), random);
+          startQuery(
+              offset,
+              listSeries(next.name(), datasetIndex),
+              () -> driver.sendQuery(next.query(), Target.ANY_NODE));
+          if (random.nextDouble() < SPOT_CHECK_FRACTION) {
+            Query spotCheck = generator.drawSpotCheck(random);
+            startQuery(
+                offset, List.of("spot_check"), () -> driver.sendQuery(spotCheck, Target.ANY_NODE));
+          }
+        });
+  }
+
+  /** Sends queries of the dataset to {@code stub} until the end of the run. */
+  void sendStubQueries(DatasetDriver driver, Target stub) {
+    RandomGenerator random = settings.workload().createRandom(STUB_STREAM);
+    runPoissonProcess(
+        Math.min(MAX_STUB_QUERIES_PER_SECOND, settings.queriesPerSecond()),
+        random,
+        offset -> {
+          Query query =
+              driver.getQueryGenerator().drawQuery(clock.toEventTime(offset), random).query();
+          startQuery(
+              offset,
+              List.of("stub_query"),
+              () -> stub.query(driver.getDataset(), query.statements(), Target.ANY_NODE));
+        });
   }
 
   /** Times a query that must show a commit, from the time at which that commit was scheduled. */
-  void startFreshnessQuery(
-      DatasetDriver driver, int tenant, long commitOffset, int commitNode, RandomGenerator random) {
+  void startFreshnessQuery(DatasetDriver driver, int tenant, long commitOffset, int commitNode) {
     Query query =
-        driver
-            .getQueryGenerator()
-            .drawQuery(QueryClass.RECONCILE, tenant, clock.toEventTime(commitOffset), random);
-    startQuery(driver, query, commitOffset, commitNode, List.of("commit_to_dashboard"));
+        driver.getQueryGenerator().createReconcileQuery(tenant, clock.toEventTime(commitOffset));
+    startQuery(
+        commitOffset, List.of("commit_to_dashboard"), () -> driver.sendQuery(query, commitNode));
   }
 
   /** Waits for the queries in flight. */
@@ -88,12 +107,21 @@ final class Dashboards implements AutoCloseable {
     executor.close();
   }
 
+  private void runPoissonProcess(
+      double eventsPerSecond, RandomGenerator random, LongConsumer offsetConsumer) {
+    double eventsPerNano = eventsPerSecond / 1e9;
+    for (double time = clock.getStartOffset() + random.nextExponential() / eventsPerNano;
+        time < clock.getEndOffset();
+        time += random.nextExponential() / eventsPerNano) {
+      if (!clock.isSkippedByRamp((long) time, random)) {
+        offsetConsumer.accept((long) time);
+      }
+    }
+  }
+
   private void startQuery(
-      DatasetDriver driver,
-      Query query,
-      long scheduledOffset,
-      int excludedNode,
-      List<String> series) {
+      long scheduledOffset, List<String> series, Supplier<Target.QueryResult> sender) {
+    clock.waitUntil(scheduledOffset - HANDOFF_NANOS);
     if (!permits.tryAcquire()) {
       recorder.recordFailure(
           scheduledOffset, series, MAX_QUERIES_IN_FLIGHT + " queries were in flight");
@@ -102,16 +130,14 @@ final class Dashboards implements AutoCloseable {
     executor.execute(
         () -> {
           try {
-            Target.QueryResult result = driver.sendQuery(query, excludedNode);
+            clock.waitPreciselyUntil(scheduledOffset);
+            Target.QueryResult result = sender.get();
             recorder.recordSuccess(scheduledOffset, series);
             if (result.fetchedBytes() > 0) {
               recorder.recordSuccess(scheduledOffset, List.of(series.getFirst() + ".cache_miss"));
             }
             if (series.contains(Measurements.QUERY)) {
-              recorder.addCount(scheduledOffset, Measurements.STATEMENTS, result.results().size());
-              recorder.addCount(
-                  scheduledOffset, Measurements.RESULT_CACHE_HITS, result.cacheHitCount());
-              recorder.addCount(scheduledOffset, Measurements.FILES, (double) result.fileCount());
+              recordStatistics(scheduledOffset, result);
             }
           } catch (RuntimeException e) {
             recorder.recordFailure(scheduledOffset, series, e.toString());
@@ -121,11 +147,25 @@ final class Dashboards implements AutoCloseable {
         });
   }
 
-  private static List<String> listSeries(QueryClass queryClass, int datasetIndex) {
-    if (queryClass == QueryClass.HISTORICAL) {
+  private void recordStatistics(long offset, Target.QueryResult result) {
+    recorder.addCount(offset, Measurements.STATEMENTS, result.results().size());
+    recorder.addCount(offset, Measurements.FILES, (double) result.fileCount());
+    result
+        .executors()
+        .forEach(
+            name -> recorder.addCount(offset, Probe.formatSeries(Measurements.EXECUTOR, name), 1));
+    result
+        .fallbackReasons()
+        .forEach(
+            reason ->
+                recorder.addCount(offset, Probe.formatSeries(Measurements.FALLBACK, reason), 1));
+  }
+
+  private static List<String> listSeries(String queryName, int datasetIndex) {
+    if (queryName.equals(QueryClass.HISTORICAL.getLabel())) {
       return List.of("historical_query");
     }
-    String classSeries = Measurements.QUERY + "." + queryClass.name().toLowerCase(Locale.ROOT);
+    String classSeries = Measurements.QUERY + "." + queryName;
     return datasetIndex == 0
         ? List.of(
             Measurements.QUERY, classSeries, Measurements.QUERY + Measurements.HOTTEST_DATASET)

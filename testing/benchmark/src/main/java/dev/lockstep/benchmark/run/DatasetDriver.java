@@ -14,6 +14,8 @@ import dev.lockstep.benchmark.workload.QueryGenerator;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -21,6 +23,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * Thread-safe.
  */
 final class DatasetDriver {
+  /** Platform threads, so that a long check does not occupy the carrier of a writer. */
+  private static final Executor REPLAY_THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("replay-", 0).daemon().factory());
+
   private final Dataset dataset;
   private final Target target;
   private final Findings findings;
@@ -35,7 +41,7 @@ final class DatasetDriver {
     this.dataset = dataset;
     this.target = target;
     this.findings = findings;
-    this.checker = new HistoryChecker(dataset, findings);
+    this.checker = new HistoryChecker(dataset, findings, REPLAY_THREADS);
     this.planner = new CommitPlanner(dataset, settings.isAppendOnly());
     this.batchGenerator = new BatchGenerator(settings, dataset);
     this.queryGenerator = new QueryGenerator(settings, dataset);

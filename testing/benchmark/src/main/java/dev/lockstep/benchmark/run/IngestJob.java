@@ -79,7 +79,7 @@ final class IngestJob implements Runnable {
           readVersion = version;
           if (random.nextDouble() < FRESHNESS_SAMPLE_FRACTION) {
             dashboards.startFreshnessQuery(
-                driver, batch.scope().tenants().getFirst(), scheduledOffset, node, random);
+                driver, batch.scope().tenants().getFirst(), scheduledOffset, node);
           }
           return;
         }

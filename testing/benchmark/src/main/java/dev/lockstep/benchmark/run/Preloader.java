@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.run;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.Operation;
@@ -15,20 +16,27 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Creates the datasets and loads their history, which the model also receives. */
+/**
+ * Creates the datasets and loads their history and their recent facts, which the model also
+ * receives.
+ */
 final class Preloader {
   private static final int MAX_ROWS_PER_COMMIT = 20_000;
   private static final int CONCURRENT_COMMIT_COUNT = 32;
   private static final long HISTORY_STREAM = -1;
   private static final long INITIAL_BATCH_STREAM = -2;
 
+  private static final long WINDOW_STREAM = -4;
+
   private Preloader() {}
 
-  static void preloadDatasets(
-      WorkloadSettings settings, Target target, List<DatasetDriver> drivers) {
+  static void preloadDatasets(RunSettings run, Target target, List<DatasetDriver> drivers) {
+    WorkloadSettings settings = run.workload();
     try (ExecutorService executor =
         Executors.newFixedThreadPool(CONCURRENT_COMMIT_COUNT, Thread.ofVirtual().factory())) {
       try {
@@ -41,6 +49,20 @@ final class Preloader {
         }
         runAll(
             drivers.stream().map(driver -> () -> loadInitialBatches(settings, driver)), executor);
+        for (List<Long> commitTimes : planWindow(run)) {
+          runAll(
+              drivers.stream()
+                  .flatMap(
+                      driver ->
+                          IntStream.range(0, driver.getDataset().writerCount())
+                              .mapToObj(
+                                  writer ->
+                                      () ->
+                                          loadCombinedBatch(
+                                              settings, driver, writer, commitTimes))),
+              executor);
+        }
+        target.finishPreload();
       } finally {
         executor.shutdownNow();
       }
@@ -89,6 +111,36 @@ final class Preloader {
               .drawInitialBatch(
                   writer, settings.createRandom(INITIAL_BATCH_STREAM, dataset.index(), writer));
       checkCommitted(driver.sendBatch(batch, OptionalLong.empty()));
+    }
+  }
+
+  /**
+   * Returns the event times of a writer's commits in the preloaded window, grouped into large
+   * commits.
+   */
+  private static List<List<Long>> planWindow(RunSettings run) {
+    long commitCount = run.preloadedWindow().dividedBy(run.commitInterval());
+    long intervalMicros = TimeUnit.MICROSECONDS.convert(run.commitInterval());
+    return Lists.partition(
+        LongStream.range(-commitCount, 0)
+            .mapToObj(index -> Timeline.RUN_START + index * intervalMicros)
+            .toList(),
+        Math.max(1, MAX_ROWS_PER_COMMIT / run.workload().rowsPerCommit()));
+  }
+
+  private static void loadCombinedBatch(
+      WorkloadSettings settings, DatasetDriver driver, int writer, List<Long> commitTimes) {
+    Batch.Ingest batch =
+        driver
+            .getBatchGenerator()
+            .drawCombinedBatch(
+                writer,
+                commitTimes,
+                settings.createRandom(
+                    WINDOW_STREAM, driver.getDataset().index(), writer, commitTimes.getFirst()));
+    if (!batch.facts().isEmpty()) {
+      checkCommitted(
+          driver.sendBatch(batch, OptionalLong.of(driver.getChecker().getObservedVersion())));
     }
   }
 

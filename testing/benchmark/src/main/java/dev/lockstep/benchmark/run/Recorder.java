@@ -17,6 +17,7 @@ final class Recorder {
   /** The length of the first and the last window, which show whether a long run is steady. */
   private static final long STEADY_STATE_WINDOW_NANOS = Duration.ofMinutes(10).toNanos();
 
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int MAX_ERROR_COUNT = 10;
 
   private final RunClock clock;
@@ -47,8 +48,11 @@ final class Recorder {
     recordLatency(
         scheduledOffset, series, Math.max(timeoutNanos, clock.getOffset() - scheduledOffset));
     addCount(scheduledOffset, Measurements.FAILURES, 1);
+    if (scheduledOffset < 0) {
+      total.addCount(Measurements.WARM_UP_FAILURES, 1);
+    }
     if (errors.size() < MAX_ERROR_COUNT) {
-      errors.add(series.getFirst() + ": " + error);
+      errors.add(series.getFirst() + (scheduledOffset < 0 ? " in the warm-up: " : ": ") + error);
     }
   }
 
@@ -90,6 +94,10 @@ final class Recorder {
       interval.recordLatency(name, latencyNanos);
       if (scheduledOffset >= 0) {
         total.recordLatency(name, latencyNanos);
+        if (lastSuccessOffsets.containsKey(name)) {
+          total.recordLatency(
+              name + Measurements.INTERVAL + scheduledOffset / INTERVAL_NANOS, latencyNanos);
+        }
         findSteadyStateWindow(name, scheduledOffset)
             .ifPresent(window -> total.recordLatency(name + window, latencyNanos));
       }

@@ -7,12 +7,17 @@ import java.util.random.RandomGenerator;
 
 /** The time of a run, as an offset in nanoseconds that is negative during the warm-up. */
 final class RunClock {
+  /** A parked thread wakes up about this late, because of the kernel's timer slack. */
+  private static final long SPIN_NANOS = 150_000;
+
+  private final boolean hasRamp;
   private final long originNanos;
   private final long warmUpNanos;
   private final long durationNanos;
 
   /** Creates a clock whose warm-up starts after {@code delay}. */
   RunClock(RunSettings settings, Duration delay) {
+    hasRamp = settings.hasRamp();
     warmUpNanos = settings.warmUp().toNanos();
     durationNanos = settings.duration().toNanos();
     originNanos = System.nanoTime() + delay.toNanos() + warmUpNanos;
@@ -40,12 +45,19 @@ final class RunClock {
     }
   }
 
-  /**
-   * Decides whether to skip a request, so that the load rises linearly during the first half of the
-   * warm-up. Full load on a new JVM leaves a backlog that can outlast the warm-up.
-   */
+  /** Like {@link #waitUntil}, but spins at the end, so that it returns within microseconds. */
+  void waitPreciselyUntil(long offset) {
+    waitUntil(offset - SPIN_NANOS);
+    while (getOffset() < offset) {
+      Thread.onSpinWait();
+    }
+  }
+
+  /** Decides whether to skip a request, so that a ramp rises linearly over half of the warm-up. */
   boolean isSkippedByRamp(long offset, RandomGenerator random) {
     long rampEndOffset = getStartOffset() / 2;
-    return offset < rampEndOffset && offset < random.nextLong(getStartOffset(), rampEndOffset);
+    return hasRamp
+        && offset < rampEndOffset
+        && offset < random.nextLong(getStartOffset(), rampEndOffset);
   }
 }

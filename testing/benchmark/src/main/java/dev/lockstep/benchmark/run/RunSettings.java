@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commitInterval the time between two commits of one writer
  * @param queriesPerSecond the dashboard query rate of all shards together
+ * @param preloadedWindow how much ingest before the start of the run is preloaded
+ * @param hasRamp whether the load rises during the first half of the warm-up
  * @param requestTimeout the latency that is recorded for a failed request
  * @param shardIndex this generator drives the datasets whose index modulo {@code shardCount} is
  *     this
@@ -22,6 +24,8 @@ public record RunSettings(
     WorkloadSettings workload,
     Duration commitInterval,
     double queriesPerSecond,
+    Duration preloadedWindow,
+    boolean hasRamp,
     Duration warmUp,
     Duration duration,
     Duration requestTimeout,
@@ -38,6 +42,10 @@ public record RunSettings(
         duration,
         requestTimeout,
         sampleInterval);
+    checkArgument(
+        !preloadedWindow.isNegative() && preloadedWindow.compareTo(Duration.ofMinutes(15)) <= 0,
+        "preloaded window (%s) must be between 0 and 15 minutes",
+        preloadedWindow);
     checkArgument(!warmUp.isNegative(), "warm-up (%s) must not be negative", warmUp);
     checkArgument(queriesPerSecond >= 0, "query rate (%s) must not be negative", queriesPerSecond);
     checkArgument(
@@ -53,7 +61,7 @@ public record RunSettings(
   }
 
   public String describe() {
-    return "%s, %s mix, seed %d: %d datasets, %d tables, %d writers, %.1f commits/s of %d rows, %.1f queries/s, %d history rows"
+    return "%s, %s mix, seed %d: %d datasets, %d tables, %d writers, %.1f commits/s of %d rows, %.1f queries/s, %d history rows, %d s preloaded%s"
         .formatted(
             workload.workload().getClass().getSimpleName(),
             workload.isAppendOnly() ? "append" : "full",
@@ -64,6 +72,8 @@ public record RunSettings(
             getCommitsPerSecond(),
             workload.rowsPerCommit(),
             queriesPerSecond,
-            workload.historyRowCount());
+            workload.historyRowCount(),
+            preloadedWindow.toSeconds(),
+            hasRamp ? ", ramp" : "");
   }
 }

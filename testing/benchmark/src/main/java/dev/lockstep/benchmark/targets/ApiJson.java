@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -83,7 +84,7 @@ final class ApiJson {
     return output.toByteArray();
   }
 
-  static JsonNode decodeObject(String body) {
+  static JsonNode decodeObject(byte[] body) {
     try {
       return JSON.readTree(body);
     } catch (IOException e) {
@@ -91,11 +92,12 @@ final class ApiJson {
     }
   }
 
-  static Target.QueryResult decodeQueryResult(String body) {
+  static Target.QueryResult decodeQueryResult(byte[] body) {
     JsonNode response = decodeObject(body);
     List<ResultTable> results = new ArrayList<>();
     long fileCount = 0;
-    int cacheHitCount = 0;
+    List<String> executors = new ArrayList<>();
+    List<String> fallbackReasons = new ArrayList<>();
     long fetchedBytes = 0;
     for (JsonNode result : response.required("results")) {
       results.add(
@@ -109,12 +111,20 @@ final class ApiJson {
                               .map(value -> value.isNull() ? ResultTable.NULL : value.asText())
                               .toList())
                   .toList()));
-      fileCount += result.path("stats").path("file_count").asLong();
-      fetchedBytes += result.path("stats").path("fetched_bytes").asLong();
-      cacheHitCount += result.path("stats").path("result_cache_hit").asBoolean() ? 1 : 0;
+      JsonNode stats = result.path("stats");
+      fileCount += stats.path("file_count").asLong();
+      fetchedBytes += stats.path("fetched_bytes").asLong();
+      Optional.ofNullable(stats.path("executor").textValue()).ifPresent(executors::add);
+      Optional.ofNullable(stats.path("fallback_reason").textValue())
+          .ifPresent(fallbackReasons::add);
     }
     return new Target.QueryResult(
-        response.required("version").asLong(), results, fileCount, cacheHitCount, fetchedBytes);
+        response.required("version").asLong(),
+        results,
+        fileCount,
+        fetchedBytes,
+        executors,
+        fallbackReasons);
   }
 
   private static String formatCreateTable(TableSpec table) {

@@ -1,7 +1,5 @@
 package dev.lockstep.benchmark.targets;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.benchmark.data.ResultTable;
 import dev.lockstep.common.Futures;
 import java.sql.Connection;
@@ -9,12 +7,8 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Timestamp;
-import java.time.LocalDateTime;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -79,21 +73,7 @@ public final class DuckDbPool implements AutoCloseable {
         statement.setObject(index + 1, parameters.get(index));
       }
       try (ResultSet resultSet = statement.executeQuery()) {
-        int columnCount = resultSet.getMetaData().getColumnCount();
-        List<List<Object>> rows = new ArrayList<>();
-        while (resultSet.next()) {
-          List<Object> row = new ArrayList<>();
-          for (int column = 1; column <= columnCount; column++) {
-            Object value =
-                Objects.requireNonNullElse(resultSet.getObject(column), ResultTable.NULL);
-            row.add(
-                value instanceof Timestamp
-                    ? requireNonNull(resultSet.getObject(column, LocalDateTime.class))
-                    : value);
-          }
-          rows.add(row);
-        }
-        return new ResultTable(rows);
+        return ResultTables.readResultSet(resultSet);
       }
     }
   }

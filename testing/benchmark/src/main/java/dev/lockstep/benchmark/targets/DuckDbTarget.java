@@ -106,7 +106,7 @@ public final class DuckDbTarget implements Target {
                         .getFirst();
           }
           DuckDbPool.execute(connection, "COMMIT");
-          return new QueryResult(version, results, 0, 0, 0);
+          return new QueryResult(version, results);
         });
   }
 

@@ -4,23 +4,22 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
+import dev.lockstep.benchmark.data.ResultTable;
 import dev.lockstep.benchmark.data.Statement;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,20 +27,26 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A Lockstep cluster, reached through the public HTTP API alone. A request that fails in transit,
+ * A Lockstep cluster, reached through its public interfaces alone. A request that fails in transit,
  * or with status 429 or 503, is sent again to another node; a commit keeps its key, and the key is
  * looked up if no response is final.
  */
 public final class LockstepTarget implements Target {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration QUERY_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -52,18 +57,43 @@ public final class LockstepTarget implements Target {
   private static final String QUERY_PATH = "/v1/query";
   private static final String COMMITS_PATH = "/v1/commits";
 
-  /** The last response to a request; status zero stands for a failure in transit. */
+  private static final Map<String, String> ACCEPT_ARROW =
+      Map.of("Accept", "application/vnd.apache.arrow.stream");
+  private static final int MAX_SESSIONS_PER_NODE = 64;
+
+  /** A lost connection, exhausted resources, a shutdown or an unavailable dependency. */
+  private static final Pattern RETRYABLE_SQL_STATE = Pattern.compile("(08|53|57P|58).*");
+
+  /** The outcome of sending a request to one node. */
+  private interface Attempt {
+    boolean isRetryable();
+
+    default Duration retryAfter() {
+      return Duration.ZERO;
+    }
+  }
+
+  /** An HTTP response; status zero stands for a failure in transit. Absent headers are empty. */
+  @SuppressWarnings("ArrayRecordComponent")
   private record Response(
-      int status, String body, int node, List<URI> preferredUrls, Duration retryAfter) {
-    boolean isRetryable() {
+      int status,
+      byte[] body,
+      int node,
+      String versionHeader,
+      String preferredNodesHeader,
+      Duration retryAfter)
+      implements Attempt {
+    @Override
+    public boolean isRetryable() {
       return status == 0 || status == 429 || status == 503;
     }
 
     String describe() {
-      return "status %d from node %d: %s".formatted(status, node, body);
+      return "status %d from node %d: %s"
+          .formatted(status, node, new String(body, StandardCharsets.UTF_8));
     }
 
-    String getSuccessBody() {
+    byte[] getSuccessBody() {
       if (status != 200 && status != 201) {
         throw new LockstepException(ErrorCode.UNAVAILABLE, describe());
       }
@@ -71,12 +101,19 @@ public final class LockstepTarget implements Target {
     }
   }
 
-  private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(CONNECT_TIMEOUT)
-          .executor(Futures.VIRTUAL_THREADS)
-          .build();
+  private record SqlResponse(List<ResultTable> results, @Nullable SQLException error)
+      implements Attempt {
+    @Override
+    public boolean isRetryable() {
+      return error != null
+          && RETRYABLE_SQL_STATE.matcher(String.valueOf(error.getSQLState())).matches();
+    }
+  }
+
+  private final List<HttpEndpoint> httpEndpoints;
+  private final List<PostgresEndpoint> postgresEndpoints;
+  private final QueryProtocol protocol;
+  private final BufferAllocator allocator = new RootAllocator();
   private final String token;
   private final boolean followsPreferredNodes;
   private final Duration commitRetryTimeout;
@@ -93,8 +130,12 @@ public final class LockstepTarget implements Target {
    *     recommended for its dataset
    */
   public LockstepTarget(
-      List<URI> queryUrls, List<URI> commitUrls, String token, boolean followsPreferredNodes) {
-    this(queryUrls, commitUrls, token, followsPreferredNodes, COMMIT_RETRY_TIMEOUT);
+      List<URI> queryUrls,
+      List<URI> commitUrls,
+      String token,
+      boolean followsPreferredNodes,
+      QueryProtocol protocol) {
+    this(queryUrls, commitUrls, token, followsPreferredNodes, protocol, COMMIT_RETRY_TIMEOUT);
   }
 
   LockstepTarget(
@@ -102,20 +143,27 @@ public final class LockstepTarget implements Target {
       List<URI> commitUrls,
       String token,
       boolean followsPreferredNodes,
+      QueryProtocol protocol,
       Duration commitRetryTimeout) {
     checkArgument(!queryUrls.isEmpty() && !commitUrls.isEmpty(), "no node URL was given");
     this.token = token;
     this.commitRetryTimeout = commitRetryTimeout;
     this.followsPreferredNodes = followsPreferredNodes;
-    this.nodes =
-        new NodePool(Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList());
+    this.protocol = protocol;
+    List<URI> urls = Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList();
+    this.httpEndpoints = urls.stream().map(HttpEndpoint::new).toList();
+    this.postgresEndpoints = urls.stream().map(url -> createPostgresEndpoint(url, token)).toList();
+    this.nodes = new NodePool(urls);
     this.queryNodes = nodes.findNodes(queryUrls);
     this.commitNodes = nodes.findNodes(commitUrls);
   }
 
   @Override
   public String getName() {
-    return "lockstep";
+    return "lockstep (%s, %s)"
+        .formatted(
+            protocol.name().toLowerCase(Locale.ROOT),
+            followsPreferredNodes ? "affinity" : "random nodes");
   }
 
   @Override
@@ -145,26 +193,23 @@ public final class LockstepTarget implements Target {
   @Override
   public QueryResult query(Dataset dataset, List<Statement> statements, int excludedNode) {
     List<Integer> preferredNodes = preferredNodesByDataset.getOrDefault(dataset.name(), List.of());
-    Response response =
-        sendWithRetries(
-            createRequest(ApiJson.encodeQuery(statements, Map.of())),
-            QUERY_PATH,
-            QUERY_RETRY_TIMEOUT,
-            () -> nodes.chooseNode(preferredNodes, queryNodes, excludedNode),
-            _ -> {});
-    if (followsPreferredNodes && !response.preferredUrls().isEmpty()) {
-      preferredNodesByDataset.put(
-          dataset.name(),
-          nodes.findNodes(response.preferredUrls()).stream().filter(queryNodes::contains).toList());
-    }
-    return ApiJson.decodeQueryResult(response.getSuccessBody());
+    IntUnaryOperator nodeChooser =
+        failedNode ->
+            nodes.chooseNode(
+                preferredNodes, queryNodes, node -> node == excludedNode || node == failedNode);
+    return switch (protocol) {
+      case JSON ->
+          ApiJson.decodeQueryResult(
+              sendQuery(dataset, Map.of(), ApiJson.encodeQuery(statements, Map.of()), nodeChooser)
+                  .getSuccessBody());
+      case ARROW -> queryArrow(dataset, statements, nodeChooser);
+      case POSTGRESQL -> queryPostgresPort(statements, nodeChooser);
+    };
   }
 
   /** Returns the name of the node that orders commits. */
   public String fetchSequencerName() {
-    return ApiJson.decodeObject(sendRead("/v1/status", createRequest(new byte[0]).GET()))
-        .required("sequencer")
-        .asText();
+    return ApiJson.decodeObject(sendRead("/v1/status", new byte[0])).required("sequencer").asText();
   }
 
   /** A pin and the version that it holds. */
@@ -172,51 +217,46 @@ public final class LockstepTarget implements Target {
 
   /** Pins the latest version. */
   public Pin createPin() {
-    JsonNode pin =
-        ApiJson.decodeObject(sendRead("/v1/pins", createRequest(ApiJson.encodeObject(Map.of()))));
+    JsonNode pin = ApiJson.decodeObject(sendRead("/v1/pins", ApiJson.encodeObject(Map.of())));
     return new Pin(pin.required("pin").asText(), pin.required("version").asLong());
   }
 
   public QueryResult queryAtPin(List<Statement> statements, Pin pin) {
     return ApiJson.decodeQueryResult(
-        sendRead(
-            QUERY_PATH, createRequest(ApiJson.encodeQuery(statements, Map.of("pin", pin.id())))));
+        sendRead(QUERY_PATH, ApiJson.encodeQuery(statements, Map.of("pin", pin.id()))));
   }
 
   /** Returns a target for the same cluster that uses only {@code nodeUrl}. */
   public LockstepTarget restrictToNode(URI nodeUrl) {
-    return new LockstepTarget(List.of(nodeUrl), List.of(nodeUrl), token, false);
+    return new LockstepTarget(List.of(nodeUrl), List.of(nodeUrl), token, false, QueryProtocol.JSON);
   }
 
   /** Streams the result of {@code sql} at {@code version} as Arrow batches, without retries. */
   public void streamQuery(
       String sql, long version, Duration timeout, Consumer<VectorSchemaRoot> batchConsumer)
-      throws IOException, InterruptedException {
-    HttpRequest request =
-        createRequest(
-                ApiJson.encodeObject(
-                    Map.of("sql", sql, "version", version, "timeout_ms", timeout.toMillis())))
-            .uri(
-                nodes.getUrl(nodes.chooseNode(List.of(), queryNodes, ANY_NODE)).resolve(QUERY_PATH))
-            .header("Accept", "application/vnd.apache.arrow.stream")
-            .timeout(timeout)
-            .build();
-    HttpResponse<InputStream> response =
-        http.send(request, HttpResponse.BodyHandlers.ofInputStream());
-    try (InputStream body = response.body();
-        BufferAllocator allocator = new RootAllocator();
-        ArrowStreamReader reader = new ArrowStreamReader(body, allocator)) {
-      if (response.statusCode() != 200) {
-        throw new IOException(
-            "status %d: %s"
-                .formatted(
-                    response.statusCode(),
-                    new String(body.readAllBytes(), StandardCharsets.UTF_8)));
-      }
-      while (reader.loadNextBatch()) {
-        batchConsumer.accept(reader.getVectorSchemaRoot());
-      }
-    }
+      throws IOException {
+    httpEndpoints
+        .get(chooseNode(queryNodes, ANY_NODE))
+        .sendRequest(
+            QUERY_PATH,
+            addAuthorization(ACCEPT_ARROW),
+            ApiJson.encodeObject(
+                Map.of("sql", sql, "version", version, "timeout_ms", timeout.toMillis())),
+            timeout,
+            response -> {
+              if (response.getCode() != 200) {
+                throw new IOException(
+                    "status %d: %s"
+                        .formatted(response.getCode(), EntityUtils.toString(response.getEntity())));
+              }
+              try (ArrowStreamReader reader =
+                  new ArrowStreamReader(response.getEntity().getContent(), allocator)) {
+                while (reader.loadNextBatch()) {
+                  batchConsumer.accept(reader.getVectorSchemaRoot());
+                }
+                return reader.bytesRead();
+              }
+            });
   }
 
   @Override
@@ -226,7 +266,86 @@ public final class LockstepTarget implements Target {
 
   @Override
   public void close() {
-    http.shutdownNow();
+    httpEndpoints.forEach(HttpEndpoint::close);
+    postgresEndpoints.forEach(PostgresEndpoint::close);
+  }
+
+  private static PostgresEndpoint createPostgresEndpoint(URI url, String token) {
+    return new PostgresEndpoint(
+        "jdbc:postgresql://%s:%d/lockstep".formatted(url.getHost(), url.getPort() + 1),
+        Map.of(
+            "user",
+            "lockstep",
+            "password",
+            token,
+            "socketTimeout",
+            Long.toString(ATTEMPT_TIMEOUT.toSeconds())),
+        MAX_SESSIONS_PER_NODE);
+  }
+
+  private QueryResult queryArrow(
+      Dataset dataset, List<Statement> statements, IntUnaryOperator nodeChooser) {
+    List<ResultTable> results = new ArrayList<>();
+    long version = 0;
+    for (Statement statement : statements) {
+      byte[] body =
+          ApiJson.encodeQuery(
+              List.of(statement), results.isEmpty() ? Map.of() : Map.of("version", version));
+      Response response = sendQuery(dataset, ACCEPT_ARROW, body, nodeChooser);
+      results.add(ResultTables.readArrowStream(response.getSuccessBody(), allocator));
+      version = Long.parseLong(response.versionHeader());
+    }
+    return new QueryResult(version, results);
+  }
+
+  private QueryResult queryPostgresPort(List<Statement> statements, IntUnaryOperator nodeChooser) {
+    List<Statement> pipeline = new ArrayList<>(statements);
+    if (statements.size() > 1) {
+      pipeline.addFirst(Statement.of("BEGIN READ ONLY"));
+      pipeline.add(Statement.of("COMMIT"));
+    }
+    pipeline.add(Statement.of("SHOW lockstep.read_version"));
+    SqlResponse response =
+        sendWithRetries(QUERY_RETRY_TIMEOUT, nodeChooser, node -> sendPipeline(node, pipeline));
+    if (response.error() != null) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE, response.error().toString(), response.error());
+    }
+    return new QueryResult(
+        response.results().getLast().getLong(), response.results().subList(0, statements.size()));
+  }
+
+  private SqlResponse sendPipeline(int node, List<Statement> pipeline) {
+    try {
+      return new SqlResponse(
+          postgresEndpoints
+              .get(node)
+              .runTask(connection -> PostgresEndpoint.executePipeline(connection, pipeline)),
+          null);
+    } catch (SQLException e) {
+      if (e.getCause() instanceof IOException) {
+        nodes.suspendNode(node);
+      }
+      return new SqlResponse(List.of(), e);
+    }
+  }
+
+  private Response sendQuery(
+      Dataset dataset, Map<String, String> headers, byte[] body, IntUnaryOperator nodeChooser) {
+    Response response =
+        sendWithRetries(
+            QUERY_RETRY_TIMEOUT, nodeChooser, node -> sendOnce(node, QUERY_PATH, headers, body));
+    if (followsPreferredNodes && !response.preferredNodesHeader().isEmpty()) {
+      List<URI> urls =
+          Splitter.on(',')
+              .trimResults()
+              .splitToStream(response.preferredNodesHeader())
+              .map(URI::create)
+              .toList();
+      preferredNodesByDataset.put(
+          dataset.name(), nodes.findNodes(urls).stream().filter(queryNodes::contains).toList());
+    }
+    return response;
   }
 
   /**
@@ -234,8 +353,7 @@ public final class LockstepTarget implements Target {
    * attempt got a response, because a paused node may still execute one that did not.
    */
   private CommitOutcome resolveOutcome(String key, Response lastResponse, boolean isAnswered) {
-    JsonNode outcome =
-        ApiJson.decodeObject(sendRead(COMMITS_PATH + "/" + key, createRequest(new byte[0]).GET()));
+    JsonNode outcome = ApiJson.decodeObject(sendRead(COMMITS_PATH + "/" + key, new byte[0]));
     String state = outcome.required("state").asText();
     String reason = "state %s after %s".formatted(state, lastResponse.describe());
     if (state.equals("committed")) {
@@ -248,77 +366,88 @@ public final class LockstepTarget implements Target {
 
   private Response sendCommit(String key, byte[] body, Consumer<Response> attemptListener) {
     return sendWithRetries(
-        createRequest(body).header("Idempotency-Key", key),
-        COMMITS_PATH,
         commitRetryTimeout,
-        () -> nodes.chooseNode(List.of(), commitNodes, ANY_NODE),
-        attemptListener);
+        failedNode -> chooseNode(commitNodes, failedNode),
+        node -> {
+          Response response = sendOnce(node, COMMITS_PATH, Map.of("Idempotency-Key", key), body);
+          attemptListener.accept(response);
+          return response;
+        });
   }
 
-  private String sendRead(String path, HttpRequest.Builder request) {
+  private byte[] sendRead(String path, byte[] body) {
     return sendWithRetries(
-            request,
-            path,
             QUERY_RETRY_TIMEOUT,
-            () -> nodes.chooseNode(List.of(), queryNodes, ANY_NODE),
-            _ -> {})
+            failedNode -> chooseNode(queryNodes, failedNode),
+            node -> sendOnce(node, path, Map.of(), body))
         .getSuccessBody();
   }
 
-  private HttpRequest.Builder createRequest(byte[] body) {
-    return HttpRequest.newBuilder()
-        .header("Authorization", "Bearer " + token)
-        .header("Content-Type", "application/json")
-        .timeout(ATTEMPT_TIMEOUT)
-        .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+  private int chooseNode(List<Integer> candidates, int excludedNode) {
+    return nodes.chooseNode(List.of(), candidates, node -> node == excludedNode);
   }
 
-  private Response sendWithRetries(
-      HttpRequest.Builder request,
-      String path,
-      Duration retryTimeout,
-      Supplier<Integer> nodeChooser,
-      Consumer<Response> attemptListener) {
+  /**
+   * Returns the last attempt. {@code nodeChooser} maps the node that has just failed to the next
+   * one.
+   */
+  private <T extends Attempt> T sendWithRetries(
+      Duration retryTimeout, IntUnaryOperator nodeChooser, IntFunction<T> sender) {
     long startNanos = System.nanoTime();
-    for (int attempt = 0; ; attempt++) {
-      int node = nodeChooser.get();
-      Response response = sendOnce(request.uri(nodes.getUrl(node).resolve(path)).build(), node);
-      attemptListener.accept(response);
-      if (!response.isRetryable() || System.nanoTime() - startNanos > retryTimeout.toNanos()) {
-        return response;
+    int node = ANY_NODE;
+    for (int attemptIndex = 0; ; attemptIndex++) {
+      node = nodeChooser.applyAsInt(node);
+      T attempt = sender.apply(node);
+      if (!attempt.isRetryable() || System.nanoTime() - startNanos > retryTimeout.toNanos()) {
+        return attempt;
       }
       retryCount.increment();
-      Uninterruptibles.sleepUninterruptibly(
-          BACKOFF.getDelay(attempt, ThreadLocalRandom.current()).plus(response.retryAfter()));
+      try {
+        Thread.sleep(
+            BACKOFF.getDelay(attemptIndex, ThreadLocalRandom.current()).plus(attempt.retryAfter()));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new LockstepException(ErrorCode.UNAVAILABLE, "the request was interrupted", e);
+      }
     }
   }
 
-  private Response sendOnce(HttpRequest request, int node) {
+  private Response sendOnce(int node, String path, Map<String, String> headers, byte[] body) {
     try {
-      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
-      List<URI> preferredUrls =
-          Splitter.on(',')
-              .trimResults()
-              .omitEmptyStrings()
-              .splitToStream(response.headers().firstValue("Lockstep-Preferred-Nodes").orElse(""))
-              .map(URI::create)
-              .toList();
-      long retryAfterSeconds =
-          response.statusCode() == 429
-              ? response.headers().firstValueAsLong("Retry-After").orElse(0)
-              : 0;
-      return new Response(
-          response.statusCode(),
-          response.body(),
-          node,
-          preferredUrls,
-          Duration.ofSeconds(retryAfterSeconds));
+      return httpEndpoints
+          .get(node)
+          .sendRequest(
+              path,
+              addAuthorization(headers),
+              body,
+              ATTEMPT_TIMEOUT,
+              response -> readResponse(response, node));
     } catch (IOException e) {
       nodes.suspendNode(node);
-      return new Response(0, e.toString(), node, List.of(), Duration.ZERO);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new LockstepException(ErrorCode.UNAVAILABLE, "the request was interrupted", e);
+      return new Response(
+          0, e.toString().getBytes(StandardCharsets.UTF_8), node, "", "", Duration.ZERO);
     }
+  }
+
+  private Map<String, String> addAuthorization(Map<String, String> headers) {
+    Map<String, String> allHeaders = new HashMap<>(headers);
+    allHeaders.put("Authorization", "Bearer " + token);
+    return allHeaders;
+  }
+
+  private static Response readResponse(ClassicHttpResponse response, int node) throws IOException {
+    String retryAfter = response.getCode() == 429 ? getHeader(response, "Retry-After") : "";
+    return new Response(
+        response.getCode(),
+        response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity()),
+        node,
+        getHeader(response, "Lockstep-Version"),
+        getHeader(response, "Lockstep-Preferred-Nodes"),
+        retryAfter.isEmpty() ? Duration.ZERO : Duration.ofSeconds(Long.parseLong(retryAfter)));
+  }
+
+  private static String getHeader(ClassicHttpResponse response, String name) {
+    Header header = response.getFirstHeader(name);
+    return header == null ? "" : header.getValue();
   }
 }

@@ -3,17 +3,18 @@ package dev.lockstep.benchmark.targets;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
-/** Chooses a node for each request, and avoids nodes that have just failed. Thread-safe. */
+/** Chooses a random node for each request, and avoids nodes that have just failed. Thread-safe. */
 final class NodePool {
   private static final Duration SUSPENSION = Duration.ofSeconds(2);
 
   private final List<URI> urls;
   private final AtomicLongArray suspendedUntilNanos;
-  private final AtomicLong requestCount = new AtomicLong();
 
   NodePool(List<URI> urls) {
     this.urls = List.copyOf(urls);
@@ -31,17 +32,27 @@ final class NodePool {
   }
 
   /** Returns an available node of the first list that has one, else any node of the last list. */
-  int chooseNode(List<Integer> preferredNodes, List<Integer> otherNodes, int excludedNode) {
-    long offset = requestCount.getAndIncrement();
+  int chooseNode(List<Integer> preferredNodes, List<Integer> otherNodes, IntPredicate isExcluded) {
+    Predicate<Integer> isAvailable =
+        node -> !isExcluded.test(node) && System.nanoTime() - suspendedUntilNanos.get(node) >= 0;
     for (List<Integer> nodes : List.of(preferredNodes, otherNodes)) {
-      for (int index = 0; index < nodes.size(); index++) {
-        int node = nodes.get(Math.floorMod(offset + index, nodes.size()));
-        if (node != excludedNode && System.nanoTime() - suspendedUntilNanos.get(node) >= 0) {
-          return node;
-        }
+      if (nodes.isEmpty()) {
+        continue;
+      }
+      int node = drawNode(nodes);
+      if (isAvailable.test(node)) {
+        return node;
+      }
+      List<Integer> availableNodes = nodes.stream().filter(isAvailable).toList();
+      if (!availableNodes.isEmpty()) {
+        return drawNode(availableNodes);
       }
     }
-    return otherNodes.get(Math.floorMod(offset, otherNodes.size()));
+    return drawNode(otherNodes);
+  }
+
+  private static int drawNode(List<Integer> nodes) {
+    return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
   }
 
   void suspendNode(int node) {

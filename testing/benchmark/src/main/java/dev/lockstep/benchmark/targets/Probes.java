@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -31,6 +32,10 @@ public final class Probes {
       Pattern.compile("(?m)^(\\w+(?:\\{.*})?) (-?[0-9][0-9.eE+-]*)$");
   private static final Pattern RESIDENT_KIB_LINE = Pattern.compile("VmRSS:\\s*(\\d+) kB");
 
+  /** The fields cutime and cstime of /proc/PID/stat. */
+  private static final Pattern CHILD_TICKS = Pattern.compile("^.*\\)(?: \\S+){13} (\\d+) (\\d+)");
+
+  private static final int TICKS_PER_SECOND = 100;
   private static final String METADATA_BYTES =
       "lockstep_store_written_bytes_total{kind=\"metadata\"}";
   private static final String DATA_BYTES = "lockstep_store_written_bytes_total{kind=\"data\"}";
@@ -39,32 +44,48 @@ public final class Probes {
 
   private Probes() {}
 
-  /** Reads the CPU time and, on Linux, the resident memory of a local process. */
+  /**
+   * Reads the CPU time and, on Linux, the resident memory of local processes and their descendants.
+   */
   public static Probe createProcessProbe(String role, Supplier<Stream<ProcessHandle>> processes) {
     return () -> {
-      Map<String, Double> values = new HashMap<>();
-      for (ProcessHandle process : processes.get().toList()) {
-        process
-            .info()
-            .totalCpuDuration()
-            .ifPresent(
-                cpuTime ->
-                    values.merge(
-                        Probe.formatSeries(Probe.CPU_SECONDS, role),
-                        cpuTime.toNanos() / 1e9,
-                        Double::sum));
-        Path status = Path.of("/proc", Long.toString(process.pid()), "status");
-        Matcher line =
-            RESIDENT_KIB_LINE.matcher(Files.exists(status) ? Files.readString(status) : "");
-        if (line.find()) {
-          values.merge(
-              Probe.formatSeries("resident_bytes", role),
-              1024.0 * Long.parseLong(requireNonNull(line.group(1))),
-              Double::sum);
-        }
-      }
-      return values;
+      List<ProcessHandle> tree =
+          processes
+              .get()
+              .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
+              .toList();
+      return Map.of(
+          Probe.formatSeries(Probe.CPU_SECONDS, role),
+          tree.stream().mapToDouble(Probes::readCpuSeconds).sum(),
+          Probe.formatSeries("resident_bytes", role),
+          tree.stream().mapToDouble(Probes::readResidentBytes).sum());
     };
+  }
+
+  /** Includes the children that have exited, which are no longer among the descendants. */
+  private static double readCpuSeconds(ProcessHandle process) {
+    double seconds = process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
+    Matcher ticks = CHILD_TICKS.matcher(readProcessFile(process, "stat"));
+    return ticks.find()
+        ? seconds
+            + (Double.parseDouble(requireNonNull(ticks.group(1)))
+                    + Double.parseDouble(requireNonNull(ticks.group(2))))
+                / TICKS_PER_SECOND
+        : seconds;
+  }
+
+  private static double readResidentBytes(ProcessHandle process) {
+    Matcher line = RESIDENT_KIB_LINE.matcher(readProcessFile(process, "status"));
+    return line.find() ? 1024 * Double.parseDouble(requireNonNull(line.group(1))) : 0;
+  }
+
+  /** Returns an empty string if the process has exited, or the system has no /proc. */
+  private static String readProcessFile(ProcessHandle process, String name) {
+    try {
+      return Files.readString(Path.of("/proc", Long.toString(process.pid()), name));
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   public static Probe createStoreProbe(URI storeUrl) {

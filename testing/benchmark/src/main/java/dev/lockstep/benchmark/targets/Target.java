@@ -18,20 +18,30 @@ public interface Target extends AutoCloseable {
    * The results of a page of statements.
    *
    * @param fileCount the files that remained after pruning, over all statements
-   * @param cacheHitCount the statements that were answered from a result cache
    * @param fetchedBytes the bytes of data files that were not cached; zero if the target does not
    *     say
+   * @param executors the executor of each statement for which the target names one
+   * @param fallbackReasons why statements did not run in the Java executor
    */
   record QueryResult(
       long version,
       List<ResultTable> results,
       long fileCount,
-      int cacheHitCount,
-      long fetchedBytes) {}
+      long fetchedBytes,
+      List<String> executors,
+      List<String> fallbackReasons) {
+    /** Creates a result without statistics. */
+    public QueryResult(long version, List<ResultTable> results) {
+      this(version, results, 0, 0, List.of(), List.of());
+    }
+  }
 
   String getName();
 
   void createDataset(Dataset dataset);
+
+  /** Does what an operator would do after a bulk load. */
+  default void finishPreload() {}
 
   /** Commits, and retries with the same key while the outcome is unknown. */
   CommitOutcome commit(Commit commit);

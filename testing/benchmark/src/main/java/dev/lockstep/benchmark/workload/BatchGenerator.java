@@ -86,10 +86,7 @@ public final class BatchGenerator {
 
   /** Returns the batch that fills the keyed tables and the last hour of the rollups of a writer. */
   public Batch drawInitialBatch(int writer, RandomGenerator random) {
-    List<Integer> tenants =
-        IntStream.range(0, settings.tenantsPerWriter())
-            .mapToObj(rank -> getTenant(writer, rank))
-            .toList();
+    List<Integer> tenants = listTenants(writer);
     Scope scope = new Scope(tenants, Timeline.RUN_START - Timeline.HOUR, Timeline.RUN_START);
     int rowsPerTable = tenants.size() * TableKind.DIMENSION.getMemberCount();
     return new Batch.Ingest(
@@ -106,12 +103,39 @@ public final class BatchGenerator {
             .toList());
   }
 
+  /**
+   * Returns one batch with the facts that {@code writer} would commit for its own tenants at the
+   * ascending event times {@code commitTimes}.
+   */
+  public Batch.Ingest drawCombinedBatch(
+      int writer, List<Long> commitTimes, RandomGenerator random) {
+    List<Integer> tenants = listTenants(writer);
+    List<Row> facts = new ArrayList<>();
+    for (long time : commitTimes) {
+      if (drawBatch(writer, time, random) instanceof Batch.Ingest ingest) {
+        ingest.facts().stream().filter(fact -> tenants.contains(fact.tenant())).forEach(facts::add);
+      }
+    }
+    Scope scope =
+        new Scope(
+            tenants,
+            Timeline.roundDown(commitTimes.getFirst(), Timeline.PERIOD) - Timeline.PERIOD,
+            Timeline.roundDown(commitTimes.getLast(), Timeline.PERIOD) + Timeline.PERIOD);
+    return new Batch.Ingest(scope, facts, List.of(dataset.getRollupTable()), List.of());
+  }
+
   /** Returns facts of all tenants on the day that starts at {@code day}. */
   public Operation drawHistory(long day, int rowCount, RandomGenerator random) {
     List<Integer> tenants = IntStream.range(0, dataset.tenantCount()).boxed().toList();
     return new Operation.Append(
         dataset.getFactTable(),
         drawFacts(tenants, rowCount, () -> day + random.nextLong(Timeline.DAY), random));
+  }
+
+  private List<Integer> listTenants(int writer) {
+    return IntStream.range(0, settings.tenantsPerWriter())
+        .mapToObj(rank -> getTenant(writer, rank))
+        .toList();
   }
 
   private int getTenant(int writer, int rank) {

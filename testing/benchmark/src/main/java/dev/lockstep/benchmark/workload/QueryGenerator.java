@@ -31,7 +31,22 @@ public final class QueryGenerator {
         dataset.tables().stream().filter(table -> table.getKind() != TableKind.FACT).toList();
   }
 
-  public QueryClass drawClass(RandomGenerator random) {
+  /** Returns a query that a user would send at event time {@code now}. */
+  public NamedQuery drawQuery(long now, RandomGenerator random) {
+    QueryClass queryClass = drawClass(random);
+    return new NamedQuery(
+        queryClass.getLabel(),
+        drawQueryOfClass(queryClass, tenantPopularity.sampleRank(random), now, random));
+  }
+
+  /** Returns the query that compares the rollup of {@code tenant} with its recent facts. */
+  public Query createReconcileQuery(int tenant, long now) {
+    return settings
+        .workload()
+        .createReconcileQuery(dataset, createWindow(tenant, now, Timeline.PERIOD, 2));
+  }
+
+  private QueryClass drawClass(RandomGenerator random) {
     int remainder = random.nextInt(100);
     for (QueryClass queryClass : QueryClass.values()) {
       remainder -= settings.workload().getPercentages().getOrDefault(queryClass, 0);
@@ -42,12 +57,8 @@ public final class QueryGenerator {
     throw new IllegalStateException("the percentages of the query classes sum to less than 100");
   }
 
-  public int drawTenant(RandomGenerator random) {
-    return tenantPopularity.sampleRank(random);
-  }
-
-  /** Returns a query that a user would send at event time {@code now}. */
-  public Query drawQuery(QueryClass queryClass, int tenant, long now, RandomGenerator random) {
+  private Query drawQueryOfClass(
+      QueryClass queryClass, int tenant, long now, RandomGenerator random) {
     Workload workload = settings.workload();
     return switch (queryClass) {
       case PANEL ->
@@ -62,8 +73,7 @@ public final class QueryGenerator {
           workload.createRecentQuery(
               dataset,
               createWindow(tenant, now, Timeline.MINUTE, 1 + random.nextInt(MAX_RECENT_MINUTES)));
-      case RECONCILE ->
-          workload.createReconcileQuery(dataset, createWindow(tenant, now, Timeline.PERIOD, 2));
+      case RECONCILE -> createReconcileQuery(tenant, now);
       case HISTORICAL -> {
         int dayCount =
             1 + random.nextInt(Math.min(MAX_HISTORICAL_DAYS, settings.historyDayCount()));

@@ -24,7 +24,7 @@ class HistoryCheckerTest {
       DatasetLayout.createDatasets(TestSettings.createWorkload(new FleetWorkload(), false))
           .getFirst();
   private final Findings findings = new Findings(_ -> {});
-  private final HistoryChecker checker = new HistoryChecker(dataset, findings);
+  private final HistoryChecker checker = new HistoryChecker(dataset, findings, Runnable::run);
   private final List<Long> amountsRead = new ArrayList<>();
 
   @Test

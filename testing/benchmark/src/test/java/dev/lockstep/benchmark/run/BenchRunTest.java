@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,7 +111,7 @@ class BenchRunTest {
         new ForwardingTarget() {
           @Override
           public CommitOutcome commit(Commit commit) {
-            return commit.baseVersion().isPresent() && !hasFailed.getAndSet(true)
+            return isPreloaded && !hasFailed.getAndSet(true)
                 ? new CommitOutcome.Failed("injected")
                 : super.commit(commit);
           }
@@ -122,6 +123,69 @@ class BenchRunTest {
     assertThat(result.errors()).containsExactly("commit: injected");
     assertThat(result.measurements().getPercentileMs(Measurements.COMMIT, 100))
         .isGreaterThanOrEqualTo(60_000);
+  }
+
+  @Test
+  void reportsFailureInWarmUp() {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    Target target =
+        new ForwardingTarget() {
+          @Override
+          public QueryResult query(Dataset dataset, List<Statement> statements, int excludedNode) {
+            if (!hasFailed.getAndSet(true)) {
+              throw new IllegalStateException("injected");
+            }
+            return super.query(dataset, statements, excludedNode);
+          }
+        };
+
+    BenchResult result = runBench(FLEET, target, 0, 1, Duration.ofSeconds(1));
+
+    assertThat(result.getExitCode()).isEqualTo(BenchResult.EXIT_FAILED_REQUESTS);
+    assertThat(result.computeFigures())
+        .containsEntry("failed_warm_up_requests", 1.0)
+        .containsEntry("failed_requests", 0.0);
+    // Without a ramp, the warm-up has as many commits as the measured second.
+    assertThat(result.measurements().getCount(Measurements.COMMITS_WITH_WARM_UP)).isEqualTo(100);
+  }
+
+  @Test
+  void preloadsWindowAtIngestRateAndReportsExecutors() {
+    AtomicLong preloadedRowCount = new AtomicLong();
+    AtomicLong liveRowCount = new AtomicLong();
+    Target target =
+        new ForwardingTarget() {
+          @Override
+          public void finishPreload() {
+            preloadedRowCount.set(liveRowCount.getAndSet(0));
+          }
+
+          @Override
+          public CommitOutcome commit(Commit commit) {
+            CommitOutcome outcome = super.commit(commit);
+            if (commit.baseVersion().isPresent() && outcome instanceof CommitOutcome.Committed) {
+              liveRowCount.addAndGet(commit.operations().getFirst().rows().size());
+            }
+            return outcome;
+          }
+
+          @Override
+          public QueryResult query(Dataset dataset, List<Statement> statements, int excludedNode) {
+            QueryResult result = super.query(dataset, statements, excludedNode);
+            return new QueryResult(
+                result.version(), result.results(), 0, 0, List.of("duckdb"), List.of("window"));
+          }
+        };
+
+    BenchResult result = runBench(FLEET, target, 0, 1);
+
+    assertThat(preloadedRowCount.doubleValue() / liveRowCount.doubleValue()).isBetween(2.0, 4.0);
+    assertThat(result.computeFigures())
+        .containsEntry("executor_percent{duckdb}", 100.0)
+        .containsEntry("fallback_percent{window}", 100.0)
+        .containsEntry(
+            "worst_10_s_query_p99_ms",
+            result.measurements().getPercentileMs(Measurements.QUERY, 99));
   }
 
   @Test
@@ -147,12 +211,19 @@ class BenchRunTest {
 
   private static BenchResult runBench(
       WorkloadSettings workload, Target target, int shardIndex, int shardCount) {
+    return runBench(workload, target, shardIndex, shardCount, Duration.ZERO);
+  }
+
+  private static BenchResult runBench(
+      WorkloadSettings workload, Target target, int shardIndex, int shardCount, Duration warmUp) {
     RunSettings settings =
         new RunSettings(
             workload,
             Duration.ofMillis(100),
             150,
-            Duration.ZERO,
+            Duration.ofSeconds(3),
+            false,
+            warmUp,
             Duration.ofSeconds(1),
             Duration.ofMinutes(1),
             Duration.ofSeconds(1),
@@ -185,6 +256,12 @@ class BenchRunTest {
 
   private static class ForwardingTarget implements Target {
     private final Target delegate = new DuckDbTarget();
+    volatile boolean isPreloaded;
+
+    @Override
+    public void finishPreload() {
+      isPreloaded = true;
+    }
 
     @Override
     public String getName() {
@@ -222,7 +299,7 @@ class BenchRunTest {
 
     @Override
     public CommitOutcome commit(Commit commit) {
-      if (commit.baseVersion().isEmpty()) {
+      if (!isPreloaded) {
         return super.commit(commit);
       }
       List<Operation> operations = commit.operations();
@@ -253,7 +330,7 @@ class BenchRunTest {
     public QueryResult query(Dataset dataset, List<Statement> statements, int excludedNode) {
       QueryResult result = super.query(dataset, statements, excludedNode);
       return fault == Fault.STALE_READ
-          ? new QueryResult(result.version() - 1, result.results(), 0, 0, 0)
+          ? new QueryResult(result.version() - 1, result.results())
           : result;
     }
 

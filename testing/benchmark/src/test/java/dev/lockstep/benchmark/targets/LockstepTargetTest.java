@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,16 +41,28 @@ class LockstepTargetTest {
 
   @Test
   void resendsCommitToNextNodeWithSameKeyAndBody() throws Exception {
-    List<URI> urls = List.of(startNode(503, "{}"), startNode(200, "{\"version\": 42}"));
+    List<Integer> contactedNodes = new CopyOnWriteArrayList<>();
+    List<URI> urls = new ArrayList<>();
+    for (int node : List.of(0, 1)) {
+      urls.add(
+          startNode(
+              () -> {
+                contactedNodes.add(node);
+                return contactedNodes.size() == 1 ? 503 : 200;
+              },
+              "{\"version\": 42}"));
+    }
     Operation delete =
         new Operation.Overwrite(dataset.getFactTable(), Scope.ofTenant(3), List.of());
 
-    try (LockstepTarget target = new LockstepTarget(urls, urls, "token", true)) {
+    try (LockstepTarget target =
+        new LockstepTarget(urls, urls, "token", true, QueryProtocol.JSON)) {
       CommitOutcome outcome =
           target.commit(
               new Commit("key-1", dataset, OptionalLong.of(41), List.of(3), List.of(delete)));
 
-      assertThat(outcome).isEqualTo(new CommitOutcome.Committed(42, 1));
+      assertThat(contactedNodes).containsExactlyInAnyOrder(0, 1);
+      assertThat(outcome).isEqualTo(new CommitOutcome.Committed(42, contactedNodes.getLast()));
       assertThat(target.listProbes().getFirst().readValues())
           .containsEntry(Probe.CLIENT_RETRIES, 1.0);
     }
@@ -78,7 +91,8 @@ class LockstepTargetTest {
     List<URI> commitUrls = List.of(startNode(status, "{}"));
 
     try (LockstepTarget target =
-        new LockstepTarget(queryUrls, commitUrls, "token", true, Duration.ZERO)) {
+        new LockstepTarget(
+            queryUrls, commitUrls, "token", true, QueryProtocol.JSON, Duration.ZERO)) {
       CommitOutcome outcome =
           target.commit(new Commit("key-1", dataset, OptionalLong.empty(), List.of(), List.of()));
 
@@ -93,17 +107,27 @@ class LockstepTargetTest {
             startNode(400, "{}"),
             startNode(
                 200,
-                "{\"version\": 7, \"results\": [{\"rows\": [[12345678901234567890, \"1.50\"]], \"stats\": {\"file_count\": 3}}]}"));
+                "{\"version\": 7, \"results\": [{\"rows\": [[12345678901234567890, \"1.50\"]], \"stats\": {\"file_count\": 3, \"executor\": \"duckdb\", \"fallback_reason\": \"window\"}}]}"));
 
-    try (LockstepTarget target = new LockstepTarget(urls, urls, "token", true)) {
+    try (LockstepTarget target =
+        new LockstepTarget(urls, urls, "token", true, QueryProtocol.JSON)) {
       assertThat(target.query(dataset, List.of(), 0))
           .isEqualTo(
               new Target.QueryResult(
-                  7, List.of(ResultTable.ofRow("12345678901234567890", "1.50")), 3, 0, 0));
+                  7,
+                  List.of(ResultTable.ofRow("12345678901234567890", "1.50")),
+                  3,
+                  0,
+                  List.of("duckdb"),
+                  List.of("window")));
     }
   }
 
   private URI startNode(int status, String responseBody) throws IOException {
+    return startNode(() -> status, responseBody);
+  }
+
+  private URI startNode(IntSupplier statuses, String responseBody) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext(
@@ -114,6 +138,7 @@ class LockstepTargetTest {
                 exchange.getRequestHeaders().getFirst("Idempotency-Key")
                     + " "
                     + new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+            int status = statuses.getAsInt();
             if (status == 0) {
               return;
             }
