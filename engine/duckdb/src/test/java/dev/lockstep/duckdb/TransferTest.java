@@ -87,7 +87,7 @@ final class TransferTest {
       ByteArrayOutputStream actual = new ByteArrayOutputStream();
       ArrowRowWriter.writeRows(batch.columns(), new ArrayDeque<>(batch.rows())::poll, actual);
 
-      assertThat(readArrow(actual)).isEqualTo(readArrow(expected));
+      assertThat(readArrow(actual)).containsExactlyElementsOf(readArrow(expected));
     }
   }
 
