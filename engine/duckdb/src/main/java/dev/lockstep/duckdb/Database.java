@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -26,6 +27,10 @@ public final class Database implements AutoCloseable {
   /** With less than this for each thread, DuckDB's operators fail instead of spilling. */
   private static final long MIN_BYTES_PER_THREAD = 96 << 20;
 
+  /** Leaves room for short queries beside this many long ones. */
+  private static final int EXTRA_CONCURRENT_QUERIES = 16;
+
+  private final Semaphore queryPermits;
   private final Supervisor supervisor = Supervisor.getInstance();
   private final Set<Execution> executions = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastExecutionId = new AtomicLong();
@@ -43,6 +48,7 @@ public final class Database implements AutoCloseable {
   public Database(Path directory, int threadCount, long memoryLimitBytes) {
     this.directory = directory;
     this.threadCount = threadCount;
+    this.queryPermits = new Semaphore(2 * threadCount + EXTRA_CONCURRENT_QUERIES, true);
     this.memoryLimitBytes = memoryLimitBytes;
     this.id =
         supervisor.addDatabase(
@@ -73,6 +79,10 @@ public final class Database implements AutoCloseable {
 
   ConnectionPool getIdleConnections() {
     return idleConnections;
+  }
+
+  Semaphore getQueryPermits() {
+    return queryPermits;
   }
 
   Quarantine getQuarantine() {

@@ -2,10 +2,8 @@ package dev.lockstep.duckdb;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.process.ChildProcess;
 import dev.lockstep.duckdb.process.ExitCause;
 import dev.lockstep.duckdb.process.ProcessGroup;
@@ -18,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteSession {
   private static final int MAX_ATTEMPTS = 5;
-  private static final int MAX_QUARANTINE_QUEUE_LENGTH = 8;
-  private static final Duration ABORT_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration QUARANTINE_TIMEOUT = Duration.ofSeconds(30);
 
   /** After this wait behind other statements, a first repetition uses the shared process again. */
   private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(3);
@@ -145,21 +141,16 @@ final class RemoteSession {
     if (isIsolated() || (suspicionCount == 0 && !quarantined)) {
       return isIsolated();
     }
-    Semaphore permit = processes.getIsolationPermit();
-    if (suspicionCount == 0 && permit.getQueueLength() >= MAX_QUARANTINE_QUEUE_LENGTH) {
-      throw new LockstepException(
-          ErrorCode.OVERLOADED,
-          "statements of this shape run one at a time since one stopped the SQL engine, and %d are waiting; retry later"
-              .formatted(MAX_QUARANTINE_QUEUE_LENGTH));
-    }
-    long startNanos = MonotonicClock.SYSTEM.getNanos();
-    while (!Uninterruptibles.tryAcquireUninterruptibly(permit, ABORT_POLL_INTERVAL)) {
-      execution.checkActive();
-      if (suspicionCount == 1
-          && !isQuarantined()
-          && MonotonicClock.SYSTEM.hasElapsed(startNanos, ISOLATION_TIMEOUT)) {
+    boolean required = quarantined || suspicionCount > 1;
+    if (!execution.acquirePermit(
+        processes.getIsolationPermit(), required ? QUARANTINE_TIMEOUT : ISOLATION_TIMEOUT)) {
+      if (!required) {
         return false;
       }
+      throw new LockstepException(
+          ErrorCode.OVERLOADED,
+          "the statement must run alone after a failure of the SQL engine, and waited %d s for that; retry later"
+              .formatted(QUARANTINE_TIMEOUT.toSeconds()));
     }
     synchronized (this) {
       isolated = true;

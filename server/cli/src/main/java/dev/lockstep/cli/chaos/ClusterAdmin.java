@@ -14,6 +14,7 @@ import java.time.Duration;
 /** The administrative HTTP requests of a chaos run. They are not part of the history. */
 final class ClusterAdmin implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(2);
 
   private final HttpClient http =
       HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
@@ -27,6 +28,21 @@ final class ClusterAdmin implements AutoCloseable {
   JsonNode readStatus() throws IOException, InterruptedException {
     URI url = cluster.readClusterFile().getNodeUrls().getFirst().resolve("/v1/status");
     return new JsonMapper().readTree(sendRequest("GET", url, cluster.getSettings().token()).body());
+  }
+
+  /** Returns the response of {@code POST /v1/query}, which may be an error. */
+  JsonNode sendQuery(URI node, String sql) throws IOException, InterruptedException {
+    JsonMapper mapper = new JsonMapper();
+    HttpRequest request =
+        HttpRequest.newBuilder(node.resolve("/v1/query"))
+            .timeout(QUERY_TIMEOUT)
+            .header("Authorization", "Bearer " + cluster.getSettings().token())
+            .header("Content-Type", "application/json")
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    mapper.createObjectNode().put("sql", sql).toString()))
+            .build();
+    return mapper.readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
   }
 
   /** Makes every store member answer a share of its requests with 503. */

@@ -60,6 +60,8 @@ final class FaultInjector {
       case CACHE_DISK_FULL -> fillDisk(pickProcess(Role.NODE));
       case CACHE_CORRUPT -> damageCaches(/* truncate= */ false);
       case CACHE_TRUNCATE -> damageCaches(/* truncate= */ true);
+      case DUCKDB_CRASH -> sendStatements(StatementFaults.CRASHING);
+      case DUCKDB_MEMORY -> sendStatements(StatementFaults.EXHAUSTING_MEMORY);
       case SEQUENCER_KILL -> killProcesses(findSequencer());
       case SEQUENCER_DRAIN -> drainNode(findSequencer());
       case SEQUENCER_PAUSE -> pauseProcess(findSequencer());
@@ -175,6 +177,12 @@ final class FaultInjector {
     }
     checkState(fileCount > 0, "no node has a cached file to damage");
     return fileCount + " files";
+  }
+
+  private String sendStatements(List<StatementFaults.FailingStatement> statements)
+      throws IOException, InterruptedException {
+    return StatementFaults.sendStatements(
+        admin, pickElement(cluster.readClusterFile().getNodeUrls()), statements, duration);
   }
 
   private String throttleStore() throws IOException, InterruptedException {
