@@ -1,5 +1,7 @@
 # Hot tables
 
+Removed in `9cefd86`, with the result cache and `QueryBenchmark`; see [duckdb-processes.md](duckdb-processes.md).
+
 ## Problem
 
 A hot table gains 15 small files or deletes a second, and is compacted every few seconds. On files, each of those adds to every query, and each compaction makes the cached files useless. With all files cached, dashboards took 4.4 times as long at p99 as on local DuckDB tables.

@@ -36,8 +36,6 @@ public final class Execution implements AutoCloseable {
   /** A syntax tree or a plan is one value, many times the size of its statement. */
   private static final long MAX_PLANNING_RESULT_BYTES = 2 * MAX_ROW_BYTES;
 
-  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
-
   /** Each poll wakes a waiter and sends it to the end of the queue, so it must be rare. */
   private static final Duration ABORT_POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -103,24 +101,6 @@ public final class Execution implements AutoCloseable {
     return new Message(type).writeLong(id).writeString(sql);
   }
 
-  /** A query holds its permit until its first rows, so a client that reads slowly holds none. */
-  private Message sendRequest(Message request) {
-    if (workload != Workload.QUERIES) {
-      return getSession().sendRequest(request);
-    }
-    if (!acquirePermit(database.getQueryPermits(), QUEUE_TIMEOUT)) {
-      throw new LockstepException(
-          ErrorCode.OVERLOADED,
-          "the statement waited %d s for the SQL engine of this node; retry later"
-              .formatted(QUEUE_TIMEOUT.toSeconds()));
-    }
-    try {
-      return getSession().sendRequest(request);
-    } finally {
-      database.getQueryPermits().release();
-    }
-  }
-
   /** Returns false after {@code maxWait}, and throws if this execution ends first. */
   boolean acquirePermit(Semaphore permits, Duration maxWait) {
     long startNanos = MonotonicClock.SYSTEM.getNanos();
@@ -173,14 +153,15 @@ public final class Execution implements AutoCloseable {
 
   /** Runs statements without a result. Temporary objects last until this execution ends. */
   public void execute(String sql) {
-    sendRequest(createRequest(MessageType.EXECUTE, sql));
+    getSession().sendRequest(createRequest(MessageType.EXECUTE, sql));
   }
 
   /** Starts a query and returns its first rows. The next statement discards unread rows. */
   public RowBatch startQuery(String sql) {
     RowBatch batch =
         RowCodec.decodeBatch(
-            sendRequest(createRequest(MessageType.QUERY_ROWS, sql).writeLong(MAX_ROW_BYTES)));
+            getSession()
+                .sendRequest(createRequest(MessageType.QUERY_ROWS, sql).writeLong(MAX_ROW_BYTES)));
     if (!batch.rows().isEmpty()) {
       getSession().recordObservation();
     }
@@ -194,16 +175,18 @@ public final class Execution implements AutoCloseable {
 
   /** Starts a query whose result is an Arrow stream. It must be this execution's last statement. */
   public ArrowStream startArrowQuery(String sql) {
-    return new ArrowStream(getSession(), sendRequest(createRequest(MessageType.QUERY_ARROW, sql)));
+    return new ArrowStream(
+        getSession(), getSession().sendRequest(createRequest(MessageType.QUERY_ARROW, sql)));
   }
 
   /** Runs {@code sql}, a COPY to {@code pipe}, and stores its output as {@code file}. */
   public CopyResult copyToFile(String sql, Path pipe, Path file) {
     Message result =
-        sendRequest(
-            createRequest(MessageType.COPY, sql)
-                .writeString(pipe.toString())
-                .writeString(file.toString()));
+        getSession()
+            .sendRequest(
+                createRequest(MessageType.COPY, sql)
+                    .writeString(pipe.toString())
+                    .writeString(file.toString()));
     getSession().recordObservation();
     return new CopyResult(result.readLong(), result.readInt());
   }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteSession {
   private static final int MAX_ATTEMPTS = 5;
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration QUARANTINE_TIMEOUT = Duration.ofSeconds(30);
 
   /** After this wait behind other statements, a first repetition uses the shared process again. */
@@ -63,7 +64,7 @@ final class RemoteSession {
     }
     for (int attempt = 1; ; attempt++) {
       try {
-        Message result = checkResult(connect().sendRequest(request));
+        Message result = checkResult(sendWithPermit(connect(), request));
         if (request.getType() == MessageType.EXECUTE) {
           stateRequests.add(request);
         }
@@ -71,6 +72,24 @@ final class RemoteSession {
       } catch (IOException e) {
         handleLostConnection(!stateObserved && attempt < MAX_ATTEMPTS);
       }
+    }
+  }
+
+  /** A query holds its permit until its first rows, so a client that reads slowly holds none. */
+  private Message sendWithPermit(Lease current, Message request) throws IOException {
+    if (workload != Workload.QUERIES || isIsolated()) {
+      return current.sendRequest(request);
+    }
+    if (!execution.acquirePermit(database.getQueryPermits(), QUEUE_TIMEOUT)) {
+      throw new LockstepException(
+          ErrorCode.OVERLOADED,
+          "the statement waited %d s for the SQL engine of this node; retry later"
+              .formatted(QUEUE_TIMEOUT.toSeconds()));
+    }
+    try {
+      return current.sendRequest(request);
+    } finally {
+      database.getQueryPermits().release();
     }
   }
 
