@@ -1,0 +1,16 @@
+package dev.lockstep.scan;
+
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Set;
+
+/**
+ * A local Parquet file with one row group. Neither the scan's filter nor a delete is applied to it.
+ *
+ * @param columnIds the scan's output and filter columns that the file has, under their physical
+ *     names and in their stored types; the others are NULL
+ * @param layout equal for splits whose columns have equal ids and Parquet types
+ * @param deletedRows the indexes of the rows that are not live
+ */
+public record ParquetSplit(
+    Path path, Set<Integer> columnIds, String layout, int rowCount, BitSet deletedRows) {}

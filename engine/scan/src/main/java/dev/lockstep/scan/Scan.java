@@ -1,0 +1,38 @@
+package dev.lockstep.scan;
+
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.scan.vector.BatchSource;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The rows of a {@link ScanRequest}, in no defined order. Only {@link #narrow} is thread-safe. */
+public interface Scan extends BatchSource {
+  /** Returns an upper bound of the row count. Call it before reading; it fetches no data file. */
+  long estimateRowCount();
+
+  /** Returns bounds that cover a column in all rows. Call it before reading. */
+  ColumnBounds computeBounds(int columnId);
+
+  /**
+   * Lets the scan and its forks omit rows that fail {@code filter}. It applies exactly to the
+   * segments that they open afterwards, and so to all rows if nothing has been read yet. A range
+   * replaces an earlier range of the same column that contains it.
+   */
+  void narrow(Filter filter);
+
+  /** Returns a source for another thread. Each remaining row reaches exactly one of the sources. */
+  BatchSource fork();
+
+  /** Consumes the scan and returns its row count, from manifests and footers where they suffice. */
+  long countRows();
+
+  /**
+   * Removes row groups of large files from the scan and writes each to a local Parquet file, up to
+   * {@code maxBytes} in total. {@link #readBatch} returns the other rows. Call it before reading.
+   *
+   * @param paths supplies unused paths, whose files the caller deletes
+   */
+  List<ParquetSplit> extractParquetSplits(Supplier<Path> paths, long maxBytes);
+}

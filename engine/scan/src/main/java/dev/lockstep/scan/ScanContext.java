@@ -1,0 +1,28 @@
+package dev.lockstep.scan;
+
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.scan.vector.Batch;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The statement on whose behalf scans run. Read-ahead calls it from other threads too. */
+public interface ScanContext {
+  /** Throws if the statement has ended, timed out or been cancelled. Called once per segment. */
+  void checkActive();
+
+  /** Blocks a thread that reads a scan until {@code future} completes or the statement ends. */
+  <T> T await(CompletableFuture<T> future);
+
+  /** Returns the content of a file that is not in the object store yet. */
+  Optional<byte[]> findLocalFile(FileLocation location);
+
+  /**
+   * Returns the indexes of the {@code rows} for which the {@link RowPredicate.LegacySql} of {@code
+   * predicate} is true. The vectors are those of its {@code columnTypes}, in that order.
+   */
+  BitSet matchLegacySql(RowPredicate predicate, Batch rows);
+
+  ScanCounters getCounters();
+}
