@@ -132,3 +132,17 @@ def test_transaction_refuses_key_that_committed_other_rows(client: lockstep.Clie
     assert append_ids(table, [1, 2]) == lockstep.CommitResult(version, replayed=True)
     assert read_rows(client, table) == [(1,), (2,)]
     assert read_rows(client, other_table) == []
+
+
+def test_transaction_runs_again_if_its_query_is_outdated(client: lockstep.Client) -> None:
+    source = create_table(client, "id BIGINT")
+    counts = create_table(client, "id BIGINT")
+
+    def store_count(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        count = snapshot.query(f"SELECT count(*) AS id FROM {source}")
+        client.commit("concurrent-append", [Append(source, pa.table({"id": [7]}))])
+        return [Append(counts, count)]
+
+    client.run_transaction("store-count", store_count)
+
+    assert read_rows(client, counts) == [(1,)]

@@ -41,15 +41,30 @@ class QueryResult:
 
 
 @dataclass
+class _QueryRead:
+    sql: str
+    parameters: list[object]
+    failed: bool = True
+
+
+@dataclass
 class Snapshot:
     """One version, for several queries that must agree."""
 
     client: "Client"
     version: int
-    reads: list[Read] = field(default_factory=list)
+    reads: list[Read | _QueryRead] = field(default_factory=list)
 
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
-        return self.client.query(sql, parameters, version=self.version).table
+        """In ``run_transaction``, a concurrent change to what it reads is a conflict."""
+        read = _QueryRead(sql, list(map(_encode_parameter, parameters)))
+        try:
+            table = self.client.query(sql, parameters, version=self.version).table
+            read.failed = False
+            return table
+        finally:
+            if read not in self.reads:
+                self.reads.append(read)
 
     def declare_read(self, table: str, where: str = "true") -> None:
         """In ``run_transaction``, makes a concurrent change to the matching rows a conflict."""
@@ -105,7 +120,7 @@ class Client:
         self,
         key: str,
         operations: Sequence[Operation],
-        reads: Sequence[Read],
+        reads: Sequence[Read | _QueryRead],
         fields: dict[str, Any],
     ) -> CommitResult:
         fields = {**fields, "reads": [asdict(read) for read in reads] or None}
