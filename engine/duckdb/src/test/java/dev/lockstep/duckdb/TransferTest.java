@@ -2,9 +2,12 @@ package dev.lockstep.duckdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.RowBatcher;
 import dev.lockstep.sql.ResultColumn;
 import java.io.ByteArrayInputStream;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -141,6 +145,21 @@ final class TransferTest {
     assertThat(execution.startQuery("SELECT a FROM " + source + " LIMIT 1").getScalar())
         .isEqualTo("a");
     assertThat(rowCount).hasValueLessThan(20_000);
+  }
+
+  @Test
+  void matchesRowsWithLegacySql() {
+    Column column = new Column(3, "c3", ColumnType.of(TypeKind.VARCHAR), true);
+    Batch rows =
+        new RowBatcher(List.of(column), Stream.of("1", "x", "7").map(List::<Object>of).iterator())
+            .readBatch();
+    RowPredicate predicate =
+        new RowPredicate(
+            Filter.all(), Map.of(3, column.type()), new RowPredicate.LegacySql("c3::INT > 2"));
+    assertThat(
+            LegacyPredicates.matchRows(
+                database.openExecution(Duration.ofMinutes(1)), predicate, rows))
+        .hasToString("{2}");
   }
 
   /** Returns the schema, and then the values of the first column. */

@@ -28,7 +28,7 @@ final class Instance implements AutoCloseable {
     try {
       root = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
       rowSources.register(root);
-      LegacyPredicates.registerFunction(root);
+      LegacyMatchFunction.registerFunction(root);
       // I/O threads and compressed operators cost a short statement more than they gain; see
       // journal/query-binding.md. Statistics propagation loses the NULL of a CASE without ELSE.
       Jdbc.execute(

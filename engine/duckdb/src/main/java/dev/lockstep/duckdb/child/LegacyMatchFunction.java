@@ -2,9 +2,7 @@ package dev.lockstep.duckdb.child;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.duckdb.ErrorTranslator;
-import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.duckdb.LegacyPredicates;
 import dev.lockstep.sql.SqlLiterals;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -12,9 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBConnection;
@@ -31,37 +27,18 @@ import org.duckdb.DuckDBWritableVector;
  * evaluated, and TRY lets some errors through. So a scalar function evaluates the SQL in a separate
  * statement, which sees only the values of the rows, and bisects a batch that fails.
  */
-public final class LegacyPredicates {
-  private static final String FUNCTION_NAME = ErrorTranslator.INTERNAL_PREFIX + "legacy_match";
+final class LegacyMatchFunction {
 
   /** These depend on the state of the node, not on the row, so they fail the scan. */
   private static final Pattern TRANSIENT_ERROR =
       Pattern.compile("(?i)(Out of Memory|IO|Interrupt|Fatal|Connection) Error");
 
-  private LegacyPredicates() {}
-
-  /** Returns a condition over physical column names that is true where {@code sql} is true. */
-  public static String renderCondition(String sql, Map<Integer, ColumnType> columnTypes) {
-    // The leading constants keep both lists valid if the SQL names no column.
-    StringJoiner encoded = new StringJoiner(", ").add("'c0', 0");
-    StringJoiner decoded = new StringJoiner(", ").add("encoded_row");
-    columnTypes.forEach(
-        (id, type) -> {
-          String name = Column.getPhysicalName(id);
-          encoded.add("'%s', TRY_CAST(%s AS %s)::VARCHAR".formatted(name, name, type));
-          decoded.add("CAST(encoded_row ->> '%s' AS %s) AS %s".formatted(name, type, name));
-        });
-    String query =
-        "SELECT encoded_row, TRY(CAST(%s AS BOOLEAN)) FROM (SELECT %s FROM batch)"
-            .formatted(sql, decoded);
-    return "%s(%s, json_object(%s)::VARCHAR)"
-        .formatted(FUNCTION_NAME, SqlLiterals.quote(query), encoded);
-  }
+  private LegacyMatchFunction() {}
 
   static void registerFunction(DuckDBConnection root) throws SQLException {
     try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
       builder
-          .withName(FUNCTION_NAME)
+          .withName(LegacyPredicates.FUNCTION_NAME)
           .withParameters(DuckDBColumnType.VARCHAR, DuckDBColumnType.VARCHAR)
           .withReturnType(DuckDBColumnType.BOOLEAN)
           .withVectorizedFunction((input, output) -> evaluateChunk(root, input, output))
