@@ -13,7 +13,7 @@ from collections import defaultdict
 from html import escape
 from pathlib import Path
 
-SYSTEMS = ("lockstep", "peer", "limit", "baseline")
+SYSTEMS = ("lockstep", "postgresql", "peer", "limit", "baseline")
 # A system holds a load if no request fails and neither p99 shows a growing backlog.
 MAX_HELD_P99_MS = 5000
 LATENCY_ROWS = (
@@ -26,13 +26,20 @@ LATENCY_ROWS = (
     ("commit", "p99_ms"),
     ("commit.without_conflict", "p99_ms"),
     ("commit_to_dashboard", "p99_ms"),
+    ("stub_query", "p50_ms"),
+    ("stub_query", "p99_ms"),
 )
 FIGURE_ROWS = (
     "acknowledged_commits_per_s",
     "failed_requests",
+    "failed_warm_up_requests",
     "client_retries",
     "false_conflicts_percent",
-    "result_cache_hit_percent",
+    "executor_percent{java}",
+    "worst_10_s_query_p99_ms",
+    "worst_10_s_commit_p99_ms",
+    "rows_per_query_p50",
+    "rows_per_query_p99",
     "files_per_query",
     "puts_per_commit",
     "metadata_kib_per_commit",
@@ -124,11 +131,11 @@ def format_comparison(load: float, runs: dict[str, list[dict]]) -> str:
     for name, row in values.items():
         pick_worst = min if name == "acknowledged_commits_per_s" else max
         cells = [
-            f"{statistics.median(row[system]):,.1f} ({pick_worst(row[system]):,.1f})" if row[system] else ""
+            f"{statistics.median(row[system]):,.2f} ({pick_worst(row[system]):,.2f})" if row[system] else ""
             for system in systems
         ]
         for system in other_systems:
-            if name.endswith("percent") or pick_worst is min:
+            if "percent" in name or pick_worst is min:
                 cells.append("")
             elif system == "limit":
                 cells.append(format_ratio(row["lockstep"], row[system], max) if "query" in name else "")

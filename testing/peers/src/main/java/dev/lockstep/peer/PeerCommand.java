@@ -10,6 +10,7 @@ import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
 import dev.lockstep.benchmark.targets.Target;
+import dev.lockstep.benchmark.workload.TenantWorkload;
 import dev.lockstep.cli.bench.ClusterProbes;
 import dev.lockstep.cli.bench.ReportOptions;
 import dev.lockstep.cli.bench.RunOptions;
@@ -92,6 +93,9 @@ public final class PeerCommand implements Callable<Integer> {
     RunSettings settings = run.createSettings();
     checkArgument(
         compactionFileCount >= 2, "--compaction-files=%s must be at least 2", compactionFileCount);
+    checkArgument(
+        settings.workload().workload() instanceof TenantWorkload,
+        "--workload must be fleet, retail or metering: this peer does not join datasets");
     LocalCluster cluster = LocalCluster.open(directory);
     Map<String, String> storeConfig =
         cluster.getProcessConfig(cluster.getProcessNames(Role.STORE).getFirst());

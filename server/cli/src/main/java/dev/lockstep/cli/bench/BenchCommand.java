@@ -6,10 +6,13 @@ import dev.lockstep.benchmark.run.RetentionChecks;
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.targets.DuckDbTarget;
 import dev.lockstep.benchmark.targets.LockstepTarget;
+import dev.lockstep.benchmark.targets.PostgresTarget;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
 import dev.lockstep.benchmark.targets.QueryProtocol;
 import dev.lockstep.benchmark.targets.Target;
+import dev.lockstep.benchmark.workload.WorkloadSettings;
+import dev.lockstep.benchmark.workload.dashboards.DashboardsWorkload;
 import dev.lockstep.catalogserver.MemberAddress;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConnectionOptions;
@@ -44,6 +47,18 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--limit", description = "Run on in-memory DuckDB tables instead of a cluster.")
   private boolean isLimit;
+
+  @Option(
+      names = "--postgresql",
+      paramLabel = "JDBC_URL",
+      description = "Run on this PostgreSQL database instead of a cluster.")
+  private @Nullable String postgresUrl;
+
+  @Option(
+      names = "--postgresql-pid",
+      paramLabel = "PID",
+      description = "The postmaster, whose CPU time is reported with that of its children.")
+  private @Nullable Long postgresPid;
 
   @Option(
       names = "--commit-url",
@@ -137,11 +152,8 @@ public final class BenchCommand implements Callable<Integer> {
     checkArgument(
         !followsPreferredNodes || protocol != QueryProtocol.POSTGRESQL,
         "--affinity needs --protocol json or arrow");
-    if (isLimit) {
-      checkArgument(!connection.isPresent(), "--limit cannot be combined with --dir or --url");
-      try (Target target = new DuckDbTarget()) {
-        return report.runBench(settings, target, List.of(), RetentionChecks.NONE);
-      }
+    if (isLimit || postgresUrl != null) {
+      return runOnOtherSystem(settings);
     }
     RetentionChecks checks =
         new RetentionChecks(
@@ -187,6 +199,26 @@ public final class BenchCommand implements Callable<Integer> {
           new ClusterSchedule(cluster, target::fetchSequencerName, restartsNodes, faults)) {
         return report.runBench(settings, target, probes, checks, schedule);
       }
+    }
+  }
+
+  private int runOnOtherSystem(RunSettings settings) throws IOException {
+    checkArgument(
+        !connection.isPresent() && !(isLimit && postgresUrl != null),
+        "give only one of --dir, --url, --limit and --postgresql");
+    List<Probe> probes =
+        Stream.ofNullable(postgresPid)
+            .map(pid -> Probes.createProcessProbe("node", () -> ProcessHandle.of(pid).stream()))
+            .toList();
+    WorkloadSettings workload = settings.workload();
+    try (Target target =
+        postgresUrl == null
+            ? new DuckDbTarget()
+            : new PostgresTarget(
+                postgresUrl,
+                workload.isAppendOnly(),
+                workload.workload() instanceof DashboardsWorkload)) {
+      return report.runBench(settings, target, probes, RetentionChecks.NONE);
     }
   }
 }

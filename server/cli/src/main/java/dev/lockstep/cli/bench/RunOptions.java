@@ -9,6 +9,8 @@ import dev.lockstep.benchmark.workload.MeteringWorkload;
 import dev.lockstep.benchmark.workload.RetailWorkload;
 import dev.lockstep.benchmark.workload.Workload;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
+import dev.lockstep.benchmark.workload.dashboards.DashboardsWorkload;
+import dev.lockstep.benchmark.workload.dashboards.HoldoutWorkload;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
@@ -31,7 +33,14 @@ public final class RunOptions {
   enum WorkloadName {
     FLEET,
     RETAIL,
-    METERING
+    METERING,
+    DASHBOARDS,
+    DASHBOARDS_HOLDOUT;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
   }
 
   enum Mix {
@@ -39,7 +48,7 @@ public final class RunOptions {
     FULL
   }
 
-  @Option(names = "--workload", description = "The schema and queries: fleet, retail or metering.")
+  @Option(names = "--workload", description = "The schema and queries: ${COMPLETION-CANDIDATES}.")
   private WorkloadName workloadName = WorkloadName.FLEET;
 
   @Option(names = "--mix", description = "append, or full with upserts, overwrites and deletes.")
@@ -155,7 +164,7 @@ public final class RunOptions {
   @Option(
       names = "--skew",
       paramLabel = "EXPONENT",
-      description = "The Zipf exponent (default: 1 for fleet, 1.3 for retail, 0.6 for metering).")
+      description = "The Zipf exponent (default: 1.3 for retail, 0.6 for metering, otherwise 1).")
   private @Nullable Double skew;
 
   @Option(names = "--history-rows", paramLabel = "N", description = "Preloaded events at scale 1.")
@@ -212,6 +221,8 @@ public final class RunOptions {
           case FLEET -> new FleetWorkload();
           case RETAIL -> new RetailWorkload();
           case METERING -> new MeteringWorkload();
+          case DASHBOARDS -> new DashboardsWorkload();
+          case DASHBOARDS_HOLDOUT -> new HoldoutWorkload();
         };
     String prefix =
         Objects.requireNonNullElse(

@@ -9,7 +9,8 @@ import java.util.stream.Collectors;
 /**
  * A SQL column whose value is derived from one field of a {@link Row}.
  *
- * @param encoder returns a Boolean, Integer, Long, Double, BigDecimal, String or LocalDateTime
+ * @param encoder returns a Boolean, Integer, Long, Double, BigDecimal, String, LocalDateTime or
+ *     {@link ResultTable#NULL}
  */
 public record Column(String name, String sqlType, Row.Field field, LongFunction<Object> encoder) {
   public static Column ofBigint(String name, Row.Field field) {

@@ -4,8 +4,13 @@ import java.util.List;
 
 /** The rows of one statement's result, in order. */
 public record ResultTable(List<List<Object>> rows) {
-  /** Stands for SQL NULL, which no expected result contains. */
-  public static final Object NULL = "NULL";
+  /** The type of {@link #NULL}. */
+  public enum Null {
+    NULL
+  }
+
+  /** Stands for SQL NULL, in results and in input rows. */
+  public static final Object NULL = Null.NULL;
 
   public static ResultTable ofRow(Object... values) {
     return new ResultTable(List.of(List.of(values)));

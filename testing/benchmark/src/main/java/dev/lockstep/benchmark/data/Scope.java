@@ -13,6 +13,12 @@ public record Scope(List<Integer> tenants, long fromTime, long toTime) {
     return new Scope(List.of(tenant), 0, Long.MAX_VALUE);
   }
 
+  /** Returns {@code unitCount} whole units of time, the last of which contains {@code time}. */
+  public static Scope ofWindow(List<Integer> tenants, long time, long unit, int unitCount) {
+    long end = Timeline.roundDown(time, unit) + unit;
+    return new Scope(tenants, end - unitCount * unit, end);
+  }
+
   public boolean hasTimeRange() {
     return toTime != Long.MAX_VALUE;
   }

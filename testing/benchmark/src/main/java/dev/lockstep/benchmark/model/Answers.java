@@ -10,6 +10,9 @@ import java.util.stream.IntStream;
 
 /** Compares results by value, whatever Java types a target returns them in. */
 public final class Answers {
+  /** The relative error of a DOUBLE, whose sum depends on the order of the rows. */
+  private static final double DOUBLE_TOLERANCE = 1e-9;
+
   private Answers() {}
 
   /** Describes the first difference between the results, if any. */
@@ -44,7 +47,11 @@ public final class Answers {
   private static boolean isSameValue(Object expected, String actual) {
     try {
       return switch (expected) {
-        case BigDecimal decimal -> decimal.compareTo(new BigDecimal(actual)) == 0;
+        case Double number ->
+            Math.abs(number - Double.parseDouble(actual))
+                <= DOUBLE_TOLERANCE * Math.max(1, Math.abs(number));
+        case Number number ->
+            new BigDecimal(number.toString()).compareTo(new BigDecimal(actual)) == 0;
         case LocalDateTime time -> time.equals(LocalDateTime.parse(actual));
         default -> expected.toString().equals(actual);
       };

@@ -10,16 +10,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The expected content of one dataset after a serial history of commits. Not thread-safe. */
 public final class DatasetModel {
   /** Indexed by table, then by tenant. */
   private final Partition[][] partitions;
 
-  DatasetModel(Dataset dataset) {
+  public DatasetModel(Dataset dataset) {
     partitions = new Partition[dataset.tables().size()][dataset.tenantCount()];
     for (TableSpec table : dataset.tables()) {
-      Arrays.setAll(partitions[table.index()], _ -> new Partition(table.getKind()));
+      Arrays.setAll(partitions[table.index()], tenant -> new Partition(table.getKind(), tenant));
     }
   }
 
@@ -32,7 +34,20 @@ public final class DatasetModel {
         .toList();
   }
 
-  void applyCommit(Commit commit, long version) {
+  /** Returns the number of rows in {@code scope}, or in the whole table if it is null. */
+  public long countRows(TableSpec table, @Nullable Scope scope) {
+    if (scope == null) {
+      return Stream.of(partitions[table.index()])
+          .mapToLong(partition -> partition.countRows(0, Long.MAX_VALUE))
+          .sum();
+    }
+    return scope.tenants().stream()
+        .mapToLong(
+            tenant -> getPartition(table, tenant).countRows(scope.fromTime(), scope.toTime()))
+        .sum();
+  }
+
+  public void applyCommit(Commit commit, long version) {
     for (Operation operation : commit.operations()) {
       if (operation instanceof Operation.Overwrite(TableSpec table, Scope scope, _)) {
         scope

@@ -6,19 +6,23 @@ import dev.lockstep.benchmark.data.Row;
 import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.Timeline;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The rows of one tenant in one table, reduced to a count, an amount and the version of the last
- * change per time bucket and member. Old buckets merge into days, which bounds memory.
+ * The rows of one tenant in one table, reduced to a {@link Cell} and the version of the last change
+ * per time bucket and member. Old buckets merge into days, which bounds memory.
  */
 final class Partition {
   private static final int COUNT = 0;
   private static final int AMOUNT = 1;
   private static final int VERSION = 2;
-  private static final int CELL_LENGTH = 3;
+  private static final int MAX_AMOUNT = 3;
+  private static final int MAX_TIME = 4;
+  private static final int LARGE_COUNT = 5;
+  private static final int CELL_LENGTH = 6;
 
   /** How long buckets stay apart. Both exceed the longest window that a query or writer uses. */
   private static final long FACT_HORIZON = 20 * Timeline.MINUTE;
@@ -26,9 +30,11 @@ final class Partition {
   private static final long ROLLUP_HORIZON = 75 * Timeline.MINUTE;
 
   private final TableKind kind;
+  private final int tenant;
   private final NavigableMap<Long, long[]> buckets = new TreeMap<>();
 
-  Partition(TableKind kind) {
+  Partition(TableKind kind, int tenant) {
+    this.tenant = tenant;
     this.kind = kind;
   }
 
@@ -38,7 +44,9 @@ final class Partition {
     if (!buckets.containsKey(bucket)) {
       mergeBucketsBefore(bucket - (kind == TableKind.FACT ? FACT_HORIZON : ROLLUP_HORIZON));
     }
-    addToCell(getCells(bucket), row.member() * CELL_LENGTH, row.count(), row.amount(), version);
+    long largeCount = row.amount() >= Cell.LARGE_AMOUNT ? 1 : 0;
+    long[] cell = {row.count(), row.amount(), version, row.amount(), row.time(), largeCount};
+    mergeCell(cell, 0, getCells(bucket), row.member() * CELL_LENGTH);
   }
 
   void replaceRow(Row row, long version) {
@@ -80,13 +88,28 @@ final class Partition {
                 if (cells[offset + COUNT] > 0) {
                   result.add(
                       new Cell(
+                          tenant,
                           bucket,
                           offset / CELL_LENGTH,
-                          new Totals(cells[offset + COUNT], cells[offset + AMOUNT])));
+                          new Totals(cells[offset + COUNT], cells[offset + AMOUNT]),
+                          cells[offset + MAX_AMOUNT],
+                          cells[offset + MAX_TIME],
+                          cells[offset + LARGE_COUNT]));
                 }
               }
             });
     return result;
+  }
+
+  long countRows(long fromTime, long toTime) {
+    long rowCount = 0;
+    for (long[] cells : buckets.subMap(fromTime, toTime).values()) {
+      for (int offset = 0; offset < cells.length; offset += CELL_LENGTH) {
+        rowCount +=
+            kind == TableKind.ROLLUP ? Long.signum(cells[offset + COUNT]) : cells[offset + COUNT];
+      }
+    }
+    return rowCount;
   }
 
   private void mergeBucketsBefore(long time) {
@@ -96,12 +119,7 @@ final class Partition {
         long[] source = requireNonNull(buckets.remove(bucket));
         long[] target = getCells(day);
         for (int offset = 0; offset < source.length; offset += CELL_LENGTH) {
-          addToCell(
-              target,
-              offset,
-              source[offset + COUNT],
-              source[offset + AMOUNT],
-              source[offset + VERSION]);
+          mergeCell(source, offset, target, offset);
         }
       }
     }
@@ -111,15 +129,22 @@ final class Partition {
     return buckets.computeIfAbsent(bucket, _ -> new long[kind.getMemberCount() * CELL_LENGTH]);
   }
 
-  private static void addToCell(long[] cells, int offset, long count, long amount, long version) {
-    cells[offset + COUNT] += count;
-    cells[offset + AMOUNT] += amount;
-    cells[offset + VERSION] = Math.max(cells[offset + VERSION], version);
+  private static void mergeCell(long[] source, int sourceOffset, long[] target, int targetOffset) {
+    for (int field = 0; field < CELL_LENGTH; field++) {
+      long value = source[sourceOffset + field];
+      int index = targetOffset + field;
+      target[index] =
+          switch (field) {
+            case COUNT, AMOUNT, LARGE_COUNT -> target[index] + value;
+            default -> Math.max(target[index], value);
+          };
+    }
   }
 
   private static void deleteCell(long[] cells, int offset, long version) {
     if (cells[offset + COUNT] > 0) {
-      addToCell(cells, offset, -cells[offset + COUNT], -cells[offset + AMOUNT], version);
+      Arrays.fill(cells, offset, offset + CELL_LENGTH, 0);
+      cells[offset + VERSION] = version;
     }
   }
 }

@@ -47,6 +47,7 @@ public record BenchResult(
           shard.durationSeconds);
       shard.measurements.getHistograms().forEach(measurements::addHistogram);
       shard.measurements.getCounts().forEach(measurements::addCount);
+      measurements.getScannedRows().add(shard.measurements.getScannedRows());
       shard.longestGapsMs.forEach((series, gap) -> gaps.merge(series, gap, Math::max));
     }
     List<Integer> indexes =
@@ -108,6 +109,11 @@ public record BenchResult(
             measurements.getPercentileMs(series, 99),
             Math::max);
       }
+    }
+    for (int percentile : List.of(50, 90, 99)) {
+      figures.put(
+          "rows_per_query_p" + percentile,
+          (double) measurements.getScannedRows().getValueAtPercentile(percentile));
     }
     figures.put(
         "files_per_query",

@@ -43,9 +43,14 @@ public final class Measurements {
 
   private final SortedMap<String, Histogram> histogramsMicros = new TreeMap<>();
   private final SortedMap<String, Double> counts = new TreeMap<>();
+  private final Histogram scannedRows = new Histogram(SIGNIFICANT_DIGITS);
 
   public void recordLatency(String series, long latencyNanos) {
     getOrCreateHistogram(series).recordValue(latencyNanos / 1_000);
+  }
+
+  public void recordScannedRows(long rowCount) {
+    scannedRows.recordValue(rowCount);
   }
 
   public void addCount(String name, double increment) {
@@ -73,6 +78,11 @@ public final class Measurements {
 
   SortedMap<String, Double> getCounts() {
     return Collections.unmodifiableSortedMap(counts);
+  }
+
+  /** Returns the distribution of the rows that a query selects. */
+  Histogram getScannedRows() {
+    return scannedRows;
   }
 
   void addHistogram(String series, Histogram histogram) {

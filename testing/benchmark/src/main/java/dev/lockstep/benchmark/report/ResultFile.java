@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.report;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
@@ -16,7 +17,9 @@ import org.HdrHistogram.Histogram;
 /** The JSON form of a {@link BenchResult}. It keeps whole histograms, so that results can merge. */
 public final class ResultFile {
   private static final ObjectMapper JSON =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+      new ObjectMapper()
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   /** {@code histogram} is a compressed HdrHistogram of microseconds, in Base64. */
   record Latency(long count, double p50Ms, double p99Ms, double maxMs, String histogram) {}
@@ -30,6 +33,7 @@ public final class ResultFile {
       boolean correct,
       Map<String, Double> figures,
       Map<String, Latency> latencies,
+      String scannedRowsHistogram,
       Map<String, Double> counts,
       Map<String, Double> longestGapsMs,
       List<String> violations,
@@ -44,8 +48,6 @@ public final class ResultFile {
         .getHistograms()
         .forEach(
             (series, histogram) -> {
-              ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-              int length = histogram.encodeIntoCompressedByteBuffer(buffer);
               latencies.put(
                   series,
                   new Latency(
@@ -53,7 +55,7 @@ public final class ResultFile {
                       measurements.getPercentileMs(series, 50),
                       measurements.getPercentileMs(series, 99),
                       measurements.getPercentileMs(series, 100),
-                      Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length))));
+                      encodeHistogram(histogram)));
             });
     JSON.writerWithDefaultPrettyPrinter()
         .writeValue(
@@ -67,6 +69,7 @@ public final class ResultFile {
                 result.isCorrect(),
                 result.computeFigures(),
                 latencies,
+                encodeHistogram(measurements.getScannedRows()),
                 measurements.getCounts(),
                 result.longestGapsMs(),
                 result.violations(),
@@ -78,13 +81,10 @@ public final class ResultFile {
     Measurements measurements = new Measurements();
     document.counts().forEach(measurements::addCount);
     for (Map.Entry<String, Latency> entry : document.latencies().entrySet()) {
-      try {
-        measurements.addHistogram(
-            entry.getKey(), Histogram.fromString(entry.getValue().histogram()));
-      } catch (DataFormatException e) {
-        throw new IOException("histogram '%s' in %s is corrupt".formatted(entry.getKey(), file), e);
-      }
+      measurements.addHistogram(
+          entry.getKey(), decodeHistogram(entry.getValue().histogram(), file));
     }
+    measurements.getScannedRows().add(decodeHistogram(document.scannedRowsHistogram(), file));
     return new BenchResult(
         document.target(),
         document.workload(),
@@ -95,5 +95,19 @@ public final class ResultFile {
         document.longestGapsMs(),
         document.violations(),
         document.errors());
+  }
+
+  private static String encodeHistogram(Histogram histogram) {
+    ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
+  }
+
+  private static Histogram decodeHistogram(String base64, Path file) throws IOException {
+    try {
+      return Histogram.fromString(base64);
+    } catch (DataFormatException e) {
+      throw new IOException("a histogram in %s is corrupt".formatted(file), e);
+    }
   }
 }

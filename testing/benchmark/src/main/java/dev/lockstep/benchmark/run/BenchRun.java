@@ -60,10 +60,20 @@ public final class BenchRun {
     this.target = target;
     this.listener = listener;
     this.findings = new Findings(listener::onViolation);
-    this.drivers =
+    List<Dataset> datasets =
         DatasetLayout.createDatasets(settings.workload()).stream()
             .filter(dataset -> dataset.index() % settings.shardCount() == settings.shardIndex())
-            .map(dataset -> new DatasetDriver(settings.workload(), dataset, target, findings))
+            .toList();
+    this.drivers =
+        IntStream.range(0, datasets.size())
+            .mapToObj(
+                index ->
+                    new DatasetDriver(
+                        settings.workload(),
+                        datasets.get(index),
+                        datasets.get((index + 1) % datasets.size()),
+                        target,
+                        findings))
             .toList();
   }
 

@@ -68,7 +68,13 @@ final class Dashboards implements AutoCloseable {
           startQuery(
               offset,
               listSeries(next.name(), datasetIndex),
-              () -> driver.sendQuery(next.query(), Target.ANY_NODE));
+              () ->
+                  driver.sendQuery(
+                      next.query(),
+                      Target.ANY_NODE,
+                      model ->
+                          recorder.recordScannedRows(
+                              offset, next.query().countScannedRows(model))));
           if (random.nextDouble() < SPOT_CHECK_FRACTION) {
             Query spotCheck = generator.drawSpotCheck(random);
             startQuery(

@@ -2,6 +2,7 @@ package dev.lockstep.benchmark.run;
 
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
+import dev.lockstep.benchmark.model.DatasetModel;
 import dev.lockstep.benchmark.model.Findings;
 import dev.lockstep.benchmark.model.HistoryChecker;
 import dev.lockstep.benchmark.targets.CommitOutcome;
@@ -17,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Sends the requests of one dataset to the target, and reports each one to the checker.
@@ -37,14 +39,19 @@ final class DatasetDriver {
   private final String keyPrefix = UUID.randomUUID() + "-";
   private final AtomicLong commitCount = new AtomicLong();
 
-  DatasetDriver(WorkloadSettings settings, Dataset dataset, Target target, Findings findings) {
+  DatasetDriver(
+      WorkloadSettings settings,
+      Dataset dataset,
+      Dataset otherDataset,
+      Target target,
+      Findings findings) {
     this.dataset = dataset;
     this.target = target;
     this.findings = findings;
     this.checker = new HistoryChecker(dataset, findings, REPLAY_THREADS);
     this.planner = new CommitPlanner(dataset, settings.isAppendOnly());
     this.batchGenerator = new BatchGenerator(settings, dataset);
-    this.queryGenerator = new QueryGenerator(settings, dataset);
+    this.queryGenerator = new QueryGenerator(settings, dataset, otherDataset);
   }
 
   Dataset getDataset() {
@@ -99,6 +106,11 @@ final class DatasetDriver {
 
   /** Reads the latest version and queues the answer for its check. Throws if the query fails. */
   Target.QueryResult sendQuery(Query query, int excludedNode) {
+    return sendQuery(query, excludedNode, _ -> {});
+  }
+
+  /** Also passes the model at the version of the answer to {@code inspection}. */
+  Target.QueryResult sendQuery(Query query, int excludedNode, Consumer<DatasetModel> inspection) {
     HistoryChecker.Ticket ticket = checker.beginRead();
     Target.QueryResult result;
     try {
@@ -110,11 +122,12 @@ final class DatasetDriver {
     checker.finishRead(
         ticket,
         result.version(),
-        model ->
-            findings.checkAnswer(
-                query.oracle().apply(model),
-                result.results(),
-                () -> "at version %d: %s".formatted(result.version(), query.describe())));
+        inspection.andThen(
+            model ->
+                findings.checkAnswer(
+                    query.oracle().apply(model),
+                    result.results(),
+                    () -> "at version %d: %s".formatted(result.version(), query.describe()))));
     return result;
   }
 }

@@ -56,6 +56,12 @@ final class Recorder {
     }
   }
 
+  synchronized void recordScannedRows(long scheduledOffset, long rowCount) {
+    if (scheduledOffset >= 0) {
+      total.recordScannedRows(rowCount);
+    }
+  }
+
   synchronized void addCount(long scheduledOffset, String name, double increment) {
     interval.addCount(name, increment);
     if (scheduledOffset >= 0) {

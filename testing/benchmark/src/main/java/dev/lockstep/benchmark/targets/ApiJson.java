@@ -167,6 +167,7 @@ final class ApiJson {
     for (Column column : shape.columns()) {
       json.writeFieldName(column.name());
       switch (column.getValue(row)) {
+        case ResultTable.Null _ -> json.writeNull();
         case Double number -> json.writeNumber(number);
         case BigDecimal decimal -> json.writeString(decimal.toPlainString());
         case Number integer -> json.writeNumber(integer.longValue());

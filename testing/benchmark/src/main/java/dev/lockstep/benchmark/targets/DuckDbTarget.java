@@ -171,6 +171,7 @@ public final class DuckDbTarget implements Target {
         appender.beginRow();
         for (Column column : table.shape().columns()) {
           switch (column.getValue(row)) {
+            case ResultTable.Null _ -> appender.appendNull();
             case Long value -> appender.append(value);
             case Integer value -> appender.append(value);
             case Double value -> appender.append(value);

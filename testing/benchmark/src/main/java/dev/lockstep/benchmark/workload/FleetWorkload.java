@@ -31,7 +31,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** The reference workload: vehicle telemetry with integer keys and parameterized statements. */
-public final class FleetWorkload implements Workload {
+public final class FleetWorkload implements TenantWorkload {
   private static final List<String> EVENT_TYPES =
       List.of("position", "ignition", "braking", "door");
   private static final Column CUSTOMER = Column.ofBigint("customer_id", TENANT);

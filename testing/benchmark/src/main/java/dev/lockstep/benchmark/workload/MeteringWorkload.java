@@ -39,7 +39,7 @@ import java.util.stream.Stream;
  * <p>API usage with 32-bit keys, long strings, BETWEEN, HAVING, UNION ALL, a join in the WHERE
  * clause and a flat skew.
  */
-public final class MeteringWorkload implements Workload {
+public final class MeteringWorkload implements TenantWorkload {
   private static final Column ACCOUNT = createIntegerColumn("account", TENANT);
   private static final Column ENDPOINT =
       new Column("endpoint", "VARCHAR", MEMBER, value -> "/api/v2/resources/" + (100 + value));

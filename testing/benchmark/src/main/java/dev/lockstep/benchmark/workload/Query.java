@@ -36,6 +36,14 @@ public record Query(List<Statement> statements, Function<DatasetModel, List<Resu
         model -> tables.stream().map(table -> computeAudit(model, dataset, table)).toList());
   }
 
+  /** Returns the number of rows in the tenants and time ranges that the statements select. */
+  public long countScannedRows(DatasetModel model) {
+    return statements.stream()
+        .flatMap(statement -> statement.scans().stream())
+        .mapToLong(scan -> model.countRows(scan.table(), scan.scope()))
+        .sum();
+  }
+
   public String describe() {
     return statements.stream()
         .map(statement -> statement.sql() + " " + statement.parameters())

@@ -41,7 +41,7 @@ import java.util.stream.Stream;
  * Retail orders with string keys, decimals, window functions, outer joins, pages of two statements,
  * inline literals and a steeper skew.
  */
-public final class RetailWorkload implements Workload {
+public final class RetailWorkload implements TenantWorkload {
   private static final List<String> CURRENCIES = List.of("EUR", "GBP", "CHF", "SEK");
   private static final Column SHOP = createCodeColumn("shop_code", TENANT, "münchen-");
   private static final Column SKU = createCodeColumn("sku", MEMBER, "SKU-");

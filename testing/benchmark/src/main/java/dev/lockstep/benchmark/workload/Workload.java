@@ -4,26 +4,27 @@ import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.Scope;
 import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.TableShape;
-import dev.lockstep.benchmark.data.TableSpec;
-import java.util.Map;
+import java.util.random.RandomGenerator;
 
-/** A schema and its query set. Each query reads the rows of one tenant in a time range. */
+/** A schema and its query set. */
 public interface Workload {
+  /** Draws the dashboard queries of one dataset. Thread-safe. */
+  interface QuerySource {
+    /** Returns a query that a user would send at event time {@code now}. */
+    NamedQuery drawQuery(long now, RandomGenerator random);
+  }
+
   /** Returns the exponent of the Zipf distributions over datasets, tenants and members. */
   double getDefaultSkew();
 
   TableShape getShape(TableKind kind);
 
-  /** Returns the percentage of queries in each class. */
-  Map<QueryClass, Integer> getPercentages();
-
-  Query createPanelQuery(TableSpec rollupTable, Scope scope);
-
-  /** Joins facts to their dimension. */
-  Query createRecentQuery(Dataset dataset, Scope scope);
+  /**
+   * Returns the queries of {@code dataset}, which may join constant columns of {@code
+   * otherDataset}.
+   */
+  QuerySource createQuerySource(WorkloadSettings settings, Dataset dataset, Dataset otherDataset);
 
   /** Reads the same totals from the rollup and from the facts. The oracle uses only the facts. */
   Query createReconcileQuery(Dataset dataset, Scope scope);
-
-  Query createHistoricalQuery(Dataset dataset, Scope scope);
 }
