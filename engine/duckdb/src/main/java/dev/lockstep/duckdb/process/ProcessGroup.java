@@ -21,6 +21,7 @@ public final class ProcessGroup {
   private @Nullable ChildProcess shared;
   private @Nullable ChildProcess isolated;
   private long lastIsolatedUseNanos;
+  private long startCount;
 
   ProcessGroup(Workload workload) {
     this.workload = workload;
@@ -29,6 +30,7 @@ public final class ProcessGroup {
   public synchronized ChildProcess getSharedProcess() {
     if (shared == null || !shared.isRunning()) {
       shared = new ChildProcess(workload);
+      startCount++;
     }
     return shared;
   }
@@ -42,6 +44,7 @@ public final class ProcessGroup {
     lastIsolatedUseNanos = MonotonicClock.SYSTEM.getNanos();
     if (isolated == null || !isolated.isRunning()) {
       isolated = new ChildProcess(workload);
+      startCount++;
     }
     return isolated;
   }
@@ -59,5 +62,9 @@ public final class ProcessGroup {
     return Stream.concat(Stream.ofNullable(shared), Stream.ofNullable(isolated))
         .filter(ChildProcess::isRunning)
         .toList();
+  }
+
+  synchronized long getStartCount() {
+    return startCount;
   }
 }

@@ -61,6 +61,10 @@ public final class Supervisor {
     return listProcesses().stream().mapToLong(ChildProcess::readResidentBytes).sum();
   }
 
+  public long getStartCount() {
+    return groups.values().stream().mapToLong(ProcessGroup::getStartCount).sum();
+  }
+
   private List<ChildProcess> listProcesses() {
     return groups.values().stream()
         .flatMap(group -> group.listRunningProcesses().stream())

@@ -1,6 +1,7 @@
 package dev.lockstep.server.metrics;
 
 import dev.lockstep.commit.CommitService;
+import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.maintenance.MaintenanceMetrics;
@@ -41,6 +42,12 @@ public final class ComponentMetrics {
   }
 
   public static void registerEngine(NodeMetrics metrics, QueryEngine engine) {
+    metrics.addGauge(
+        "duckdb.resident.bytes",
+        "Memory of the DuckDB processes",
+        Supervisor.getInstance()::readResidentBytes);
+    metrics.addCounter(
+        "duckdb.starts", "DuckDB processes started", Supervisor.getInstance()::getStartCount);
     metrics.addCounter("statements", "Statements run", () -> engine.getMetrics().statementCount());
     metrics.addCounter(
         "heap_scans", "Scans that were merged in Java", () -> engine.getMetrics().heapScanCount());

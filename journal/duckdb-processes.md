@@ -1,0 +1,50 @@
+# DuckDB in child processes
+
+## Problem
+
+With DuckDB inside the node, one statement could end it:
+
+| Statement | Effect at `a850cde` |
+|---|---|
+| `SELECT DISTINCT (1, [1]::INT[1])` | SIGSEGV |
+| Eight nested `WITH a AS (DELETE ...)`, 221 bytes | 1.3 GB in the parser, which DuckDB's limit does not count |
+| `list()` of 3.4 million structs | `OutOfMemoryError` while the value was converted |
+
+The entry node then sent the statement to two more nodes. A list of refused shapes can never be complete.
+
+## Options
+
+| Option | Cost | Decision |
+|---|---|---|
+| A process for each running statement | 72 to 100 MiB each, and a start of 1.1 s (1.75 s on one core). The responsible statement is always known | Not built: a 4 GiB node could run about eight statements, and a slow reader holds one |
+| One process | A user's crash ends every compaction and transaction | Not built |
+| One each for planning, queries and writes | 20 to 160 µs per call; `SELECT 1` itself takes 160 µs | Chosen |
+
+These times are from a shared machine at a load average of 14 to 30.
+
+**Who is responsible?** The JVM's crash report names the faulting thread, but that identifies no statement in a parallel scan
+or after a breach of memory. So each interrupted statement is repeated in a process that runs one at a time, and only a failure
+there counts. The responsible statement runs twice: the crash above takes about 2 s to report.
+
+**Quarantine isolates, and does not refuse.** Whether a shape crashes can depend on its literals and data, and tenants share shapes.
+
+**Sessions.** Temporary tables die with the process. Their statements are replayed only if no row has been read since the first
+of them, because a table made with `random()` or `LIMIT` could contradict what the caller has seen.
+
+**Memory.** The node reads each child's resident size every 100 ms. Fixed limits for three processes, each with enough slack,
+add up to 2.8 GB with the default `query-memory`, which does not fit 4 GiB beside the node. So they share 768 MiB of slack.
+
+**Cancellation.** The driver's `cancel` does nothing once a result streams, so the child calls the native interrupt. That does not
+reach the parser or a single function, such as `levenshtein` of two long strings, and the process then exits. The timeout counts
+CPU time: by elapsed time, an overloaded node would restart the process and so create more work.
+
+**Rows to DuckDB.** The plan was Arrow IPC. But an Arrow stream can be read once and has fixed columns, while DuckDB reads a source
+several times and chooses columns after binding. The node instead writes DuckDB's own vector layout, which a table function copies.
+The schema is in the SQL text, so a small scan costs one round trip more than `SELECT 1`.
+
+In-memory tables and the result cache were deleted first. Neither had shown a gain ([optimization-gains.md](optimization-gains.md)).
+
+## What went wrong
+
+Counting bytes during the conversion bounded the memory of a huge list, but took 12 s to refuse 10 million elements.
+Its length is now checked first.
