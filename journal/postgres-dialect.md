@@ -39,8 +39,8 @@ DuckDB's DECIMAL has a static scale, and its quotient is a DOUBLE. `DECIMAL(38,1
 `numeric` would overflow on the first product and print 18 decimals. So a numeric without a scale is a
 DOUBLE that the translator knows to be numeric. Two corrections keep `floor` and `round` right. The operands
 of a division are scaled to whole numbers, since `0.3 / 0.1` is 2.9999999999999996 in binary. Later
-arithmetic is rounded to 15 digits, since `0.29 * 100` is 28.999999999999996. Cancellation still shows:
-`100000.1 / 1 - 100000` gives 0.100000000005821.
+arithmetic is rounded to 15 digits, since `0.29 * 100` is 28.999999999999996. That alone left
+`100000.1 / 1 - 100000` at 0.100000000005821, so a difference is rounded at its operand's 15th digit.
 
 ## Wrong guesses
 
@@ -50,7 +50,13 @@ arithmetic is rounded to 15 digits, since `0.29 * 100` is 28.999999999999996. Ca
   COALESCE, UNION and lists, so those get an explicit cast.
 - A view first kept a quotient as DOUBLE, and its readers then rounded half to even.
 
-## Left as it is
+## Checks that DuckDB lacks
 
-A check for floating-point overflow would put a CASE around every product of doubles, the most common
-arithmetic of a dashboard.
+The differential test first had a list of accepted differences. It hid wrong values, and was deleted.
+
+- DuckDB has no setting that makes float overflow an error. A CASE around each operation triples its
+  operands at every level. So the condition repeats the operands without their own checks, and there is no
+  check where the types bound the exponent, as in `n::float / 3` or `speed + 1`.
+- `sum` and `avg` of doubles test only their result. PostgreSQL also fails if the squares overflow and the
+  average does not, as for 1e200 and -1e200. Finding that would take a second aggregate for each row.
+- Refusing `varchar(n)` columns would break most schemas of ORMs, so the schema stores the length.

@@ -195,3 +195,4 @@ ARRAY[sum(price), 0.001] FROM events
 SELECT sum(price) FROM events UNION ALL SELECT 0.001
 least(ratio, 16777217) FROM events
 nullif(id, 1.5) / 2 FROM events
+round(-99999999999999.999999, 65)

@@ -72,3 +72,8 @@ BEGIN ;; SET LOCAL TIME ZONE 'CET' ;; SELECT timestamptz '2026-07-01 12:00', tim
 BEGIN ;; SET LOCAL TIME ZONE 'Australia/Lord_Howe' ;; SELECT ts + interval '1 month', ARRAY[ts] FROM events
 BEGIN ;; SET LOCAL DateStyle = 'ISO, DMY' ;; SELECT '01-02-26'::date
 BEGIN ;; SET LOCAL IntervalStyle = 'iso_8601' ;; SELECT interval '1 day'
+CREATE TABLE scratch (v varchar(3)) ;; INSERT INTO scratch VALUES ('äöü  '), (NULL) ;; SELECT v FROM scratch
+CREATE TABLE scratch (v varchar(3)) ;; INSERT INTO scratch VALUES ('abc') ;; UPDATE scratch SET v = v || 'd'
+CREATE TABLE scratch (v varchar(3)) ;; INSERT INTO scratch SELECT code FROM events
+CREATE TABLE scratch (v varchar(3)) ;; COPY scratch FROM STDIN <<< abcd
+CREATE TABLE scratch (v varchar(3)) ;; ALTER TABLE scratch ALTER v TYPE varchar(4) ;; INSERT INTO scratch VALUES ('abcd')

@@ -73,7 +73,9 @@ def order_rows(sql: str, result: Result) -> list[Row]:
 
 def create_sort_key(row: Row) -> list[str]:
     return [
-        f"{float(value) + 0.0:.9e}" if re.fullmatch(rb"-?\d+\.?\d*", value) else repr(value)
+        f"{float(value) + 0.0:.9e}"
+        if re.fullmatch(rb"-?\d+\.?\d*", value)
+        else repr(parse_json(value))
         for value in (b"\0" if field is None else field for field in row)
     ]
 

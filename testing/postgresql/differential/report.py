@@ -1,10 +1,8 @@
 """Decides which outcomes fail the test, and reports them."""
 
-import re
 from collections import Counter
 from pathlib import Path
 
-from differential.cases import CASE_DIRECTORY, read_lines
 from differential.comparison import Verdict
 from differential.runner import Outcome
 from differential.session import Failure, Result, get_type_name
@@ -69,11 +67,8 @@ def print_summary(title: str, outcomes: list[Outcome]) -> None:
 def write_report(outcomes: list[Outcome], absent_names: set[str], output_directory: Path) -> int:
     """Prints a summary, writes the details to files, and returns the number of failures."""
     compared = [outcome for outcome in outcomes if outcome.case.subject not in absent_names]
-    differences = describe_outcomes(list(filter(is_failure, outcomes)))
-    patterns = read_lines(CASE_DIRECTORY.parent / "known-differences.txt")
-    known = [line for line in differences if any(re.search(pattern, line) for pattern in patterns)]
-    failures = sorted(set(differences) - set(known))
-    files = {"failures": failures, "known": known, "absent": sorted(absent_names)}
+    failures = describe_outcomes(list(filter(is_failure, outcomes)))
+    files = {"failures": failures, "absent": sorted(absent_names)}
     for verdict in (Verdict.REFUSED, Verdict.OTHER_ERROR, Verdict.EXTENSION):
         matching = [outcome for outcome in compared if outcome.verdict == verdict]
         files[verdict.name.lower()] = describe_outcomes(matching)
@@ -85,5 +80,5 @@ def write_report(outcomes: list[Outcome], absent_names: set[str], output_directo
     print_summary("Written", [outcome for outcome in compared if not outcome.case.subject])
     print_summary("Generated", [outcome for outcome in compared if outcome.case.subject])
     print(f"{len(absent_names)} functions and operators are always refused, and not counted above")
-    print(f"{len(failures)} failures, {len(known)} known differences; see {output_directory}")
+    print(f"{len(failures)} failures; see {output_directory}")
     return len(failures)

@@ -4,8 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.format.proto.SchemaProtos;
 
-/** A column. Its {@code id} survives renames and is never reused within the table. */
-public record Column(int id, String name, ColumnType type, boolean nullable) {
+/**
+ * A column. Its {@code id} survives renames and is never reused within the table.
+ *
+ * @param maxLength the n of PostgreSQL's {@code varchar(n)}, which only that dialect enforces, or 0
+ */
+public record Column(int id, String name, ColumnType type, boolean nullable, int maxLength) {
+  public Column(int id, String name, ColumnType type, boolean nullable) {
+    this(id, name, type, nullable, 0);
+  }
+
   public Column {
     checkArgument(id > 0, "column id=%s is not positive", id);
     checkArgument(!name.isEmpty(), "column name is empty: id=%s", id);
@@ -26,11 +34,16 @@ public record Column(int id, String name, ColumnType type, boolean nullable) {
         .setName(name)
         .setType(type.toProto())
         .setNullable(nullable)
+        .setMaxLength(maxLength)
         .build();
   }
 
   static Column fromProto(SchemaProtos.Column proto) {
     return new Column(
-        proto.getId(), proto.getName(), ColumnType.fromProto(proto.getType()), proto.getNullable());
+        proto.getId(),
+        proto.getName(),
+        ColumnType.fromProto(proto.getType()),
+        proto.getNullable(),
+        proto.getMaxLength());
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.postgres;
 
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -52,9 +53,12 @@ final class Arithmetic {
     }
     if (type.isFloat()) {
       SqlType resultType = left.getKind() == right.getKind() ? type : SqlType.DOUBLE;
-      return applyFloat(
-              context, operator, context.cast(left, resultType), context.cast(right, resultType))
-          .withType(resultType);
+      return context
+          .getFloatArithmetic()
+          .applyOperator(
+              chooseFloatOperator(operator, right),
+              context.cast(left, resultType),
+              context.cast(right, resultType));
     }
     return applyNumeric(context, operator, left, right);
   }
@@ -65,11 +69,15 @@ final class Arithmetic {
   }
 
   /** On floats, DuckDB's {@code //} is a division that fails on a zero divisor. */
-  private static Expression applyFloat(
-      Context context, String operator, Expression left, Expression right) {
+  private static String chooseFloatOperator(String operator, Expression right) {
     boolean needsCheck =
         operator.equals("/") && right.findNumber().filter(number -> number.signum() != 0).isEmpty();
-    return Operators.renderOperator(context, needsCheck ? "//" : operator, left, right);
+    return needsCheck ? "//" : operator;
+  }
+
+  private static Expression applyFloat(
+      Context context, String operator, Expression left, Expression right) {
+    return Operators.renderOperator(context, chooseFloatOperator(operator, right), left, right);
   }
 
   private static Expression applyNumeric(
@@ -117,9 +125,19 @@ final class Arithmetic {
     Expression result =
         applyFloat(context, operator, context.cast(left, type), context.cast(right, type))
             .withType(type);
-    return isWhole(right) && (isWhole(left) || operator.equals("/"))
-        ? result
-        : Numbers.roundInexact(context, result);
+    if (isWhole(right) && (isWhole(left) || operator.equals("/"))) {
+      return result;
+    }
+    if (!operator.equals("*") && !operator.equals("/")) {
+      // After cancellation, the significant digits end where those of the operands do.
+      result =
+          Templates.expandTemplate(
+              type,
+              "CASE WHEN abs(%1$s) < abs(%2$s) / 2 THEN round(%1$s, CAST(14 - floor(log10(abs(%2$s))) AS INTEGER)) + 0 ELSE %1$s END",
+              result,
+              context.cast(left, type));
+    }
+    return Numbers.roundInexact(result);
   }
 
   private static boolean isWhole(Expression value) {

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,10 @@ final class CallParser {
   /** Translates a call. {@code receiver} has the operand of DuckDB's form {@code x.f()}, if any. */
   Expression readFunction(String name, List<Expression> receiver) {
     Call call = readCall(name, receiver);
-    return Calls.translateCall(call).withLabel(name.equals("trim") ? call.name() : name);
+    return Operators.evaluateOperands(
+            Calls.translateCall(call),
+            Set.of("coalesce", "if", "ifnull").contains(name) ? List.of() : call.arguments())
+        .withLabel(name.equals("trim") ? call.name() : name);
   }
 
   Call readCall(String name, List<Expression> receiver) {

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.FunctionRules;
 import java.util.List;
@@ -16,6 +18,9 @@ final class Calls {
         SqlType type = Coercions.findCommonType(values);
         if (!call.name().equals("coalesce")) {
           Comparisons.checkComparable(type);
+          if (type.equals(SqlType.INTERVAL)) {
+            yield selectInterval(call.name(), values);
+          }
         }
         yield call.render(call.name(), values).withType(type);
       }
@@ -55,5 +60,16 @@ final class Calls {
       case "generate_series" -> SetFunctions.translateSeries(call);
       default -> FunctionRules.findRule(call.name()).orElse(Call::render).translate(call);
     };
+  }
+
+  /** DuckDB's {@code least} and {@code greatest} compare intervals field by field. */
+  private static Expression selectInterval(String function, List<Expression> values) {
+    return Expression.of(
+        values.stream()
+                .map(value -> "epoch_us(" + value + ")")
+                .collect(joining(", ", "CASE " + function + "(", ")"))
+            + values.stream().map(" WHEN epoch_us(%1$s) THEN %1$s"::formatted).collect(joining())
+            + " END",
+        SqlType.INTERVAL);
   }
 }

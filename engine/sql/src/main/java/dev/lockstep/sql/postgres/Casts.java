@@ -137,9 +137,11 @@ final class Casts {
               : renderCast(value, SqlType.TEXT),
           target);
     }
-    return source.engineName().equals(target.engineName())
-        ? value.withType(target)
-        : renderCast(value, target);
+    if (source.engineName().equals(target.engineName())) {
+      return value.withType(target);
+    }
+    Expression result = renderCast(value, target);
+    return target.kind() == Kind.DOUBLE ? context.getFloatArithmetic().markWidened(result) : result;
   }
 
   private static Expression castJson(Expression value, SqlType target) {

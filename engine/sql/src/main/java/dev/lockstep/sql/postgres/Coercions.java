@@ -60,6 +60,9 @@ final class Coercions {
   /** Converts {@code value} to the result of {@link #findCommonType}. */
   static Expression coerceValue(Context context, Expression value, SqlType type) {
     Expression operand = coerceOperand(context, value, type);
+    if (type.equals(SqlType.INEXACT_NUMERIC)) {
+      return Numbers.checkDoublePrecision(operand);
+    }
     // At the maximum precision DuckDB would round the values with the larger scale.
     boolean needsCast = type.isDecimal() && type.getPrecision() == SqlType.MAX_PRECISION;
     return needsCast ? context.cast(operand, type) : operand;

@@ -42,6 +42,15 @@ final class Comparisons {
       return compareRows(context, operator, left.getElements(), right.getElements());
     }
     List<Expression> operands = coerceOperands(context, List.of(left, right));
+    if ((operator.equals("=") || operator.equals("<>") || operator.startsWith("IS"))
+        && Coercions.findCommonType(operands).equals(SqlType.INEXACT_NUMERIC)) {
+      if (operands.stream().anyMatch(Numbers::isRounded)) {
+        throw DialectException.createUnsupported(
+            "equality of arithmetic on a quotient, which depends on digits beyond double precision,",
+            "round it first");
+      }
+      operands = operands.stream().map(Numbers::checkDoublePrecision).toList();
+    }
     return Expression.ofPredicate(operands.getFirst() + " " + operator + " " + operands.getLast());
   }
 

@@ -21,6 +21,7 @@ public final class Context {
   private final Cache<String, SqlType> probedTypes;
   private final List<Expression> parameters;
   private final Map<Integer, SqlType> parameterTypes = new HashMap<>();
+  private final FloatArithmetic floatArithmetic = new FloatArithmetic();
   private List<String> defaultQualifier = List.of();
   private int recursiveTableCount;
 
@@ -184,12 +185,15 @@ public final class Context {
         name.getLast(), () -> convertColumns(environment.describeRelation(path)));
   }
 
-  Scope.Relation createTarget(List<String> name) {
-    return new Scope.Relation(
-        name.getLast(), () -> convertColumns(environment.describeTarget(name)));
+  List<Column> describeTarget(List<String> name) {
+    return environment.describeTarget(name);
   }
 
-  private static List<Expression> convertColumns(List<Column> columns) {
+  FloatArithmetic getFloatArithmetic() {
+    return floatArithmetic;
+  }
+
+  static List<Expression> convertColumns(List<Column> columns) {
     return columns.stream()
         .map(column -> Expression.of("", column.type()).withLabel(column.name()))
         .toList();

@@ -107,6 +107,10 @@ final class DdlParser {
         type.isDateOrTimestamp() && !name.modifiers().isEmpty()
             ? "(" + name.modifiers().getFirst() + ")"
             : "";
-    return " " + type.engineName() + precision + cursor.copyUntil(Set.of(","));
+    String length =
+        type.kind() == Kind.TEXT && !name.modifiers().isEmpty()
+            ? " POSTGRESQL LENGTH " + name.modifiers().getFirst()
+            : "";
+    return " " + type.engineName() + precision + length + cursor.copyUntil(Set.of(","));
   }
 }

@@ -3,9 +3,12 @@ package dev.lockstep.sql.postgres;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Translates INSERT, UPDATE, DELETE and MERGE, with PostgreSQL's assignment casts. */
@@ -21,6 +24,7 @@ final class DmlParser {
   private final String keyword;
   private final String header;
   private final Scope.Relation target;
+  private final Supplier<List<Column>> targetColumns;
 
   /** Reads a statement up to the alias of its target. */
   DmlParser(Cursor cursor, Context context, Scope outerScope) {
@@ -39,7 +43,11 @@ final class DmlParser {
             + cursor.copyOptional("from");
     cursor.accept("only");
     int start = cursor.getPosition();
-    Scope.Relation table = context.createTarget(cursor.readQualifiedName());
+    List<String> name = cursor.readQualifiedName();
+    Supplier<List<Column>> columns = Suppliers.memoize(() -> context.describeTarget(name));
+    targetColumns = columns;
+    Scope.Relation table =
+        new Scope.Relation(name.getLast(), () -> Context.convertColumns(columns.get()));
     boolean hasAlias =
         cursor.accept("as")
             || (!keyword.equals("insert") && cursor.isAtName() && !cursor.isAt("set"));
@@ -89,21 +97,39 @@ final class DmlParser {
             ? Lists.transform(
                 (byName.isEmpty() ? target.columns() : query.outputs()).get(), Expression::getLabel)
             : names;
-    List<SqlType> types = columnNames.stream().map(this::getColumnType).toList();
+    List<Column> columns = columnNames.stream().map(this::getColumn).toList();
     return prefix
         + " "
         + query.render(
             (index, value) ->
-                index < types.size()
-                    ? Coercions.assignValue(context, value, types.get(index))
-                    : value);
+                index < columns.size() ? assignValue(value, columns.get(index)) : value);
   }
 
   /** The engine reports a column that does not exist. */
-  private SqlType getColumnType(String name) {
-    return Scope.findColumn(target.columns().get(), name)
-        .map(Expression::getType)
-        .orElse(SqlType.OPAQUE);
+  private Column getColumn(String name) {
+    return targetColumns.get().stream()
+        .filter(column -> Ascii.equalsIgnoreCase(column.name(), name))
+        .findFirst()
+        .orElse(new Column(name, SqlType.OPAQUE));
+  }
+
+  /** Only trailing spaces may exceed the length of a {@code varchar(n)}, and they are removed. */
+  private Expression assignValue(Expression value, Column column) {
+    Expression converted = Coercions.assignValue(context, value, column.type());
+    int maxLength = column.maxLength();
+    if (maxLength == 0
+        || converted.isNull()
+        || converted.findConstant().filter(text -> text.length() <= maxLength).isPresent()) {
+      return converted;
+    }
+    return Templates.expandTemplate(
+        SqlType.TEXT,
+        Templates.failIf(
+            "length(rtrim(%1$s, ' ')) > %2$s",
+            "22001: value too long for type character varying(" + maxLength + ")",
+            "left(%1$s, %2$s)"),
+        converted,
+        Expression.ofInteger(maxLength));
   }
 
   private String readConflictClause() {
@@ -154,8 +180,7 @@ final class DmlParser {
             index ->
                 Cursor.quoteName(names.get(index))
                     + " = "
-                    + Coercions.assignValue(
-                        context, values.get(index), getColumnType(names.get(index))))
+                    + assignValue(values.get(index), getColumn(names.get(index))))
         .collect(joining(", "));
   }
 

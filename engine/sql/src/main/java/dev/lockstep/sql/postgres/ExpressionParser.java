@@ -233,7 +233,9 @@ final class ExpressionParser {
 
   private Expression readRightOperand(String operator, Expression left, Level level) {
     if (!cursor.isAtAny(QUANTIFIERS)) {
-      return context.applyOperator(operator, left, readAbove(level));
+      Expression right = readAbove(level);
+      return Operators.evaluateOperands(
+          context.applyOperator(operator, left, right), List.of(left, right));
     }
     boolean isAll = cursor.readName().equals("all");
     cursor.expect("(");

@@ -2,6 +2,7 @@ package dev.lockstep.sql.postgres;
 
 import com.google.common.base.CharMatcher;
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.math.BigDecimal;
 import java.util.Optional;
 
@@ -11,6 +12,8 @@ final class Numbers {
   static final SqlType WIDE_DECIMAL = SqlType.ofDecimal(SqlType.MAX_PRECISION, 18);
 
   private static final int MAX_LITERAL_LENGTH = 1_000;
+  private static final int DOUBLE_DIGITS = 15;
+  private static final String ROUNDING_PREFIX = "printf('%.15g', ";
 
   private Numbers() {}
 
@@ -95,7 +98,36 @@ final class Numbers {
   }
 
   /** Removes the binary rounding error of a DOUBLE that holds a numeric, so 0.29 * 100 is 29. */
-  static Expression roundInexact(Context context, Expression value) {
-    return Casts.renderCast(formatSignificantDigits(context, value), SqlType.INEXACT_NUMERIC);
+  static Expression roundInexact(Expression value) {
+    return Expression.of(ROUNDING_PREFIX + value + ")::DOUBLE", SqlType.INEXACT_NUMERIC);
+  }
+
+  /** Returns whether {@code value} is a result of {@link #roundInexact}. */
+  static boolean isRounded(Expression value) {
+    return value.getType().equals(SqlType.INEXACT_NUMERIC)
+        && value.getSql().startsWith(ROUNDING_PREFIX);
+  }
+
+  /**
+   * Makes an exact number fail where a numeric without a scale could not hold its integer digits.
+   */
+  static Expression checkDoublePrecision(Expression value) {
+    SqlType type = value.getType();
+    if (!type.isNumber()
+        || type.isInexact()
+        || value
+                .findNumber()
+                .map(Numbers::countDigits)
+                .orElse((long) type.getPrecision() - type.getScale())
+            <= DOUBLE_DIGITS) {
+      return value;
+    }
+    return Templates.expandTemplate(
+        type,
+        Templates.failIf(
+            "abs(CAST(%1$s AS DOUBLE)) >= 9007199254740992",
+            "22003: a number of 2^53 or more cannot be combined with a numeric without a fixed scale; cast that to numeric(p,s)",
+            "%1$s"),
+        value);
   }
 }

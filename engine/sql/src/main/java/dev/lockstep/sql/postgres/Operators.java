@@ -6,12 +6,51 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Dispatches an operator by its name and the types of its operands. */
 final class Operators {
   static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
 
+  private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'");
+
   private Operators() {}
+
+  /** Returns whether {@code value} reads no column. Every column name is quoted. */
+  private static boolean isConstantExpression(Expression value) {
+    return !STRING_LITERAL.matcher(value.getSql()).replaceAll("").contains("\"");
+  }
+
+  /**
+   * Both systems replace an operation on a NULL constant with NULL. PostgreSQL first evaluates the
+   * other constant operands, so this returns {@code result} with their errors.
+   */
+  static Expression evaluateOperands(Expression result, List<Expression> operands) {
+    if (operands.stream().noneMatch(Expression::isNull) || result.getSql().startsWith("unnest(")) {
+      return result;
+    }
+    if (operands.stream().anyMatch(operand -> operand.getSql().startsWith("unnest("))) {
+      throw DialectException.createUnsupported(
+          "a set-returning function beside a NULL constant", "call it in FROM");
+    }
+    List<String> tests =
+        operands.stream()
+            .filter(
+                operand ->
+                    !operand.isNull()
+                        && !operand.isUnboundParameter()
+                        && operand.findConstant().isEmpty()
+                        && isConstantExpression(operand)
+                        && operand.getKind() != Kind.OTHER)
+            .map(operand -> "hash(" + operand + ") = 0")
+            .toList();
+    return tests.isEmpty()
+        ? result
+        : Expression.of(
+            "CASE WHEN %s THEN %2$s ELSE %2$s END".formatted(String.join(" OR ", tests), result),
+            result::getType);
+  }
 
   static Expression applyPrefix(Context context, String operator, Expression operand) {
     Optional<String> literal = operand.findConstant().filter(_ -> operand.findNumber().isPresent());
@@ -28,6 +67,12 @@ final class Operators {
     }
     return switch (operator) {
       case "+" -> operand;
+      // DuckDB widens the negation of a type's minimum if that is a constant.
+      case "-" ->
+          operand.getType().isInteger() && isConstantExpression(operand)
+              ? Casts.renderCast(
+                  Expression.ofOperation("- " + operand, operand::getType), operand.getType())
+              : Expression.ofOperation("- " + operand, operand::getType);
       case "@" -> context.callFunction("abs", operand);
       case "|/" -> context.callFunction("sqrt", context.cast(operand, SqlType.DOUBLE));
       case "||/" -> context.callFunction("cbrt", context.cast(operand, SqlType.DOUBLE));
@@ -86,6 +131,17 @@ final class Operators {
   }
 
   private static Expression concatenateValues(Context context, Expression left, Expression right) {
+    // A parameter that is declared as text counts as untyped here, but not in PostgreSQL.
+    Kind kind = Coercions.findCommonType(List.of(left, right)).kind();
+    if (Stream.of(left, right)
+        .anyMatch(
+            value ->
+                value.getKind() == Kind.UNKNOWN
+                    && (kind == Kind.BYTEA || (kind == Kind.ARRAY && value.isNull())))) {
+      throw DialectException.createUnsupported(
+          "|| of a bytea or an array and a value without a type", "cast that value");
+    }
+
     if (left.getKind() == Kind.ARRAY || right.getKind() == Kind.ARRAY) {
       return ArrayOperators.concatenateArrays(context, left, right);
     }

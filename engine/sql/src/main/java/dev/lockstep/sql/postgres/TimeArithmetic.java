@@ -1,11 +1,15 @@
 package dev.lockstep.sql.postgres;
 
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.util.List;
 import java.util.Optional;
 
 /** Translates {@code + - * /} on dates, times and intervals. */
 final class TimeArithmetic {
+  /** Fewer than a million days keep a date with a four-digit year within PostgreSQL's range. */
+  private static final int MAX_UNCHECKED_DAY_DIGITS = 6;
+
   private TimeArithmetic() {}
 
   static boolean isTemporal(SqlType type) {
@@ -46,8 +50,20 @@ final class TimeArithmetic {
       return scaleInterval(context, operator, value, operand);
     }
     if (kind == Kind.DATE && operand.getType().isInteger()) {
-      return Operators.renderOperator(
-          context, operator, value, context.cast(operand, SqlType.INTEGER));
+      Expression date =
+          Operators.renderOperator(
+              context, operator, value, context.cast(operand, SqlType.INTEGER));
+      return operand
+              .findNumber()
+              .filter(days -> days.precision() <= MAX_UNCHECKED_DAY_DIGITS)
+              .isPresent()
+          ? date
+          : Templates.expandTemplate(
+              SqlType.DATE,
+              Templates.failIf(
+                  "isfinite(%1$s) AND %1$s - DATE '1970-01-01' NOT BETWEEN -2440588 AND 2145042905",
+                  "22008: date out of range", "%1$s"),
+              date);
     }
     if (kind == Kind.TIMESTAMPTZ && operand.getKind() == Kind.INTERVAL && !context.isUtc()) {
       return addInZone(context, operator, value, operand);
@@ -61,7 +77,13 @@ final class TimeArithmetic {
         && operand.getType().isDateOrTimestamp()) {
       SqlType type = Coercions.findCommonType(List.of(value, operand));
       return type.kind() == Kind.DATE
-          ? context.format(SqlType.INTEGER, "CAST((%s - %s) AS INTEGER)", value, operand)
+          ? Templates.expandTemplate(
+              SqlType.INTEGER,
+              Templates.failIf(
+                  "(isinf(%1$s) OR isinf(%2$s)) AND %1$s - %2$s IS NOT NULL",
+                  "22008: cannot subtract infinite dates", "CAST((%1$s - %2$s) AS INTEGER)"),
+              value,
+              operand)
           : context.format(
               SqlType.INTERVAL,
               "(CAST(%s AS TIMESTAMP) - CAST(%s AS TIMESTAMP))",

@@ -28,7 +28,10 @@ final class DerivedColumns {
             i -> {
               ResultColumn column = resultColumns.get(i);
               return new ColumnDefinition(
-                  i < names.size() ? names.get(i) : column.name(), chooseType(table, column), true);
+                  i < names.size() ? names.get(i) : column.name(),
+                  chooseType(table, column),
+                  true,
+                  0);
             })
         .toList();
   }

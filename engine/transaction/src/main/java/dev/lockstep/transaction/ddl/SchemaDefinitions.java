@@ -40,7 +40,7 @@ record SchemaDefinitions(TableName table) {
       if (column.type().kind() == TypeKind.JSON) {
         throw createError("primary key column '%s' cannot be JSON".formatted(column.name()));
       }
-      columns.set(id - 1, new Column(id, column.name(), column.type(), false));
+      columns.set(id - 1, new Column(id, column.name(), column.type(), false, column.maxLength()));
     }
     return TableSchema.create(columns, keyIds, resolveIds(unkeyedSchema, clustering));
   }
@@ -54,13 +54,16 @@ record SchemaDefinitions(TableName table) {
           case RenameColumn(String name, String newName) -> {
             Column column = ColumnNames.resolve(table, schema, name);
             yield replaceColumn(
-                schema, new Column(column.id(), newName, column.type(), column.nullable()));
+                schema,
+                new Column(
+                    column.id(), newName, column.type(), column.nullable(), column.maxLength()));
           }
           case SetColumnType change -> widenColumn(schema, change);
           case DropNotNull(String name) -> {
             Column column = resolveNonKeyColumn(schema, name);
             yield replaceColumn(
-                schema, new Column(column.id(), column.name(), column.type(), true));
+                schema,
+                new Column(column.id(), column.name(), column.type(), true, column.maxLength()));
           }
           case SetClustering _ -> schema.columns();
         };
@@ -107,8 +110,16 @@ record SchemaDefinitions(TableName table) {
                   + " DOUBLE and a higher DECIMAL precision are supported")
               .formatted(column.name(), column.type(), change.type()));
     }
+    if (change.maxLength() > 0
+        && (column.maxLength() == 0 || change.maxLength() < column.maxLength())) {
+      throw createError(
+          "the length of column '%s' cannot be reduced to %d"
+              .formatted(column.name(), change.maxLength()));
+    }
     return replaceColumn(
-        schema, new Column(column.id(), column.name(), change.type(), column.nullable()));
+        schema,
+        new Column(
+            column.id(), column.name(), change.type(), column.nullable(), change.maxLength()));
   }
 
   private Column resolveNonKeyColumn(TableSchema schema, String name) {
@@ -142,7 +153,8 @@ record SchemaDefinitions(TableName table) {
   }
 
   private static Column createColumn(int id, ColumnDefinition definition) {
-    return new Column(id, definition.name(), definition.type(), definition.nullable());
+    return new Column(
+        id, definition.name(), definition.type(), definition.nullable(), definition.maxLength());
   }
 
   private static List<Column> replaceColumn(TableSchema schema, Column replacement) {

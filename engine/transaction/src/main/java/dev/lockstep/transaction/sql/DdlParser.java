@@ -1,6 +1,8 @@
 package dev.lockstep.transaction.sql;
 
+import com.google.common.primitives.Ints;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.DdlStatement.AddColumn;
 import dev.lockstep.transaction.sql.DdlStatement.AlterTable;
 import dev.lockstep.transaction.sql.DdlStatement.Alteration;
@@ -153,13 +155,14 @@ final class DdlParser {
 
   private ColumnDefinition parseColumnDefinition() {
     ColumnDefinition column =
-        new ColumnDefinition(cursor.readColumnName(), TypeParser.parseType(cursor), true);
+        new ColumnDefinition(
+            cursor.readColumnName(), TypeParser.parseType(cursor), true, parseMaxLength());
     while (true) {
       skipConstraintName();
       if (cursor.accept("PRIMARY KEY")) {
         setPrimaryKey(List.of(column.name()));
       } else if (cursor.accept("NOT NULL")) {
-        column = new ColumnDefinition(column.name(), column.type(), false);
+        column = new ColumnDefinition(column.name(), column.type(), false, column.maxLength());
       } else if (!cursor.accept("NULL") && !cursor.accept("DEFAULT NULL")) {
         cursor.rejectUnsupported(CONSTRAINT_REMEDY, "UNIQUE", "CHECK", "REFERENCES");
         cursor.rejectUnsupported(
@@ -168,6 +171,19 @@ final class DdlParser {
         return column;
       }
     }
+  }
+
+  /**
+   * DuckDB ignores the n of {@code VARCHAR(n)}, so a translation from PostgreSQL has this clause.
+   */
+  private int parseMaxLength() {
+    if (!cursor.accept("POSTGRESQL LENGTH")) {
+      return 0;
+    }
+    return cursor
+        .acceptToken(Token.Kind.NUMBER)
+        .map(token -> Ints.tryParse(token.text()))
+        .orElseThrow(() -> cursor.createSyntaxError("a length"));
   }
 
   private boolean skipConstraintName() {
@@ -243,7 +259,8 @@ final class DdlParser {
     cursor.rejectUnsupported(remedy, "SET NOT NULL", "SET DEFAULT");
     cursor.accept("SET DATA");
     cursor.expect("TYPE");
-    SetColumnType alteration = new SetColumnType(column, TypeParser.parseType(cursor));
+    SetColumnType alteration =
+        new SetColumnType(column, TypeParser.parseType(cursor), parseMaxLength());
     cursor.rejectUnsupported(remedy, "USING", "COLLATE");
     return alteration;
   }

@@ -13,7 +13,7 @@ public sealed interface DdlStatement extends Statement {
     OR_REPLACE
   }
 
-  record ColumnDefinition(String name, ColumnType type, boolean nullable) {}
+  record ColumnDefinition(String name, ColumnType type, boolean nullable, int maxLength) {}
 
   record CreateSchema(String dataset, boolean ifNotExists) implements DdlStatement {}
 
@@ -64,7 +64,7 @@ public sealed interface DdlStatement extends Statement {
 
   record RenameColumn(String column, String newName) implements Alteration {}
 
-  record SetColumnType(String column, ColumnType type) implements Alteration {}
+  record SetColumnType(String column, ColumnType type, int maxLength) implements Alteration {}
 
   record DropNotNull(String column) implements Alteration {}
 

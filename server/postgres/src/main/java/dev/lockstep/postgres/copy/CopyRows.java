@@ -2,6 +2,7 @@ package dev.lockstep.postgres.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.Column;
@@ -133,10 +134,25 @@ public final class CopyRows implements RowSource {
           throw SqlState.FEATURE_NOT_SUPPORTED.createError(
               "%s cannot be stored; write NULL or a finite value", value);
         }
+        if (value instanceof String string && column.maxLength() > 0) {
+          return limitLength(string, column.maxLength());
+        }
         return value instanceof BigDecimal number ? roundDecimal(number, column.type()) : value;
       } catch (PostgresException e) {
         throw e.getState().createError("column '%s': %s", column.name(), e.getMessage());
       }
+    }
+
+    private static String limitLength(String text, int maxLength) {
+      if (text.codePointCount(0, text.length()) <= maxLength) {
+        return text;
+      }
+      int end = text.offsetByCodePoints(0, maxLength);
+      if (!CharMatcher.is(' ').matchesAllOf(text.substring(end))) {
+        throw SqlState.STRING_DATA_RIGHT_TRUNCATION.createError(
+            "value too long for type character varying(%d)", maxLength);
+      }
+      return text.substring(0, end);
     }
 
     private static BigDecimal roundDecimal(BigDecimal number, ColumnType type) {

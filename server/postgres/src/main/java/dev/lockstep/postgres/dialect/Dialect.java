@@ -2,6 +2,7 @@ package dev.lockstep.postgres.dialect;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Identifiers;
@@ -14,8 +15,10 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.ExpectedSchemas;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.postgres.Column;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.Translation;
 import dev.lockstep.sql.postgres.Translator;
 import java.time.ZoneId;
@@ -92,7 +95,10 @@ public final class Dialect {
         statement.sql(),
         statement.parameters(),
         new SessionEnvironment(
-            statement.zone(), relationDescriber, relationDescriber, queryDescriber));
+            statement.zone(),
+            relationDescriber,
+            relationDescriber.andThen(SessionEnvironment::convertColumns),
+            queryDescriber));
   }
 
   private Translation translate(
@@ -117,8 +123,14 @@ public final class Dialect {
               // A view is no valid target, and describing one would read other datasets.
               var table = context.get().snapshot().findTable(name);
               return table.isPresent()
-                  ? ResultColumn.listColumns(table.get().getSchema())
-                  : schemas.apply(name);
+                  ? Lists.transform(
+                      table.get().getSchema().columns(),
+                      column ->
+                          new Column(
+                              column.name(),
+                              SqlType.fromEngineName(column.type().toString()),
+                              column.maxLength()))
+                  : SessionEnvironment.convertColumns(schemas.apply(name));
             },
             sql -> engine.describe(context.get(), sql).columns()));
   }

@@ -15,7 +15,7 @@ import java.util.function.Function;
 record SessionEnvironment(
     ZoneId zone,
     Function<List<String>, List<ResultColumn>> relationDescriber,
-    Function<List<String>, List<ResultColumn>> targetDescriber,
+    Function<List<String>, List<Column>> targetDescriber,
     Function<String, List<ResultColumn>> queryDescriber)
     implements Environment {
   @Override
@@ -30,7 +30,7 @@ record SessionEnvironment(
 
   @Override
   public List<Column> describeTarget(List<String> name) {
-    return convertColumns(targetDescriber.apply(name));
+    return targetDescriber.apply(name);
   }
 
   @Override
@@ -48,7 +48,7 @@ record SessionEnvironment(
     return TextDecoder.parseInterval(text);
   }
 
-  private static List<Column> convertColumns(List<ResultColumn> columns) {
+  static List<Column> convertColumns(List<ResultColumn> columns) {
     return columns.stream()
         .map(column -> new Column(column.name(), SqlType.fromEngineName(column.type())))
         .toList();

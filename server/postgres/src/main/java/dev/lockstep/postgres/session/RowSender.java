@@ -1,5 +1,8 @@
 package dev.lockstep.postgres.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
@@ -9,6 +12,8 @@ import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.sql.ResultColumn;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends the RowDescription and the DataRow messages of one result. */
 final class RowSender {
   private static final int MAX_COLUMN_COUNT = Short.MAX_VALUE;
+  private static final int MAX_NAME_BYTES = 63;
 
   /** The heap size of the rows that one task encodes. */
   private static final int BATCH_BYTES = 512 << 10;
@@ -58,7 +64,7 @@ final class RowSender {
     for (int index = 0; index < columns.size(); index++) {
       PostgresType type = types.get(index);
       // The table OID and the column number are 0, as for a computed column.
-      writer.putString(columns.get(index).name()).putInt(0).putShort(0);
+      writer.putString(truncateName(columns.get(index).name())).putInt(0).putShort(0);
       writer.putInt(type.getOid()).putShort(type.getLength()).putInt(type.modifier());
       writer.putShort(formats.isBinary(index) ? 1 : 0);
     }
@@ -153,5 +159,14 @@ final class RowSender {
         SqlState.FEATURE_NOT_SUPPORTED,
         "cached plan must not change result type",
         "RevalidateCachedQuery");
+  }
+
+  private static String truncateName(String name) {
+    if (Utf8.encodedLength(name) <= MAX_NAME_BYTES) {
+      return name;
+    }
+    CharBuffer characters = CharBuffer.wrap(name);
+    UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(MAX_NAME_BYTES), true);
+    return name.substring(0, characters.position());
   }
 }

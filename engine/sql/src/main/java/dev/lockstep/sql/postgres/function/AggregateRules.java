@@ -137,6 +137,7 @@ final class AggregateRules {
     return switch (type.kind()) {
       case SMALLINT, INTEGER -> castResult(call.render(), BIGINT);
       case REAL -> castResult(call.render(), REAL);
+      case DOUBLE -> checkOverflow(call.render(), "isinf(%1$s)");
       case INTERVAL -> sumIntervals(call);
       default -> type.equals(INEXACT_NUMERIC) ? sumInexact(call) : call.render();
     };
@@ -174,6 +175,10 @@ final class AggregateRules {
               "/",
               sumIntervals(call),
               expandTemplate(BIGINT, "nullif(%s, 0)", call.render("count", call.arguments())));
+    }
+    if (type.equals(DOUBLE)) {
+      // PostgreSQL also accumulates the squares of the values.
+      return checkOverflow(call.render(), "isinf(%1$s * %1$s)");
     }
     return type.isNumber()
         ? call.render().withType(type.isFloat() ? DOUBLE : INEXACT_NUMERIC)
@@ -226,7 +231,30 @@ final class AggregateRules {
     }
     Expression value =
         type.isNumber() ? call.context().cast(key.expression(), DOUBLE) : key.expression();
-    return replaceSortKeys(call, List.of(), List.of(new SortKey(value, key.isDescending(), false)))
-        .render(call.name(), fraction);
+    Expression result =
+        replaceSortKeys(call, List.of(), List.of(new SortKey(value, key.isDescending(), false)))
+            .render(call.name(), fraction);
+    return type.isFloat()
+        ? expandTemplate(
+            result.getType(),
+            failIf(
+                fraction.getKind() == Kind.ARRAY
+                    ? "NOT isfinite(list_sum(%1$s))"
+                    : "NOT isfinite(%1$s)",
+                "0A000: percentile_cont next to NaN or infinity is not supported; filter with isfinite",
+                "%1$s"),
+            result)
+        : result;
+  }
+
+  /** Tests only the result, so that an aggregate of doubles has no cost for each row. */
+  private static Expression checkOverflow(Expression result, String condition) {
+    return Expression.of(
+        failIf(
+                condition,
+                "22003: value out of range: overflow, or an infinite input; filter with isfinite",
+                "%1$s")
+            .formatted(result),
+        DOUBLE);
   }
 }

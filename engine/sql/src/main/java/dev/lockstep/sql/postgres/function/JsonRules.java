@@ -11,8 +11,10 @@ import static dev.lockstep.sql.postgres.function.Templates.concatenateParts;
 import static dev.lockstep.sql.postgres.function.Templates.expandTemplate;
 import static dev.lockstep.sql.postgres.function.Templates.failIf;
 import static dev.lockstep.sql.postgres.function.Templates.resolveArgument;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
@@ -93,9 +95,43 @@ final class JsonRules {
 
   private static Expression extractValue(Call call, Expression path) {
     Expression document = getDocument(call);
-    return call.name().endsWith(">>") || call.name().endsWith("_text")
-        ? expandTemplate(TEXT, createTextTemplate(document, "%2$s"), document, path)
-        : expandTemplate(document.getType(), "json_extract(%s, %s)", document, path);
+    boolean isIndex = call.getArgumentType(1).isInteger();
+    if (isIndex && document.getKind() == Kind.JSONB) {
+      // PostgreSQL stores a jsonb scalar as an array with one element.
+      document =
+          expandTemplate(
+              JSONB,
+              "CASE WHEN json_type(%1$s) IN ('ARRAY', 'OBJECT') THEN %1$s ELSE CAST('[' || %1$s || ']' AS JSON) END",
+              document);
+    }
+    boolean isText = call.name().endsWith(">>") || call.name().endsWith("_text");
+    String template = isText ? createTextTemplate(document, "%2$s") : "json_extract(%1$s, %2$s)";
+    return expandTemplate(
+        isText ? TEXT : document.getType(),
+        isIndex ? template : refuseDuplicateKeys(path, template),
+        document,
+        path);
+  }
+
+  /** Of duplicate keys, DuckDB reads the first and PostgreSQL the last. */
+  private static String refuseDuplicateKeys(Expression path, String template) {
+    String condition =
+        "list_bool_or(list_transform(list_append(json_keys(%1$s, '$..*'), json_keys(%1$s)), lambda object_keys: len(object_keys) > list_unique(object_keys)))";
+    // A text search spares most documents from being parsed again.
+    String repeatsKey =
+        path.findConstant()
+            .filter(pointer -> pointer.matches("[/\\w]+"))
+            .map(
+                pointer ->
+                    Splitter.on('/')
+                        .splitToStream(pointer.substring(1))
+                        .map(key -> "%1$s LIKE '%%\"" + key + "\"%%\"" + key + "\"%%'")
+                        .collect(joining(" OR ")))
+            .orElse("true");
+    return failIf(
+        "CASE WHEN " + repeatsKey + " THEN " + condition + " END",
+        "0A000: extraction from a JSON object with duplicate keys is not supported; store each key once",
+        template);
   }
 
   /** DuckDB serializes an extracted value again, whereas PostgreSQL returns the document's text. */

@@ -147,6 +147,14 @@ final class MathRules {
         failIf(
             "isfinite(%1$s) AND isfinite(%2$s) AND %1$s <> 0 AND (isinf(pow(%1$s, %2$s)) OR pow(%1$s, %2$s) = 0)",
             RESULT_RANGE_ERROR, "pow(%1$s, %2$s)");
+    if (isNumericCall(call) && call.getArgumentType(1).getScale() > 0) {
+      // The conversion of a large exponent to DOUBLE can round its fraction away.
+      power =
+          failIf(
+              "%1$s < 0 AND abs(%2$s) >= 1e" + (15 - call.getArgumentType(1).getScale()),
+              "2201F: a negative number needs an exponent of an integer type",
+              power);
+    }
     boolean isAlwaysDefined =
         call.getArgument(1)
             .findNumber()
@@ -207,6 +215,18 @@ final class MathRules {
             .map(BigDecimal::intValue)
             .filter(digits -> digits < SqlType.MAX_PRECISION);
     if (constantScale.isEmpty()) {
+      if (!value.getType().isInexact()) {
+        value =
+            expandTemplate(
+                value.getType(),
+                failIf(
+                    "CAST(CAST(CAST(%1$s AS DOUBLE) AS VARCHAR) AS "
+                        + value.getType().engineName()
+                        + ") <> %1$s",
+                    "0A000: rounding more than 15 digits needs a constant scale below 38",
+                    "%1$s"),
+                value);
+      }
       return expandTemplate(
           INEXACT_NUMERIC,
           "CASE WHEN %2$s < -300 OR %1$s = 0 * %2$s THEN %1$s - %1$s WHEN abs(%1$s) * pow(10, %2$s) >= 1e15 THEN %1$s ELSE "
@@ -238,6 +258,14 @@ final class MathRules {
     Context context = call.context();
     Expression dividend = context.castToNumeric(call.getArgument(0));
     Expression divisor = context.castToNumeric(call.getArgument(1));
+    if (!dividend.getType().isInexact() && !divisor.getType().isInexact()) {
+      int scale = Math.max(dividend.getType().getScale(), divisor.getType().getScale());
+      String unscaled =
+          "CAST(replace(CAST(CAST(%s AS DECIMAL(38,"
+              + scale
+              + ")) AS VARCHAR), '.', '') AS HUGEINT)";
+      return expandTemplate(HUGEINT, "(" + unscaled + " // " + unscaled + ")", dividend, divisor);
+    }
     Expression multiple =
         context.applyOperator("-", dividend, context.applyOperator("%", dividend, divisor));
     return context.callFunction("round", context.applyOperator("/", multiple, divisor));

@@ -221,7 +221,7 @@ final class StringRules {
         replacement,
         resolveArgument(call, 2, INTEGER),
         call.arguments().size() == 3
-            ? call.render("length", replacement)
+            ? castResult(call.render("length", replacement), INTEGER)
             : resolveArgument(call, 3, INTEGER));
   }
 

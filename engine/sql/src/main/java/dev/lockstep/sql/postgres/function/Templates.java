@@ -54,7 +54,7 @@ public final class Templates {
   }
 
   /** Returns {@code template}, guarded by {@code error}, which starts with its SQLSTATE. */
-  static String failIf(String condition, String error, String template) {
+  public static String failIf(String condition, String error, String template) {
     return "CASE WHEN "
         + condition
         + " THEN error("
