@@ -23,6 +23,7 @@
     <module>engine/ingest</module>
     <module>engine/sql</module>
     <module>engine/scan</module>
+    <module>engine/executor</module>
     <module>engine/duckdb</module>
     <module>engine/query</module>
     <module>engine/transaction</module>
@@ -239,6 +240,9 @@
           <name>!quick</name>
         </property>
       </activation>
+      <properties>
+        <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
+      </properties>
       <build>
         <plugins>
           <plugin>
@@ -246,7 +250,6 @@
             <configuration>
               <compilerArgs>
                 <arg>-Xlint:all,-processing,-classfile,-serial,-path</arg>
-                <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
               </compilerArgs>

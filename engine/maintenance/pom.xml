@@ -26,10 +26,5 @@
       <artifactId>lockstep-ingest</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>dev.lockstep</groupId>
-      <artifactId>lockstep-ingest</artifactId>
-      <version>${project.version}</version>
-    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,204 @@
+package dev.lockstep.executor.expression;
+
+import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Layout;
+import dev.lockstep.scan.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** The expressions that do not evaluate every argument on every row. */
+final class Conditionals {
+  private static final Set<String> NAMES = Set.of("and", "or", "in", "case", "coalesce");
+
+  private Conditionals() {}
+
+  static boolean isConditional(String name) {
+    return NAMES.contains(name);
+  }
+
+  static Evaluator createEvaluator(Call call) {
+    return switch (call.name()) {
+      case "and" -> createConnective(call, 0);
+      case "or" -> createConnective(call, 1);
+      case "in" -> InLists.createEvaluator(call);
+      default -> new Choice(call);
+    };
+  }
+
+  /** An operand that equals {@code decisiveValue} decides the row, even beside a NULL. */
+  private static Evaluator createConnective(Call call, long decisiveValue) {
+    List<Operand> operands = call.arguments().stream().map(Operand::new).toList();
+    Vector result = new Vector(Layout.LONGS);
+    RowSet undecided = new RowSet();
+    return batch -> {
+      result.reset(Layout.LONGS, batch.rowCount());
+      long[] output = result.getLongs();
+      Arrays.fill(output, 0, batch.rowCount(), 1 - decisiveValue);
+      undecided.selectAll(batch.rowCount());
+      for (Operand operand : operands) {
+        if (undecided.count == 0) {
+          break;
+        }
+        Vector input = operand.evaluate(batch, undecided);
+        long[] values = input.getLongs();
+        int count = 0;
+        for (int i = 0; i < undecided.count; i++) {
+          int row = undecided.indexes[i];
+          undecided.indexes[count] = row;
+          if (input.isNull(row)) {
+            result.setNull(row);
+            count++;
+          } else {
+            output[row] = values[row];
+            count += (int) (values[row] ^ decisiveValue);
+          }
+        }
+        undecided.count = count;
+      }
+      if (result.mayHaveNulls()) {
+        boolean[] nulls = result.getWritableNulls();
+        for (int i = 0; i < batch.rowCount(); i++) {
+          nulls[i] &= output[i] != decisiveValue;
+        }
+      }
+      return result;
+    };
+  }
+
+  /** CASE or COALESCE. */
+  private static final class Choice implements Evaluator {
+    private final List<Operand> operands;
+    private final boolean hasConditions;
+    private final Layout layout;
+    private final Vector result;
+    private final RowSet undecided = new RowSet();
+    private final RowSet chosen = new RowSet();
+
+    Choice(Call call) {
+      operands = call.arguments().stream().map(Operand::new).toList();
+      hasConditions = call.name().equals("case");
+      layout = call.type().getLayout();
+      result = new Vector(layout);
+    }
+
+    @Override
+    public Vector evaluate(Batch batch) {
+      result.reset(layout, batch.rowCount());
+      undecided.selectAll(batch.rowCount());
+      chosen.ensureCapacity(batch.rowCount());
+      for (int i = 0; i < operands.size() - 1 && undecided.count > 0; i += hasConditions ? 2 : 1) {
+        Vector tested = operands.get(i).evaluate(batch, undecided);
+        chooseRows(tested);
+        if (chosen.count > 0) {
+          copyRows(
+              hasConditions ? operands.get(i + 1).evaluate(batch, chosen) : tested,
+              chosen.indexes,
+              result,
+              chosen);
+        }
+      }
+      if (undecided.count > 0) {
+        copyRows(
+            operands.getLast().evaluate(batch, undecided), undecided.indexes, result, undecided);
+      }
+      return result;
+    }
+
+    private void chooseRows(Vector tested) {
+      int chosenCount = 0;
+      for (int i = 0; i < undecided.count; i++) {
+        int row = undecided.indexes[i];
+        chosen.indexes[chosenCount] = row;
+        undecided.indexes[i - chosenCount] = row;
+        if (!tested.isNull(row)) {
+          chosenCount += hasConditions ? (int) tested.getLongs()[row] : 1;
+        }
+      }
+      chosen.count = chosenCount;
+      undecided.count -= chosenCount;
+    }
+  }
+
+  /** Copies the value at each of {@code sourceIndexes} to the corresponding one of {@code rows}. */
+  private static void copyRows(Vector source, int[] sourceIndexes, Vector target, RowSet rows) {
+    Layout layout = source.getLayout() == target.getLayout() ? source.getLayout() : Layout.OBJECTS;
+    for (int i = 0; i < rows.count; i++) {
+      int index = sourceIndexes[i];
+      if (source.isNull(index)) {
+        target.setNull(rows.indexes[i]);
+      } else if (layout == Layout.LONGS) {
+        target.getLongs()[rows.indexes[i]] = source.getLongs()[index];
+      } else if (layout == Layout.DOUBLES) {
+        target.getDoubles()[rows.indexes[i]] = source.getDoubles()[index];
+      } else {
+        target.setValue(rows.indexes[i], source.getValue(index));
+      }
+    }
+  }
+
+  private static final class RowSet {
+    int[] indexes = {};
+    int count;
+
+    void ensureCapacity(int rowCount) {
+      if (indexes.length < rowCount) {
+        indexes = new int[rowCount];
+      }
+    }
+
+    void selectAll(int rowCount) {
+      ensureCapacity(rowCount);
+      for (int i = 0; i < rowCount; i++) {
+        indexes[i] = i;
+      }
+      count = rowCount;
+    }
+  }
+
+  /** Evaluates an expression that can fail only on the rows that need it. */
+  private static final class Operand {
+    private final Evaluator evaluator;
+    private final boolean canFail;
+    private final int[] columnIndexes;
+    private final List<Vector> columns = new ArrayList<>();
+    private final RowSet denseRows = new RowSet();
+    private final Vector result = new Vector(Layout.LONGS);
+
+    Operand(Expression expression) {
+      canFail = expression.canFail();
+      int[] indexes = canFail ? expression.listColumns().stream().toArray() : new int[0];
+      columnIndexes = indexes;
+      evaluator =
+          Evaluator.create(
+              canFail
+                  ? expression.remapColumns(index -> Arrays.binarySearch(indexes, index))
+                  : expression);
+      while (columns.size() < indexes.length) {
+        columns.add(new Vector(Layout.LONGS));
+      }
+    }
+
+    /** Returns a vector whose values are defined at least for {@code rows}. */
+    Vector evaluate(Batch batch, RowSet rows) {
+      if (!canFail) {
+        return evaluator.evaluate(batch);
+      }
+      for (int i = 0; i < columnIndexes.length; i++) {
+        Vector source = batch.getVector(columnIndexes[i]);
+        columns.get(i).reset(source.getLayout(), 0);
+        columns.get(i).appendSelected(source, rows.indexes, rows.count);
+      }
+      Vector dense = evaluator.evaluate(new Batch(columns, rows.count));
+      if (rows.count == batch.rowCount()) {
+        return dense;
+      }
+      result.reset(dense.getLayout(), batch.rowCount());
+      denseRows.selectAll(rows.count);
+      copyRows(dense, denseRows.indexes, result, rows);
+      return result;
+    }
+  }
+}

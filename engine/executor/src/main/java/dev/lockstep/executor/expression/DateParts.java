@@ -1,0 +1,93 @@
+package dev.lockstep.executor.expression;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.executor.expression.ValueType.Kind;
+import java.time.LocalDate;
+import java.time.temporal.IsoFields;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+
+/** The functions into which DuckDB binds {@code extract} and {@code date_part}. */
+final class DateParts {
+  private static final long MINUTE_MICROS = 60 * EpochTimes.SECOND_MICROS;
+
+  private DateParts() {}
+
+  static void register(Functions functions) {
+    addDatePart(functions, "year", LocalDate::getYear);
+    addDatePart(functions, "quarter", date -> (date.getMonthValue() + 2) / 3);
+    addDatePart(functions, "month", LocalDate::getMonthValue);
+    addDatePart(functions, "day dayofmonth", LocalDate::getDayOfMonth);
+    addDatePart(functions, "dayofyear", LocalDate::getDayOfYear);
+    addDatePart(functions, "dayofweek weekday", date -> date.getDayOfWeek().getValue() % 7);
+    addDatePart(functions, "isodow", date -> date.getDayOfWeek().getValue());
+    addDatePart(functions, "week weekofyear", date -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
+    addDatePart(functions, "isoyear", date -> date.get(IsoFields.WEEK_BASED_YEAR));
+    addTimePart(
+        functions,
+        "hour",
+        micros -> Math.floorMod(micros, EpochTimes.DAY_MICROS) / (60 * MINUTE_MICROS));
+    addTimePart(
+        functions, "minute", micros -> Math.floorMod(micros, 60 * MINUTE_MICROS) / MINUTE_MICROS);
+    addTimePart(
+        functions,
+        "second",
+        micros -> Math.floorMod(micros, MINUTE_MICROS) / EpochTimes.SECOND_MICROS);
+    addTimePart(functions, "millisecond", micros -> Math.floorMod(micros, MINUTE_MICROS) / 1_000);
+    addTimePart(functions, "microsecond", micros -> Math.floorMod(micros, MINUTE_MICROS));
+    functions.add(
+        "epoch_us",
+        call ->
+            call.getArgumentType(0).kind() == Kind.INTERVAL
+                ? Kernel.mapRows(values -> ((Interval) values[0]).toMicros())
+                : Kernel.mapLongs(EpochTimes.getConverter(call, 0)));
+    functions.add("epoch", DateParts::createEpoch);
+    functions.add("epoch_ms", DateParts::createEpochMillis);
+  }
+
+  private static void addDatePart(
+      Functions functions, String names, ToLongFunction<LocalDate> part) {
+    addTimePart(functions, names, micros -> part.applyAsLong(EpochTimes.toDate(micros)));
+  }
+
+  private static void addTimePart(Functions functions, String names, LongUnaryOperator part) {
+    functions.add(names, call -> Kernel.mapLongs(EpochTimes.getConverter(call, 0).andThen(part)));
+  }
+
+  private static Kernel createEpoch(Call call) {
+    if (call.getArgumentType(0).kind() == Kind.INTERVAL) {
+      return Kernel.mapRows(
+          values -> {
+            Interval interval = (Interval) values[0];
+            checkSupported(interval.months() == 0, "length of an interval with months");
+            return interval.days() * 86_400.0
+                + (double) interval.micros() / EpochTimes.SECOND_MICROS;
+          });
+    }
+    LongUnaryOperator converter = EpochTimes.getConverter(call, 0);
+    return (inputs, result, rowCount) -> {
+      long[] values = inputs[0].getLongs();
+      double[] output = result.getDoubles();
+      for (int i = 0; i < rowCount; i++) {
+        if (!result.isNull(i)) {
+          output[i] = (double) converter.applyAsLong(values[i]) / EpochTimes.SECOND_MICROS;
+        }
+      }
+    };
+  }
+
+  private static Kernel createEpochMillis(Call call) {
+    if (call.type().isTimestamp()) {
+      return Kernel.mapLongs(millis -> EpochTimes.checkMicros(Math.multiplyExact(millis, 1_000)));
+    }
+    return Kernel.mapLongs(
+        EpochTimes.getConverter(call, 0)
+            .andThen(
+                micros -> {
+                  checkSupported(micros % 1_000 == 0, "epoch_ms of microseconds");
+                  return micros / 1_000;
+                }));
+  }
+}

@@ -1,0 +1,84 @@
+package dev.lockstep.executor.expression;
+
+import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.executor.expression.Expression.ColumnRef;
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.Expression.Parameter;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Layout;
+import dev.lockstep.scan.vector.Vector;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+
+/** Evaluates one expression on batches. It owns buffers, so it serves one thread. */
+@FunctionalInterface
+public interface Evaluator {
+  /** Returns one value per row, valid until the next call and while {@code batch} is valid. */
+  Vector evaluate(Batch batch);
+
+  /** Writes the indexes of the rows for which a predicate is true, and returns their number. */
+  default int selectRows(Batch batch, int[] indexes) {
+    Vector result = evaluate(batch);
+    long[] values = result.getLongs();
+    int count = 0;
+    for (int i = 0; i < batch.rowCount(); i++) {
+      indexes[count] = i;
+      count += result.isNull(i) ? 0 : (int) values[i];
+    }
+    return count;
+  }
+
+  /** Creates the evaluator of an expression whose parameters have been substituted. */
+  static Evaluator create(Expression expression) {
+    return switch (expression) {
+      case ColumnRef column -> batch -> batch.getVector(column.index());
+      case Constant constant -> createConstant(constant);
+      case Parameter parameter -> throw new IllegalArgumentException("unbound " + parameter);
+      case Call call when Conditionals.isConditional(call.name()) ->
+          Conditionals.createEvaluator(call);
+      case Call call
+          when call.name().equals("cast")
+              && Casts.keepsRepresentation(call.getArgumentType(0), call.type()) ->
+          create(call.arguments().getFirst());
+      case Call call -> createCall(Functions.createKernel(call), call.arguments(), call.type());
+    };
+  }
+
+  /**
+   * Returns an evaluator whose result is NULL wherever an argument is, unless the kernel sets it.
+   */
+  private static Evaluator createCall(Kernel kernel, List<Expression> arguments, ValueType type) {
+    Evaluator[] evaluators = new Evaluator[arguments.size()];
+    Arrays.setAll(evaluators, i -> create(arguments.get(i)));
+    Vector[] inputs = new Vector[evaluators.length];
+    Vector result = new Vector(type.getLayout());
+    return batch -> {
+      result.reset(type.getLayout(), batch.rowCount());
+      for (int i = 0; i < inputs.length; i++) {
+        inputs[i] = evaluators[i].evaluate(batch);
+        result.addNulls(inputs[i]);
+      }
+      kernel.apply(inputs, result, batch.rowCount());
+      return result;
+    };
+  }
+
+  private static Evaluator createConstant(Constant constant) {
+    Object value = constant.value();
+    Layout layout = value instanceof BigInteger ? Layout.OBJECTS : constant.type().getLayout();
+    Vector result = new Vector(layout);
+    return batch -> {
+      int start = Math.min(result.getSize(), batch.rowCount());
+      int end = batch.rowCount();
+      result.resize(end);
+      switch (value) {
+        case null -> Arrays.fill(result.getWritableNulls(), start, end, true);
+        case Long number -> Arrays.fill(result.getLongs(), start, end, number);
+        case Double number -> Arrays.fill(result.getDoubles(), start, end, number);
+        default -> Arrays.fill(result.getObjects(), start, end, value);
+      }
+      return result;
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package dev.lockstep.executor.expression;
+
+import com.google.common.base.Splitter;
+import dev.lockstep.executor.expression.Expression.Call;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The closed list of scalar functions. */
+final class Functions {
+  private static final Functions ALL = new Functions();
+
+  static {
+    Arithmetic.register(ALL);
+    Casts.register(ALL);
+    Comparisons.register(ALL);
+    DateParts.register(ALL);
+    JsonFunctions.register(ALL);
+    MathFunctions.register(ALL);
+    PatternFunctions.register(ALL);
+    TextFunctions.register(ALL);
+    TimeFunctions.register(ALL);
+    ALL.add(
+        "error",
+        _ ->
+            Kernel.mapRows(
+                _ -> {
+                  throw new UnsupportedPlanException("function error");
+                }));
+  }
+
+  private final Map<String, Function<Call, Kernel>> factories = new HashMap<>();
+
+  private Functions() {}
+
+  /** Defines a function under each of the space-separated {@code names}. */
+  void add(String names, Function<Call, Kernel> factory) {
+    Splitter.on(' ').split(names).forEach(name -> factories.put(name, factory));
+  }
+
+  static boolean isDefined(String name) {
+    return ALL.factories.containsKey(name);
+  }
+
+  static Set<String> listNames() {
+    return Set.copyOf(ALL.factories.keySet());
+  }
+
+  static Kernel createKernel(Call call) {
+    Function<Call, Kernel> factory = ALL.factories.get(call.name());
+    if (factory == null) {
+      throw new UnsupportedPlanException("function " + call.name());
+    }
+    return factory.apply(call);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.lockstep.executor.expression;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.ValueType.Kind;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.scan.vector.Vector;
+import java.math.BigInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads SQL literals, with the types that DuckDB gives them. */
+public final class Literals {
+  private static final Pattern NUMBER = Pattern.compile("-?(\\d+)(?:\\.(\\d+))?");
+  private static final Pattern DECIMAL_TYPE = Pattern.compile("DECIMAL\\((\\d+),(\\d+)\\)");
+  private static final String CAST_PREFIX = "CAST(";
+  private static final String CAST_SEPARATOR = " AS ";
+
+  private Literals() {}
+
+  /** Reads a number, string, boolean or NULL, or a {@code CAST} of one. A string is a VARCHAR. */
+  public static Constant parse(String sql) {
+    if (sql.length() > 1 && sql.startsWith("'") && sql.endsWith("'")) {
+      String quoted = sql.substring(1, sql.length() - 1);
+      checkSupported(quoted.replace("''", "").indexOf('\'') < 0, "literal");
+      return new Constant(quoted.replace("''", "'"), ValueType.VARCHAR);
+    }
+    int separatorIndex = sql.lastIndexOf(CAST_SEPARATOR);
+    if (sql.startsWith(CAST_PREFIX) && sql.endsWith(")") && separatorIndex > 0) {
+      return Constants.cast(
+          parse(sql.substring(CAST_PREFIX.length(), separatorIndex)),
+          parseType(sql.substring(separatorIndex + CAST_SEPARATOR.length(), sql.length() - 1)));
+    }
+    return switch (sql) {
+      case "NULL" -> new Constant(null, ValueType.INTEGER);
+      case "true" -> new Constant(1L, ValueType.BOOLEAN);
+      case "false" -> new Constant(0L, ValueType.BOOLEAN);
+      default -> parseNumber(sql);
+    };
+  }
+
+  private static Constant parseNumber(String sql) {
+    Matcher number = NUMBER.matcher(sql);
+    checkSupported(number.matches(), "literal");
+    int scale = number.end(2) - number.start(2);
+    int precision = number.end(1) - number.start(1) + scale;
+    checkSupported(precision <= ColumnType.MAX_DECIMAL_PRECISION, "literal above 38 digits");
+    BigInteger unscaled = new BigInteger(sql.replace(".", ""));
+    ValueType type = ValueType.of(Kind.HUGEINT);
+    if (scale > 0) {
+      type = new ValueType(Kind.DECIMAL, precision, scale);
+    } else if (unscaled.bitLength() < Long.SIZE) {
+      type = unscaled.bitLength() < Integer.SIZE ? ValueType.INTEGER : ValueType.BIGINT;
+    }
+    return new Constant(Vector.narrowInteger(unscaled), type);
+  }
+
+  private static ValueType parseType(String name) {
+    Matcher decimal = DECIMAL_TYPE.matcher(name);
+    return decimal.matches()
+        ? new ValueType(
+            Kind.DECIMAL,
+            Integer.parseInt(requireNonNull(decimal.group(1))),
+            Integer.parseInt(requireNonNull(decimal.group(2))))
+        : ValueType.of(ValueType.parseKind(name));
+  }
+}

@@ -1,0 +1,132 @@
+package dev.lockstep.executor.expression;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import com.google.common.base.CharMatcher;
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.lockstep.executor.expression.Expression.Call;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** LIKE, and regular expressions in the syntax of RE2, which DuckDB uses too. */
+final class PatternFunctions {
+  private static final int ANY_TEXT = -1;
+  private static final int ANY_CHARACTER = -2;
+  private static final int MAX_REGEX_LENGTH = 256;
+
+  private PatternFunctions() {}
+
+  static void register(Functions functions) {
+    functions.add(
+        "~~ !~~ ~~* !~~* like_escape not_like_escape ilike_escape not_ilike_escape",
+        PatternFunctions::createLike);
+    functions.add(
+        "regexp_matches", call -> createRegex(call, 2, matcher -> matcher.find() ? 1L : 0L));
+    functions.add(
+        "regexp_full_match", call -> createRegex(call, 2, matcher -> matcher.matches() ? 1L : 0L));
+    functions.add("regexp_extract", PatternFunctions::createExtraction);
+  }
+
+  private static Kernel createLike(Call call) {
+    boolean isNegated = call.name().startsWith("!") || call.name().startsWith("not");
+    boolean ignoresCase = call.name().endsWith("*") || call.name().contains("ilike");
+    String escape = call.arguments().size() > 2 ? call.getConstant(2, String.class) : "";
+    checkSupported(
+        escape.isEmpty() || (escape.length() == 1 && "\\!#$^|/".contains(escape)),
+        "escape character");
+    UnaryOperator<String> normalizer =
+        ignoresCase ? TextFunctions::toLowerCase : UnaryOperator.identity();
+    int[] pattern = compileLike(normalizer.apply(call.getConstant(1, String.class)), escape);
+    return MemoizingKernel.create(
+        call,
+        values ->
+            matchesLike(normalizer.apply((String) values[0]), pattern) == isNegated ? 0L : 1L);
+  }
+
+  private static int[] compileLike(String pattern, String escape) {
+    int[] symbols = pattern.codePoints().toArray();
+    int count = 0;
+    for (int i = 0; i < symbols.length; i++) {
+      if (escape.indexOf(symbols[i]) >= 0) {
+        checkSupported(++i < symbols.length, "pattern that ends with its escape");
+        symbols[count++] = symbols[i];
+      } else {
+        symbols[count++] =
+            switch (symbols[i]) {
+              case '%' -> ANY_TEXT;
+              case '_' -> ANY_CHARACTER;
+              default -> symbols[i];
+            };
+      }
+    }
+    return Arrays.copyOf(symbols, count);
+  }
+
+  /** Backtracks only to the last {@code %}, so its time is at most the product of the lengths. */
+  private static boolean matchesLike(String text, int[] pattern) {
+    int textIndex = 0;
+    int patternIndex = 0;
+    int resumeTextIndex = 0;
+    int resumePatternIndex = -1;
+    while (textIndex < text.length()) {
+      int codePoint = text.codePointAt(textIndex);
+      boolean hasSymbol = patternIndex < pattern.length;
+      if (hasSymbol && pattern[patternIndex] == ANY_TEXT) {
+        resumePatternIndex = ++patternIndex;
+        resumeTextIndex = textIndex;
+      } else if (hasSymbol
+          && (pattern[patternIndex] == ANY_CHARACTER || pattern[patternIndex] == codePoint)) {
+        patternIndex++;
+        textIndex += Character.charCount(codePoint);
+      } else if (resumePatternIndex >= 0) {
+        resumeTextIndex = text.offsetByCodePoints(resumeTextIndex, 1);
+        textIndex = resumeTextIndex;
+        patternIndex = resumePatternIndex;
+      } else {
+        return false;
+      }
+    }
+    while (patternIndex < pattern.length && pattern[patternIndex] == ANY_TEXT) {
+      patternIndex++;
+    }
+    return patternIndex == pattern.length;
+  }
+
+  private static Kernel createExtraction(Call call) {
+    long group = call.arguments().size() > 2 ? call.getConstant(2, Long.class) : 0;
+    checkSupported(group >= 0 && group <= 9, "group of regexp_extract");
+    return createRegex(
+        call,
+        3,
+        matcher -> {
+          checkSupported(group <= matcher.groupCount(), "group of regexp_extract");
+          return matcher.find() ? Objects.requireNonNullElse(matcher.group((int) group), "") : "";
+        });
+  }
+
+  private static Kernel createRegex(
+      Call call, int optionsIndex, Function<Matcher, Object> function) {
+    String regex = call.getConstant(1, String.class);
+    String options =
+        call.arguments().size() > optionsIndex ? call.getConstant(optionsIndex, String.class) : "";
+    // Nested counted repetitions compile to huge programs, and \B can match inside a character.
+    checkSupported(
+        regex.length() <= MAX_REGEX_LENGTH
+            && Stream.of("){", "}{", "\\p", "\\P", "\\B").noneMatch(regex::contains)
+            && CharMatcher.anyOf("is").matchesAllOf(options)
+            && CharMatcher.ascii().matchesAllOf(regex),
+        "regular expression");
+    try {
+      Pattern pattern = Pattern.compile(options.isEmpty() ? regex : "(?" + options + ")" + regex);
+      return MemoizingKernel.create(
+          call, values -> function.apply(pattern.matcher((String) values[0])));
+    } catch (PatternSyntaxException _) {
+      throw new UnsupportedPlanException("regular expression");
+    }
+  }
+}
