@@ -57,6 +57,7 @@ more rewriting: with this many deletes, shorter rounds apply fewer of them at a 
 rounds would remove the wait, but needs plans that exclude files in use.
 
 In the repeated soak, outside a node failure, the backlog peaked at 14,200 against a mean of 9,400, and files per query at 7.3 against 4.8.
-Write amplification was 3.8. Running rewrites beside the rounds was therefore not built.
+Write amplification was 3.8. Running rewrites beside the rounds was therefore not built then;
+[larger data changed that](compaction-convergence.md).
 
 Measured write amplification, files per query and backlog are in [the cluster benchmarks](../docs/cluster-benchmarks.md).

@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import dev.lockstep.format.table.DataFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.format.filter.Value;
@@ -57,6 +58,11 @@ public final class ColumnBuffer {
 
   public int getRowCount() {
     return valueCount + nullCount;
+  }
+
+  /** Returns this chunk's share of {@link DataFile#decodedBytes}. */
+  long getDecodedBytes() {
+    return (long) getRowCount() * DataFile.BYTES_PER_VALUE + bytes.getSize();
   }
 
   int getNullCount() {

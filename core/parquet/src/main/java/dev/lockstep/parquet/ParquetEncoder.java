@@ -49,6 +49,7 @@ public final class ParquetEncoder {
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final Map<Integer, ColumnBounds> bounds = new HashMap<>();
   private long rowCount;
+  private long decodedBytes;
   private int drainedBytes;
 
   public ParquetEncoder(List<Column> columns) {
@@ -72,6 +73,7 @@ public final class ParquetEncoder {
       chunks.add(new ColumnChunk(0).setMeta_data(chunk.describeAt(getSize())));
       output.write(chunk.pages().getArray(), 0, chunk.pages().getSize());
       uncompressedBytes += chunk.metadata().getTotal_uncompressed_size();
+      decodedBytes += chunk.decodedBytes();
       bounds.merge(chunk.columnId(), chunk.bounds(), ColumnBounds::union);
     }
     rowGroups.add(
@@ -129,6 +131,10 @@ public final class ParquetEncoder {
 
   public long getRowCount() {
     return rowCount;
+  }
+
+  public long getDecodedBytes() {
+    return decodedBytes;
   }
 
   public Bounds getBounds() {

@@ -225,7 +225,7 @@ public final class Stager {
         schema.id(),
         schema.getColumnIds(),
         List.of(),
-        encoder.getBounds());
+        encoder.getBounds()).withDecodedBytes(encoder.getDecodedBytes());
   }
 
   /**

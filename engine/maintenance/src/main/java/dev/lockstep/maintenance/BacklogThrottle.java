@@ -1,5 +1,9 @@
 package dev.lockstep.maintenance;
 
+import dev.lockstep.format.table.EntryContent;
+import java.util.HashSet;
+import dev.lockstep.format.filter.RowPredicate;
+import java.util.Set;
 import dev.lockstep.commit.sequencer.WriteThrottle;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -8,25 +12,39 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.Table;
 
-/** Refuses writes to a table whose compaction is so far behind that its queries would suffer. */
+/**
+ * Refuses writes to a table whose compaction is so far behind that its queries would suffer. A
+ * truncation always passes, and other deletes do unless deletes themselves exceed the limit.
+ */
 public final class BacklogThrottle implements WriteThrottle {
   /** Over two minutes of ingest on the hottest table at the reference load. */
   public static final int MAX_BACKLOG = 2_048;
 
+  private static final EntryContent TRUNCATION = new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS);
+
   @Override
   public void checkWrite(Snapshot snapshot, ChangeSet changeSet) {
+    Set<Long> truncatedTableIds = new HashSet<>();
     for (Change change : changeSet.changes()) {
       if (change instanceof Change.WriteRows write) {
+        if (write.contents().contains(TRUNCATION)) {
+          truncatedTableIds.add(write.target().tableId());
+        }
         snapshot
             .findTable(write.target().name())
             .filter(table -> table.getId() == write.target().tableId())
-            .ifPresent(BacklogThrottle::checkBacklog);
+            .filter(table -> !truncatedTableIds.contains(table.getId())).ifPresent(table -> checkBacklog(table, write));
       }
     }
   }
 
-  private static void checkBacklog(Table table) {
-    if (table.getBacklog() > MAX_BACKLOG) {
+  private static boolean isAdmissibleDelete(Table table, Change.WriteRows write) {
+    return write.contents().stream().noneMatch(EntryContent.Rows.class::isInstance)
+        && table.findSummary().orElseThrow().deleteCount() <= MAX_BACKLOG;
+  }
+
+  private static void checkBacklog(Table table, Change.WriteRows write) {
+    if (table.getBacklog() > MAX_BACKLOG && !isAdmissibleDelete(table, write)) {
       throw new LockstepException(
           ErrorCode.OVERLOADED,
           "table %s has %d uncompacted files and deletes, above the limit of %d; retry later, commit less often or add maintenance nodes"

@@ -53,6 +53,7 @@ public final class Maintenance implements AutoCloseable {
             new DatasetCompactor(context, engine, scratchDirectory, duties, metrics),
             duties,
             metrics);
+    var _ = maintenance.closed.thenRun(compactions::close);
     Checkpointer checkpointer = new Checkpointer(context, metrics);
     Supplier<Duration> cleanupInterval =
         () ->

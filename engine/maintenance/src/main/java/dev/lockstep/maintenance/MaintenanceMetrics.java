@@ -13,8 +13,11 @@ public final class MaintenanceMetrics {
   public final LongAdder deletedOrphanCount = new LongAdder();
   public final LongAdder failureCount = new LongAdder();
 
-  /** The entries that await their first compaction, in the datasets that this node compacts. */
+  /** The entries that await compaction, in the datasets that this node compacts. */
   public final AtomicLong backlog = new AtomicLong();
+
+  /** The tables with a file whose last compaction on this node failed. */
+  public final AtomicLong failingTableCount = new AtomicLong();
 
   /** The objects in the ledger. Only the collector sets it. */
   public final AtomicLong ledgerObjectCount = new AtomicLong();

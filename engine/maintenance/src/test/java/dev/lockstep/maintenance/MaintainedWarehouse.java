@@ -84,6 +84,10 @@ public final class MaintainedWarehouse implements AutoCloseable {
   private final AtomicLong counter = new AtomicLong();
 
   public MaintainedWarehouse(Path directory) {
+    this(directory, DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES);
+  }
+
+  public MaintainedWarehouse(Path directory, long maxOutputBytes) {
     this.directory = directory;
     Catalog catalog = new InMemoryCatalog();
     NodeCache nodes = new NodeCache(countingStore::getRange, 256 << 20);
@@ -101,7 +105,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
         new MaintenanceContext(
             catalog, store, nodes, commits.getCommitter(), heads, retention, snapshots, scheduler);
     engine = new DuckDbQueryEngine(QueryConfig.createDefault(directory.resolve("query")), objects);
-    compactor = new DatasetCompactor(context, engine, directory, MaintenanceDuties.ALL, metrics);
+    compactor = new DatasetCompactor(context, engine, directory, MaintenanceDuties.ALL, metrics, maxOutputBytes);
     checkpointer = new Checkpointer(context, metrics);
     collector = new Collector(context, metrics);
     orphanScanner = new OrphanScanner(context, metrics);
@@ -121,8 +125,11 @@ public final class MaintainedWarehouse implements AutoCloseable {
   }
 
   public TableName createTable(String name, boolean keyed) {
+    return createTable(name, TableSchema.create(COLUMNS, keyed ? List.of(1) : List.of(), List.of()));
+  }
+
+  public TableName createTable(String name, TableSchema schema) {
     TableName table = new TableName("fleet", name);
-    TableSchema schema = TableSchema.create(COLUMNS, keyed ? List.of(1) : List.of(), List.of());
     commit(_ -> List.of(new Change.CreateTable(table, counter.incrementAndGet(), schema)));
     return table;
   }
@@ -144,7 +151,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
   public Change stageRows(Stager stager, TableName name, List<List<Object>> rows) {
     Table table = getTable(name);
     RowSource source =
-        MemoryRows.of(Lists.transform(COLUMNS, Column::name), Lists.transform(rows, List::toArray));
+        MemoryRows.of(Lists.transform(table.getSchema().columns(), Column::name), Lists.transform(rows, List::toArray));
     List<EntryContent> contents =
         Lists.transform(
             stager.stageRows(table.getSchema(), source),
@@ -203,16 +210,26 @@ public final class MaintainedWarehouse implements AutoCloseable {
         .readAllRows();
   }
 
+  /** Runs a minor round and one major step per table, and returns whether anything was due. */
   public boolean compact(Snapshot snapshot, long agedVersion) {
-    return compactor.compactTables(
-            snapshot, snapshot.listTables(snapshot.findDataset("fleet").orElseThrow()), agedVersion)
-        != DatasetCompactor.Progress.NOTHING_DUE;
+    List<Table> tables = snapshot.listTables(snapshot.findDataset("fleet").orElseThrow());
+    boolean wasDue = !compactor.compactTables(snapshot, tables, agedVersion).isIdle();
+    for (Table table : tables) {
+      wasDue |= compactor.compactLargeFiles(snapshot, table, agedVersion, () -> {});
+    }
+    return wasDue;
   }
 
   public void compactFully() {
-    for (int round = 0; compact(getLatest(), getLatest().getVersion()); round++) {
-      assertThat(round).isLessThan(5);
+    compactUntilIdle(Long.MAX_VALUE - 1, /* maxRoundCount= */ 5);
+  }
+
+  public void compactUntilIdle(long agedVersion, int maxRoundCount) {
+    long failureCount = metrics.failureCount.sum();
+    for (int round = 0; compact(getLatest(), agedVersion); round++) {
+      assertThat(round).isLessThan(maxRoundCount);
     }
+    assertThat(metrics.failureCount.sum()).isEqualTo(failureCount);
   }
 
   /** Lets {@code duration} pass, expiring versions and writing checkpoints but deleting nothing. */

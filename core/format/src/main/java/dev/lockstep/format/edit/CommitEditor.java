@@ -66,7 +66,7 @@ final class CommitEditor {
     this.version = version;
     this.namespace =
         new NamespaceEditor(pack, source, writer.read(base.root(), RootManifest.CODEC).datasets());
-    this.root = new RootEditor(namespace, version);
+    this.root = new RootEditor(namespace, version, Timestamps.toInstant(base.timestampMicros()).getEpochSecond());
     this.ledger = ledger;
     this.versionIndex = base.versionIndex();
     this.droppedTables = base.droppedTables();
@@ -187,7 +187,7 @@ final class CommitEditor {
       releaseEntries(entries);
       remainingRecords -= entries.size();
       if (remainingRecords == 0) {
-        TableEditor editor = TableEditor.open(writer, version, manifest);
+        TableEditor editor = TableEditor.open(writer, version, /* epochSecond= */ 0, manifest);
         editor.removeEntries(entries.stream().map(FileEntry::getKey).toList());
         edits.put(item.getKey(), linkDroppedTable(editor.writeManifest()));
         break;

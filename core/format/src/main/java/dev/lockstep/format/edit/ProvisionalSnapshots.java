@@ -34,7 +34,7 @@ public final class ProvisionalSnapshots {
     PackWriter pack = new PackWriter(PROVISIONAL_EPOCH, base.getRootRef().pack().sequence() + 1);
     RootManifest baseRoot = base.getRootManifest();
     NamespaceEditor namespace = new NamespaceEditor(pack, base.getReader(), baseRoot.datasets());
-    RootEditor editor = new RootEditor(namespace, version);
+    RootEditor editor = new RootEditor(namespace, version, /* epochSecond= */ 0);
     editor.checkReads(changeSet.readSet(), base);
     changeSet.changes().forEach(editor::apply);
     editor.writeTables();

@@ -1,5 +1,7 @@
 package dev.lockstep.format.edit;
 
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.ReadSet;
@@ -46,14 +48,15 @@ final class RootEditor {
 
   private final NamespaceEditor namespace;
   private final long version;
+  private final long epochSecond;
   private final Map<TableName, OpenTable> openTables = new LinkedHashMap<>();
 
   /** Names of added tables that were unused before this commit. */
   private final Set<TableName> newNames = new HashSet<>();
 
-  RootEditor(NamespaceEditor namespace, long version) {
+  RootEditor(NamespaceEditor namespace, long version, long epochSecond) {
     this.namespace = namespace;
-    this.version = version;
+    this.version = version; this.epochSecond = epochSecond;
   }
 
   /**
@@ -77,7 +80,7 @@ final class RootEditor {
       case Change.CreateTable(var name, long tableId, var schema) ->
           addTable(
               name,
-              TableEditor.create(namespace.getWriter(name.dataset()), version, tableId, schema));
+              TableEditor.create(namespace.getWriter(name.dataset()), version, epochSecond, tableId, schema));
       case Change.AlterTable alter -> alterTable(alter);
       case Change.RenameTable(var target, var newName) -> renameTable(target, newName);
       case Change.DropTable(var target) ->
@@ -118,7 +121,7 @@ final class RootEditor {
       table =
           new OpenTable(
               storedName,
-              TableEditor.open(namespace.getWriter(name.dataset()), version, link.manifest()),
+              TableEditor.open(namespace.getWriter(name.dataset()), version, epochSecond, link.manifest()),
               link);
       openTables.put(name, table);
     }
@@ -243,7 +246,18 @@ final class RootEditor {
     long position = removed.stream().mapToLong(FileEntry::position).min().orElseThrow();
     long sequence = Sequences.getEndOfVersion(compact.snapshotVersion());
     for (EntryContent content : compact.contents()) {
-      addedEntries.add(editor.addReplacement(content, sequence, position, version));
+      // A file without a deleted row is kept, and the ledger knows its object by its first version.
+      long objectVersion =
+          removed.stream()
+              .filter(entry -> findLocation(entry.content()).equals(findLocation(content)))
+              .mapToLong(FileEntry::objectVersion)
+              .findFirst()
+              .orElse(version);
+      addedEntries.add(editor.addReplacement(content, sequence, position, objectVersion));
     }
+  }
+
+  private static Optional<FileLocation> findLocation(EntryContent content) {
+    return content.findFile().map(DataFile::location);
   }
 }

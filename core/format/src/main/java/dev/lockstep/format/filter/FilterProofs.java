@@ -24,7 +24,7 @@ final class FilterProofs {
     };
   }
 
-  private static boolean mustMatchAllRows(Filter filter, Bounds bounds) {
+  static boolean mustMatchAllRows(Filter filter, Bounds bounds) {
     return switch (filter) {
       case Filter.And(var operands) ->
           operands.stream().allMatch(operand -> mustMatchAllRows(operand, bounds));

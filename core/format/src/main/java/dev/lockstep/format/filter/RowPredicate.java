@@ -56,6 +56,11 @@ public record RowPredicate(
     return hasExactFilter() && FilterProofs.mustMatchAnyRow(filter, bounds);
   }
 
+  /** Returns true only if this predicate matches every row within {@code bounds}. */
+  public boolean mustMatchAllRows(Bounds bounds) {
+    return hasExactFilter() && FilterProofs.mustMatchAllRows(filter, bounds);
+  }
+
   public SchemaProtos.RowPredicate toProto() {
     var proto =
         SchemaProtos.RowPredicate.newBuilder()

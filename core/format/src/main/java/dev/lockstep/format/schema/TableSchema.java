@@ -18,6 +18,7 @@ import java.util.Set;
  * @param lastColumnId the highest column id ever used, dropped columns included
  * @param primaryKey column ids; empty for a table without a primary key
  * @param clustering column ids that the user declared; see {@link #getSortColumns}
+ * @param minClusteredId compaction rewrites every file of an older schema, imported ones included
  */
 public record TableSchema(
     int id,
@@ -25,7 +26,8 @@ public record TableSchema(
     int lastColumnId,
     List<Column> columns,
     List<Integer> primaryKey,
-    List<Integer> clustering) {
+    List<Integer> clustering,
+    int minClusteredId) {
   public TableSchema {
     columns = List.copyOf(columns);
     primaryKey = List.copyOf(primaryKey);
@@ -52,7 +54,7 @@ public record TableSchema(
   /** Returns the first schema of a table. */
   public static TableSchema create(
       List<Column> columns, List<Integer> primaryKey, List<Integer> clustering) {
-    return new TableSchema(1, 1, findLastColumnId(columns), columns, primaryKey, clustering);
+    return new TableSchema(1, 1, findLastColumnId(columns), columns, primaryKey, clustering, 0);
   }
 
   /**
@@ -70,7 +72,14 @@ public record TableSchema(
         Math.max(lastColumnId, findLastColumnId(newColumns)),
         newColumns,
         primaryKey,
-        newClustering);
+        newClustering,
+        minClusteredId);
+  }
+
+  /** Returns the next schema, which has all existing files sorted by {@code newClustering}. */
+  public TableSchema requestClustering(List<Integer> newClustering) {
+    return new TableSchema(
+        id + 1, minCompatibleId, lastColumnId, columns, primaryKey, newClustering, id + 1);
   }
 
   private static int findLastColumnId(List<Column> columns) {
@@ -128,7 +137,7 @@ public record TableSchema(
         .setLastColumnId(lastColumnId)
         .addAllColumns(Lists.transform(columns, Column::toProto))
         .addAllPrimaryKey(primaryKey)
-        .addAllClustering(clustering)
+        .addAllClustering(clustering).setMinClusteredId(minClusteredId)
         .build();
   }
 
@@ -139,6 +148,6 @@ public record TableSchema(
         proto.getLastColumnId(),
         Lists.transform(proto.getColumnsList(), Column::fromProto),
         proto.getPrimaryKeyList(),
-        proto.getClusteringList());
+        proto.getClusteringList(), proto.getMinClusteredId());
   }
 }

@@ -16,6 +16,10 @@ import java.util.Optional;
  * @param columnIds the columns that the file holds; every other column reads as NULL
  * @param importedNames for an imported file, its own name for each of {@code columnIds}; else empty
  * @param sourceUri for a file that an import converted, the URI of the original; else empty
+ * @param decodedBytes {@link #BYTES_PER_VALUE} for each value, plus the lengths of all strings and
+ *     blobs; 0 if unknown
+ * @param level 0 until compaction seals the file. A sealed file is not merged for its size any
+ *     more. Only a keyed table has levels above 1, which hold newer rows.
  */
 public record DataFile(
     FileLocation location,
@@ -24,11 +28,20 @@ public record DataFile(
     List<Integer> columnIds,
     List<String> importedNames,
     Bounds bounds,
-    String sourceUri) {
+    String sourceUri,
+    long decodedBytes,
+    int level) {
+  public static final int BYTES_PER_VALUE = 8;
+
+  /** Each level is several times smaller than the one below it, so no table needs more. */
+  public static final int MAX_LEVEL = 32;
+
   public DataFile {
     columnIds = List.copyOf(columnIds);
     importedNames = List.copyOf(importedNames);
     checkArgument(rowCount >= 0, "rowCount=%s is negative", rowCount);
+    checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
+    checkArgument(level >= 0 && level <= MAX_LEVEL, "level=%s is out of range", level);
     checkArgument(
         importedNames.isEmpty() || importedNames.size() == columnIds.size(),
         "importedNames=%s does not match columnIds=%s",
@@ -43,11 +56,19 @@ public record DataFile(
       List<Integer> columnIds,
       List<String> importedNames,
       Bounds bounds) {
-    this(location, rowCount, schemaId, columnIds, importedNames, bounds, "");
+    this(location, rowCount, schemaId, columnIds, importedNames, bounds, "", 0, 0);
   }
 
   public DataFile withSourceUri(String uri) {
-    return new DataFile(location, rowCount, schemaId, columnIds, importedNames, bounds, uri);
+    return new DataFile(location, rowCount, schemaId, columnIds, importedNames, bounds, uri, decodedBytes, level);
+  }
+
+  public DataFile withDecodedBytes(long bytes) {
+    return new DataFile(location, rowCount, schemaId, columnIds, importedNames, bounds, sourceUri, bytes, level);
+  }
+
+  public DataFile withLevel(int newLevel) {
+    return new DataFile(location, rowCount, schemaId, columnIds, importedNames, bounds, sourceUri, decodedBytes, newLevel);
   }
 
   /** Returns the URI from which the rows were imported, whether in place or by conversion. */
@@ -89,7 +110,7 @@ public record DataFile(
             .setSchemaId(schemaId)
             .addAllColumnIds(columnIds)
             .addAllImportedNames(importedNames)
-            .setSourceUri(sourceUri)
+            .setSourceUri(sourceUri).setDecodedBytes(decodedBytes).setLevel(level)
             .addAllBounds(bounds.toProto());
     FileLocation.Tail tail = location.tail();
     if (tail != null) {
@@ -115,6 +136,6 @@ public record DataFile(
         proto.getColumnIdsList(),
         proto.getImportedNamesList(),
         Bounds.fromProto(proto.getBoundsList()),
-        proto.getSourceUri());
+        proto.getSourceUri(), proto.getDecodedBytes(), proto.getLevel());
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
  * Totals and extremes of a set of entries. A minimum over no entry is {@link Long#MAX_VALUE}.
  *
  * @param rowCount rows in data files, before deletes and deduplication
- * @param minFileBytes the size of the smallest data file that no import added
+ * @param minFileBytes the size of the smallest data file that is neither imported nor sealed
  * @param minRowSequence the lowest sequence of a data file
  * @param oldestPackedVersion the lowest {@code objectVersion} of a file inside a data pack
  */
@@ -24,7 +24,7 @@ public record EntrySummary(
     long minFileBytes,
     long minRowSequence,
     long oldestPackedVersion,
-    Bounds bounds) {
+    Bounds bounds, LayoutSummary layout) {
   private static final long NONE = Long.MAX_VALUE;
 
   static final NodeCodec<EntrySummary> CODEC =
@@ -34,14 +34,14 @@ public record EntrySummary(
     Bounds bounds = entry.content().getBounds();
     DataFile file = entry.content().findFile().orElse(null);
     if (file == null) {
-      return new EntrySummary(1, 1, 0, 0, NONE, NONE, NONE, bounds);
+      return new EntrySummary(1, 1, 0, 0, NONE, NONE, NONE, bounds, LayoutSummary.EMPTY);
     }
     FileLocation location = file.location();
     long packedVersion = location.isPacked() ? entry.objectVersion() : NONE;
     if (entry.isDelete()) {
-      return new EntrySummary(1, 1, 0, location.length(), NONE, NONE, packedVersion, bounds);
+      return new EntrySummary(1, 1, 0, location.length(), NONE, NONE, packedVersion, bounds, LayoutSummary.EMPTY);
     }
-    long ownedBytes = file.findImportUri().isPresent() ? NONE : location.length();
+    long ownedBytes = file.findImportUri().isPresent() || file.level() > 0 ? NONE : location.length();
     return new EntrySummary(
         1,
         0,
@@ -50,7 +50,7 @@ public record EntrySummary(
         ownedBytes,
         entry.sequence(),
         packedVersion,
-        bounds);
+        bounds, LayoutSummary.of(entry, file));
   }
 
   /** Merges one or more summaries. */
@@ -79,7 +79,7 @@ public record EntrySummary(
         minFileBytes,
         minRowSequence,
         oldestPackedVersion,
-        Bounds.unionAll(Lists.transform(summaries, EntrySummary::bounds)));
+        Bounds.unionAll(Lists.transform(summaries, EntrySummary::bounds)), LayoutSummary.merge(Lists.transform(summaries, EntrySummary::layout)));
   }
 
   private ByteString toBytes() {
@@ -88,7 +88,7 @@ public record EntrySummary(
             .setEntryCount(entryCount)
             .setDeleteCount(deleteCount)
             .setRowCount(rowCount)
-            .setByteCount(byteCount)
+            .setByteCount(byteCount).setLayout(layout.toProto())
             .addAllBounds(bounds.toProto());
     if (minFileBytes != NONE) {
       proto.setMinFileBytes(minFileBytes);
@@ -112,6 +112,6 @@ public record EntrySummary(
         proto.hasMinFileBytes() ? proto.getMinFileBytes() : NONE,
         proto.hasMinRowSequence() ? proto.getMinRowSequence() : NONE,
         proto.hasOldestPackedVersion() ? proto.getOldestPackedVersion() : NONE,
-        Bounds.fromProto(proto.getBoundsList()));
+        Bounds.fromProto(proto.getBoundsList()), proto.hasLayout() ? LayoutSummary.fromProto(proto.getLayout()) : LayoutSummary.UNKNOWN);
   }
 }

@@ -13,9 +13,15 @@ import dev.lockstep.format.proto.TableProtos;
  * @param position orders the file index. Compaction keeps its inputs' position, so that files of
  *     similar age, and therefore similar bounds, stay in one subtree.
  * @param objectVersion the version that first referenced the entry's object
+ * @param deleteEpochSecond for a delete, the wall-clock time of the version before it, which only
+ *     schedules compaction; else, or if unknown, 0
  */
 public record FileEntry(
-    long id, long sequence, long position, long objectVersion, EntryContent content) {
+    long id, long sequence, long position, long objectVersion, EntryContent content, long deleteEpochSecond) {
+  public FileEntry(long id, long sequence, long position, long objectVersion, EntryContent content) {
+    this(id, sequence, position, objectVersion, content, 0);
+  }
+
   /** Identifies an entry and locates it in the file index. */
   public record Key(long position, long id) {
     ByteString toBytes() {
@@ -41,13 +47,18 @@ public record FileEntry(
     return sequence == id && (isDelete() || content.findFile().orElseThrow().location().isPacked());
   }
 
+  /** Returns whether compaction produced this entry. */
+  public boolean isCompacted() {
+    return sequence == Sequences.getEndOfVersion(Sequences.getVersion(sequence));
+  }
+
   public TableProtos.FileEntry toProto() {
     return TableProtos.FileEntry.newBuilder()
         .setId(id)
         .setSequenceOffset(id - sequence)
         .setPositionOffset(id - position)
         .setObjectVersionOffset(getAddedVersion() - objectVersion)
-        .setContent(content.toProto())
+        .setContent(content.toProto()).setDeleteEpochSecond(deleteEpochSecond)
         .build();
   }
 
@@ -58,6 +69,6 @@ public record FileEntry(
         id - proto.getSequenceOffset(),
         id - proto.getPositionOffset(),
         Sequences.getVersion(id) - proto.getObjectVersionOffset(),
-        EntryContent.fromProto(proto.getContent()));
+        EntryContent.fromProto(proto.getContent()), proto.getDeleteEpochSecond());
   }
 }

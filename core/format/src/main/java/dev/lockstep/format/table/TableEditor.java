@@ -29,6 +29,7 @@ public final class TableEditor {
 
   private final NodeWriter writer;
   private final long version;
+  private final long epochSecond;
   private final long tableId;
   private final @Nullable Stored stored;
   private final List<NodeRef> recentEntries = new ArrayList<>();
@@ -44,9 +45,9 @@ public final class TableEditor {
   private boolean modified;
 
   private TableEditor(
-      NodeWriter writer, long version, long tableId, NodeRef schemaRef, @Nullable Stored stored) {
+      NodeWriter writer, long version, long epochSecond, long tableId, NodeRef schemaRef, @Nullable Stored stored) {
     this.writer = writer;
-    this.version = version;
+    this.version = version; this.epochSecond = epochSecond;
     this.tableId = tableId;
     this.schemaRef = schemaRef;
     this.stored = stored;
@@ -54,22 +55,22 @@ public final class TableEditor {
 
   /** Starts a new table in the commit that becomes {@code version}. */
   public static TableEditor create(
-      NodeWriter writer, long version, long tableId, TableSchema schema) {
+      NodeWriter writer, long version, long epochSecond, long tableId, TableSchema schema) {
     TableEditor editor =
         new TableEditor(
-            writer, version, tableId, writer.write(TableManifest.SCHEMA_CODEC, schema), null);
+            writer, version, epochSecond, tableId, writer.write(TableManifest.SCHEMA_CODEC, schema), null);
     editor.schemaChanged = true;
     return editor;
   }
 
   /** Opens a stored table for the commit that becomes {@code version}. */
-  public static TableEditor open(NodeWriter writer, long version, NodeRef manifestRef) {
+  public static TableEditor open(NodeWriter writer, long version, long epochSecond, NodeRef manifestRef) {
     TableManifest manifest = writer.read(manifestRef, TableManifest.CODEC);
     TableEditor editor =
         new TableEditor(
             writer,
             version,
-            manifest.tableId(),
+epochSecond, manifest.tableId(),
             manifest.schema(),
             new Stored(manifestRef, manifest));
     editor.recentEntries.addAll(manifest.recentEntries());
@@ -96,7 +97,7 @@ public final class TableEditor {
     List<FileEntry> entries = new ArrayList<>();
     for (EntryContent content : contents) {
       long id = allocateId();
-      FileEntry entry = new FileEntry(id, id, id, version, content);
+      FileEntry entry = new FileEntry(id, id, id, version, content, getDeleteTime(content));
       entries.add(entry);
       addedEntries.add(addEntry(entry));
     }
@@ -113,9 +114,13 @@ public final class TableEditor {
   /** Adds an entry that takes the place of older ones: a compaction output or a restored entry. */
   public FileEntry addReplacement(
       EntryContent content, long sequence, long position, long objectVersion) {
-    FileEntry entry = new FileEntry(allocateId(), sequence, position, objectVersion, content);
+    FileEntry entry = new FileEntry(allocateId(), sequence, position, objectVersion, content, getDeleteTime(content));
     addEntry(entry);
     return entry;
+  }
+
+  private long getDeleteTime(EntryContent content) {
+    return content instanceof EntryContent.Rows ? 0 : epochSecond;
   }
 
   private long allocateId() {

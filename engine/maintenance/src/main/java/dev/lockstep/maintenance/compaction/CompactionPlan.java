@@ -1,43 +1,37 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.stream.Stream;
-
+import dev.lockstep.format.table.Table;
 /**
- * The compaction of one table.
+ * One step in the compaction of a table: the live rows of {@code inputs} replace them.
  *
- * @param rewrites each becomes at most one data file
- * @param retiredDeletes deletes that no file remaining after the rewrites needs
+ * @param level the {@link DataFile#level} of the outputs
+ * @param retiredDeletes deletes that no file needs after this step
  */
-record CompactionPlan(Table table, List<Rewrite> rewrites, List<FileEntry> retiredDeletes) {
-  /**
-   * Data files that are merged into one.
-   *
-   * @param standalone whether the output gets its own object, because it is expected to stay
-   * @param mayExposeOlderRows whether dropping a deleted row could uncover an older row of its key
-   */
-  record Rewrite(List<FileEntry> inputs, boolean standalone, boolean mayExposeOlderRows) {}
+record CompactionPlan(
+    Table table, List<FileEntry> inputs, Output output, int level, List<FileEntry> retiredDeletes) {
+  /** Keeps the change set, and the sequencer's time to apply it, small. */
+  static final int MAX_INPUT_COUNT = 1_024;
 
-  boolean isEmpty() {
-    return rewrites.isEmpty() && retiredDeletes.isEmpty();
+  /** What takes the place of the inputs. */
+  enum Output {
+    /** Files that may share a pack, because they will soon be merged again. */
+    PACKED,
+    /** Files with their own objects. */
+    STANDALONE,
+    /** The only input itself if all its rows are live, and otherwise as {@link #STANDALONE}. */
+    INPUT_IF_LIVE,
+    /** Nothing, because the metadata proves that no row is live. */
+    NONE
   }
 
-  long getInputBytes() {
-    return sumBytes(streamRemovedEntries().map(FileEntry::content));
+  CompactionPlan(Table table, List<FileEntry> inputs, Output output, int level) {
+    this(table, inputs, output, level, List.of());
   }
 
-  static long sumBytes(Stream<EntryContent> contents) {
-    return contents
-        .flatMap(content -> content.findFile().stream())
-        .mapToLong(file -> file.location().length())
-        .sum();
-  }
-
-  Stream<FileEntry> streamRemovedEntries() {
-    return Stream.concat(
-        rewrites.stream().flatMap(rewrite -> rewrite.inputs.stream()), retiredDeletes.stream());
+  List<FileEntry> listRemovedEntries() {
+    return Stream.concat(inputs.stream(), retiredDeletes.stream()).toList();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -16,7 +17,7 @@ import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.PointerTimeline;
-import dev.lockstep.maintenance.compaction.DatasetCompactor.Progress;
+import dev.lockstep.maintenance.compaction.DatasetCompactor.RoundResult;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when each of this node's datasets is compacted. A dataset has one round at a time. */
+/** Decides when each of this node's datasets is compacted. A dataset has one minor round at a time. */
 public final class CompactionScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionScheduler.class);
 
@@ -51,21 +52,31 @@ public final class CompactionScheduler {
     final AtomicBoolean running = new AtomicBoolean();
     volatile long backlog;
     long lastFullRoundNanos;
+    long lastMajorCheckNanos;
+    long dueLargeFileCount;
 
-    /** The dataset as of the last check. */
+    /** The dataset as of the last check that included its large files. */
     @Nullable Dataset checked;
 
     /** The dataset as of a full round that found nothing left to compact at any age. */
     @Nullable Dataset settled;
 
-    /** The highest backlog that the last round could not reduce, such as deletes on large files. */
-    long residualBacklog;
+    /** By table id, the backlog that the last round left, such as deletes on large files. */
+    final Map<Long, Long> residualBacklogs = new HashMap<>();
+
+    long getNewBacklog(Table table) {
+      // Near the throttle's limit, deletes must retire as soon as major steps have applied them.
+      return table.getBacklog() > BacklogThrottle.MAX_BACKLOG / 2
+          ? table.getBacklog()
+          : table.getBacklog() - residualBacklogs.getOrDefault(table.getId(), 0L);
+    }
   }
 
   private final MaintenanceContext context;
   private final DatasetCompactor compactor;
   private final MaintenanceDuties duties;
   private final MaintenanceMetrics metrics;
+  private final MajorQueue majorQueue;
   private final Duration fullRoundInterval;
   private final Duration listingInterval;
   private final Duration idleAge;
@@ -86,6 +97,7 @@ public final class CompactionScheduler {
     this.compactor = compactor;
     this.duties = duties;
     this.metrics = metrics;
+    this.majorQueue = new MajorQueue(context, compactor, duties, metrics);
     Duration period = context.getRetentionPeriod();
     this.fullRoundInterval = Comparators.min(MAX_FULL_ROUND_INTERVAL, period.dividedBy(4));
     this.listingInterval = Comparators.min(MAX_LISTING_INTERVAL, fullRoundInterval);
@@ -122,6 +134,7 @@ public final class CompactionScheduler {
       }
     }
     metrics.backlog.set(states.values().stream().mapToLong(state -> state.backlog).sum());
+    metrics.failingTableCount.set(compactor.listFailingTableIds().size());
   }
 
   /**
@@ -156,6 +169,7 @@ public final class CompactionScheduler {
     state.lastFullRoundNanos =
         context.scheduler().getNanos()
             - context.scheduler().getRandom().nextLong(fullRoundInterval.toNanos());
+    state.lastMajorCheckNanos = state.lastFullRoundNanos;
     return state;
   }
 
@@ -190,32 +204,66 @@ public final class CompactionScheduler {
   private void checkDataset(
       Snapshot snapshot, Dataset dataset, DatasetState state, boolean fullRound) {
     List<Table> tables = snapshot.listTables(dataset);
-    long maxBacklog = tables.stream().mapToLong(Table::getBacklog).max().orElse(0);
-    state.backlog = tables.stream().mapToLong(Table::getBacklog).sum();
-    state.residualBacklog = Math.min(state.residualBacklog, maxBacklog);
+    long agedVersion = getAgedVersion(tables);
+    long startNanos = context.scheduler().getNanos();
+    if (fullRound || context.scheduler().hasElapsed(state.lastMajorCheckNanos, listingInterval)) {
+      state.lastMajorCheckNanos = startNanos;
+      state.dueLargeFileCount = requestMajorSteps(tables, agedVersion, fullRound);
+      state.checked = dataset;
+    }
+    state.backlog = tables.stream().mapToLong(Table::getBacklog).sum() + state.dueLargeFileCount;
     if (fullRound) {
-      long startNanos = context.scheduler().getNanos();
       // Set first, so that a failed round is not repeated at once.
       state.lastFullRoundNanos = startNanos;
-      Progress progress = compactor.compactTables(snapshot, tables, getAgedVersion(tables));
-      if (progress == Progress.PARTIAL) {
+      state.residualBacklogs.clear();
+      RoundResult result = runRound(snapshot, tables, agedVersion, state);
+      if (!result.unfinishedTableIds().isEmpty()) {
         state.lastFullRoundNanos = startNanos - fullRoundInterval.toNanos();
-      } else if (progress == Progress.NOTHING_DUE
-          && tables.stream().allMatch(CompactionScheduler::isSettled)) {
+      } else if (result.isIdle() && state.backlog == 0 && areSettled(tables)) {
         state.settled = dataset;
       }
-    } else if (maxBacklog >= state.residualBacklog + TRIGGER_BACKLOG) {
+    } else if (tables.stream().anyMatch(table -> state.getNewBacklog(table) >= TRIGGER_BACKLOG)) {
       List<Table> busyTables =
-          tables.stream().filter(table -> table.getBacklog() >= MIN_BACKLOG).toList();
-      // Deletes on large files normally wait for their age. Near the throttle's limit they go now.
-      long agedVersion =
-          maxBacklog > BacklogThrottle.MAX_BACKLOG / 8
-              ? snapshot.getVersion()
-              : getAgedVersion(tables);
-      Progress progress = compactor.compactTables(snapshot, busyTables, agedVersion);
-      state.residualBacklog = progress == Progress.NOTHING_DUE ? maxBacklog : 0;
+          tables.stream().filter(table -> state.getNewBacklog(table) >= MIN_BACKLOG).toList();
+      runRound(snapshot, busyTables, agedVersion, state);
     }
-    state.checked = dataset;
+  }
+
+  /** Returns the number of large files that are due. */
+  private long requestMajorSteps(List<Table> tables, long agedVersion, boolean fullRound) {
+    long totalCount = 0;
+    for (Table table : tables) {
+      long dueCount = compactor.countDueLargeFiles(table);
+      totalCount += dueCount;
+      if (fullRound || dueCount > 0 || table.getBacklog() > BacklogThrottle.MAX_BACKLOG / 8) {
+        majorQueue.requestTable(table.getName(), agedVersion);
+      }
+    }
+    return totalCount;
+  }
+
+  private RoundResult runRound(
+      Snapshot snapshot, List<Table> tables, long agedVersion, DatasetState state) {
+    RoundResult result = compactor.compactTables(snapshot, tables, agedVersion);
+    for (Table table : tables) {
+      state.residualBacklogs.put(
+          table.getId(),
+          result.unfinishedTableIds().contains(table.getId())
+              ? 0
+              : table.getBacklog() - result.removedBacklogs().getOrDefault(table.getId(), 0L));
+    }
+    return result;
+  }
+
+  private boolean areSettled(List<Table> tables) {
+    Set<Long> failingTableIds = compactor.listFailingTableIds();
+    return tables.stream()
+        .allMatch(table -> !failingTableIds.contains(table.getId()) && isSettled(table));
+  }
+
+  /** Starts no further major step. */
+  public void close() {
+    majorQueue.close();
   }
 
   private long getAgedVersion(List<Table> tables) {

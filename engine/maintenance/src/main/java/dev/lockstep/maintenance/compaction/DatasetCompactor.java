@@ -1,61 +1,45 @@
 package dev.lockstep.maintenance.compaction;
 
-import com.google.protobuf.ByteString;
-import dev.lockstep.commit.Attempt;
-import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.ReadSet;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.format.table.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.concurrent.Executor;
+import dev.lockstep.format.table.FileEntry;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import com.google.common.collect.Lists;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
-import dev.lockstep.query.AccessPolicy;
-import dev.lockstep.query.InternalSession;
-import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.QueryEngine;
-import dev.lockstep.staging.Stager;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.nio.file.Path;
+import dev.lockstep.query.QueryEngine;
+import dev.lockstep.commit.runtime.Scheduler;
+import java.util.Set;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.Table;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-
 /**
- * Runs one round of compaction on a dataset, and commits it with one data pack. It conflicts with
- * no user's commit: its outputs are ordered before everything that was committed while it ran.
+ * Runs the two kinds of compaction, which never share an input file. A minor round merges the small
+ * files of a dataset's tables. A major step rewrites some large files of one table. Thread-safe.
  */
 public final class DatasetCompactor {
-  private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(30);
+  public static final long DEFAULT_MAX_OUTPUT_BYTES = 64 << 20;
 
   /** Keeps the change set, and the sequencer's time to apply it, small. */
   private static final int MAX_ENTRIES_PER_COMMIT = 2_048;
 
-  /** Keeps one table's large rewrite from delaying the other tables' commit. */
-  private static final long MAX_BYTES_PER_COMMIT = 16 << 20;
+  /** Keeps one table's long rewrite from delaying the other tables' commit. */
+  private static final long MAX_WEIGHT_PER_COMMIT = 16 << 20;
 
-  private final MaintenanceContext context;
-  private final QueryEngine engine;
-  private final Path scratchDirectory;
-  private final MaintenanceDuties duties;
-  private final MaintenanceMetrics metrics;
-
-  /**
-   * Platform threads, because a virtual thread queues behind a saturated node's requests each time
-   * it wakes, and late compaction makes those requests more expensive. See
-   * journal/write-overload.md.
-   */
-  private final Executor rewritePool = createRewritePool();
+  private final Scheduler scheduler;
+  private final FileWeights weights;
+  private final InputClaims claims;
+  private final PlanRunner runner;
+  private final Executor minorPool = createPool("compaction-", /* coresPerThread= */ 2);
 
   public DatasetCompactor(
       MaintenanceContext context,
@@ -63,15 +47,30 @@ public final class DatasetCompactor {
       Path scratchDirectory,
       MaintenanceDuties duties,
       MaintenanceMetrics metrics) {
-    this.context = context;
-    this.engine = engine;
-    this.scratchDirectory = scratchDirectory;
-    this.duties = duties;
-    this.metrics = metrics;
+    this(context, engine, scratchDirectory, duties, metrics, DEFAULT_MAX_OUTPUT_BYTES);
   }
 
-  private static Executor createRewritePool() {
-    int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+  /** Creates a compactor whose size thresholds are all proportional to {@code maxOutputBytes}. */
+  public DatasetCompactor(
+      MaintenanceContext context,
+      QueryEngine engine,
+      Path scratchDirectory,
+      MaintenanceDuties duties,
+      MaintenanceMetrics metrics,
+      long maxOutputBytes) {
+    this.scheduler = context.scheduler();
+    this.weights = new FileWeights(maxOutputBytes);
+    this.claims = new InputClaims(scheduler);
+    this.runner = new PlanRunner(context, engine, scratchDirectory, duties, metrics, weights, claims);
+  }
+
+  /**
+   * Platform threads, because a virtual thread queues behind a saturated node's requests each time
+   * it wakes, and late compaction makes those requests more expensive. See
+   * journal/write-overload.md.
+   */
+  static Executor createPool(String threadNamePrefix, int coresPerThread) {
+    int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / coresPerThread);
     var pool =
         new ThreadPoolExecutor(
             threadCount,
@@ -79,125 +78,112 @@ public final class DatasetCompactor {
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("compaction-", 0).daemon().factory());
+            Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
 
-  /** How much of the work that was due a round did. */
-  public enum Progress {
-    NOTHING_DUE,
-    COMPLETE,
-    /** Large rewrites may remain for the next round. */
-    PARTIAL
-  }
+  /**
+   * What a minor round did.
+   *
+   * @param isIdle whether nothing was due
+   * @param unfinishedTableIds the tables in which more may be due at once
+   * @param removedBacklogs by table id, the backlog entries that the round removed
+   */
+  public record RoundResult(
+      boolean isIdle, Set<Long> unfinishedTableIds, Map<Long, Long> removedBacklogs) {}
 
   /**
-   * Compacts {@code tables}, which belong to one dataset of {@code snapshot}.
+   * Runs a minor round on {@code tables}, which belong to one dataset of {@code snapshot}.
    *
    * @param agedVersion packed files and deletes from this version or before must go
    */
-  public Progress compactTables(Snapshot snapshot, List<Table> tables, long agedVersion) {
-    List<CompactionPlan> duePlans = planTables(tables, agedVersion);
-    CompactionRound round = CompactionRound.select(duePlans, context.scheduler().getRandom());
-    List<CompactionPlan> plans = new ArrayList<>(round.plans());
-    plans.addAll(
-        planTables(
-            round.deferredPlans().stream().map(CompactionPlan::table).toList(),
-            CompactionPlanner.NO_AGED_VERSION));
-    plans.sort(Comparator.comparingLong(CompactionPlan::getInputBytes));
-    commitInBatches(snapshot, plans);
-    if (duePlans.isEmpty()) {
-      return Progress.NOTHING_DUE;
-    }
-    return round.hasUsedBudget() ? Progress.PARTIAL : Progress.COMPLETE;
-  }
-
-  private List<CompactionPlan> planTables(List<Table> tables, long agedVersion) {
-    return context
-        .scheduler()
-        .mapConcurrently(tables, table -> CompactionPlanner.plan(table, agedVersion))
-        .stream()
-        .filter(plan -> !plan.isEmpty())
-        .toList();
-  }
-
-  private void commitInBatches(Snapshot snapshot, List<CompactionPlan> plans) {
-    List<CompactionPlan> batch = new ArrayList<>();
-    long entryCount = 0;
-    long inputBytes = 0;
-    for (CompactionPlan plan : plans) {
-      entryCount += plan.streamRemovedEntries().count();
-      inputBytes += plan.getInputBytes();
-      if (!batch.isEmpty()
-          && (entryCount > MAX_ENTRIES_PER_COMMIT || inputBytes > MAX_BYTES_PER_COMMIT)) {
-        commitPlans(snapshot, List.copyOf(batch));
-        batch.clear();
-        entryCount = plan.streamRemovedEntries().count();
-        inputBytes = plan.getInputBytes();
-      }
-      batch.add(plan);
-    }
-    if (!batch.isEmpty()) {
-      commitPlans(snapshot, batch);
-    }
-  }
-
-  private void commitPlans(Snapshot snapshot, List<CompactionPlan> plans) {
-    Scheduler scheduler = context.scheduler();
-    Map<FileLocation, byte[]> inputs =
-        PackedInputs.fetch(
-            plans.stream()
-                .flatMap(CompactionPlan::streamRemovedEntries)
-                .flatMap(entry -> entry.content().findFile().stream())
-                .filter(file -> !engine.isCached(file)),
-            context.store(),
-            scheduler);
-    QueryContext queryContext =
-        QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL)
-            .withTimeout(TABLE_TIMEOUT)
-            .withLocalFiles(file -> Optional.ofNullable(inputs.get(file)));
-    try (Attempt attempt = context.committer().openMaintenanceAttempt()) {
-      Stager stager =
-          new Stager(
-              context.store(), attempt.getStagingPrefix(), scratchDirectory, scheduler.getRandom());
-      List<Change> changes =
-          plans.stream()
-              .map(
-                  plan ->
-                      CompletableFuture.supplyAsync(
-                          () -> rewriteTable(plan, queryContext, stager), rewritePool))
-              .toList()
-              .stream()
-              .flatMap(rewrite -> scheduler.getResult(rewrite).stream())
-              .toList();
-      duties.offerFiles(
-          Identifiers.normalize(plans.getFirst().table().getName().dataset()),
-          stager.getPackedFiles());
-      // Without a change set in the pack, recovery discards the attempt; a later round redoes it.
-      stager.finish(ByteString.EMPTY);
-      var _ = scheduler.mapConcurrently(changes, change -> preloadOutputs((Change.Compact) change));
-      if (context.submit(attempt, new ChangeSet(changes, ReadSet.EMPTY, "compaction"))) {
-        metrics.compactionCount.increment();
-        for (Change change : changes) {
-          Change.Compact compact = (Change.Compact) change;
-          metrics.compactedEntryCount.add(compact.removed().size());
-          metrics.compactionBytesWritten.add(CompactionPlan.sumBytes(compact.contents().stream()));
+  public RoundResult compactTables(Snapshot snapshot, List<Table> tables, long agedVersion) {
+    List<CompactionPlan> plans =
+        scheduler.mapConcurrently(tables, table -> claimMinorPlan(snapshot, table, agedVersion)).stream()
+            .flatMap(Optional::stream)
+            .sorted(Comparator.comparingLong(plan -> weights.sumWeights(plan.inputs())))
+            .toList();
+    Set<Long> unfinishedTableIds = new HashSet<>(Lists.transform(plans, plan -> plan.table().getId()));
+    Map<Long, Long> removedBacklogs = new HashMap<>();
+    try {
+      for (List<CompactionPlan> batch : partitionPlans(plans)) {
+        for (CompactionPlan plan : runner.commitPlans(snapshot, batch, minorPool)) {
+          removedBacklogs.put(
+              plan.table().getId(),
+              plan.listRemovedEntries().stream().filter(FileEntry::isBacklog).count());
+          if (!MinorPlanner.isFull(plan, weights)) {
+            unfinishedTableIds.remove(plan.table().getId());
+          }
         }
       }
+    } finally {
+      plans.forEach(claims::releaseClaim);
+    }
+    return new RoundResult(plans.isEmpty(), unfinishedTableIds, removedBacklogs);
+  }
+
+  private Optional<CompactionPlan> claimMinorPlan(Snapshot snapshot, Table table, long agedVersion) {
+    var planner = new MinorPlanner(table, weights, claims.createAvailabilityFilter(table), agedVersion);
+    return runner.claimPlan(snapshot, table, planner::findPlan);
+  }
+
+  private List<List<CompactionPlan>> partitionPlans(List<CompactionPlan> plans) {
+    List<List<CompactionPlan>> batches = new ArrayList<>();
+    long batchEntryCount = 0;
+    long batchWeight = 0;
+    for (CompactionPlan plan : plans) {
+      int entryCount = plan.listRemovedEntries().size();
+      long weight = weights.sumWeights(plan.inputs());
+      if (batches.isEmpty()
+          || batchEntryCount + entryCount > MAX_ENTRIES_PER_COMMIT
+          || batchWeight + weight > MAX_WEIGHT_PER_COMMIT) {
+        batches.add(new ArrayList<>());
+        batchEntryCount = 0;
+        batchWeight = 0;
+      }
+      batches.getLast().add(plan);
+      batchEntryCount += entryCount;
+      batchWeight += weight;
+    }
+    return batches;
+  }
+
+  /**
+   * Runs the next major step of {@code table} on this thread, and returns false if none was due.
+   *
+   * @param agedVersion only deletes from this version or before can be due for their age
+   * @param claimListener runs once the inputs are claimed, so that another step can start
+   */
+  public boolean compactLargeFiles(
+      Snapshot snapshot, Table table, long agedVersion, Runnable claimListener) {
+    var planner = new MajorPlanner(table, weights, claims.createAvailabilityFilter(table));
+    Optional<CompactionPlan> plan =
+        runner.claimPlan(snapshot, table, () -> planner.findPlan(agedVersion, scheduler.getWallTime()));
+    if (plan.isEmpty()) {
+      return false;
+    }
+    try {
+      claimListener.run();
+      runner.commitPlans(snapshot, List.of(plan.get()), Runnable::run);
+      return true;
+    } finally {
+      claims.releaseClaim(plan.get());
     }
   }
 
-  private boolean preloadOutputs(Change.Compact compact) {
-    duties.preloadFiles(
-        compact.target().name(),
-        compact.contents().stream().flatMap(content -> content.findFile().stream()).toList());
-    return true;
+  /** Returns how many files of {@code table} await a major step, other than for deletes. */
+  public long countDueLargeFiles(Table table) {
+    try {
+      return new MajorPlanner(table, weights, _ -> true).countDueFiles();
+    } catch (RuntimeException e) {
+      runner.reportFailure(table, List.of(), e);
+      return 0;
+    }
   }
 
-  private List<Change> rewriteTable(CompactionPlan plan, QueryContext queryContext, Stager stager) {
-    try (InternalSession session = engine.openSession(queryContext)) {
-      return TableRewriter.rewrite(plan, queryContext.snapshot().getVersion(), session, stager);
-    }
+  /** Returns the ids of the tables with a file whose last compaction failed. */
+  public Set<Long> listFailingTableIds() {
+    return claims.listFailingTableIds();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.common.LockstepException;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.Checksums;
@@ -27,8 +28,8 @@ final class PackedInputs {
   private PackedInputs() {}
 
   /**
-   * Returns the content of the packed files among {@code inputs}. A file that fails its checksum is
-   * left out.
+   * Returns the content of the packed files among {@code inputs}. A file that is unreadable or fails
+   * its checksum is left out, so that only the rewrite of its own table fails.
    */
   static Map<FileLocation, byte[]> fetch(
       Stream<DataFile> inputs, ObjectStore store, Scheduler scheduler) {
@@ -58,8 +59,12 @@ final class PackedInputs {
   }
 
   private static Map<FileLocation, byte[]> readFiles(ObjectStore store, Span span) {
-    byte[] range =
-        store.getRange(span.objectKey, span.start, Math.toIntExact(span.end - span.start));
+    byte[] range;
+    try {
+      range = store.getRange(span.objectKey, span.start, Math.toIntExact(span.end - span.start));
+    } catch (LockstepException _) {
+      return Map.of();
+    }
     Map<FileLocation, byte[]> contents = new HashMap<>();
     for (FileLocation file : span.files) {
       int offset = Math.toIntExact(file.offset() - span.start);

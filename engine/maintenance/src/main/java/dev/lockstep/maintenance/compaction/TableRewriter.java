@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
@@ -29,73 +30,114 @@ final class TableRewriter {
   /** Small enough that a selective historical query skips most of a file. */
   private static final int ROW_GROUP_ROW_COUNT = 61_440;
 
+  /** Writers and readers hold a decoded row group in memory. */
+  private static final long MAX_ROW_GROUP_BYTES = 32 << 20;
+
+  /** Larger inputs are merged by DuckDB, which has a memory limit and can spill. */
+  private static final long MAX_HEAP_BYTES = 8 << 20;
+
+  private final CompactionPlan plan;
+  private final FileWeights weights;
   private final InternalSession session;
   private final Stager stager;
   private final Table table;
   private final TableSchema schema;
   private final List<Column> sortColumns;
+  private final long inputRowCount;
+  private final long inputDecodedBytes;
 
-  private TableRewriter(InternalSession session, Stager stager, Table table) {
+  TableRewriter(CompactionPlan plan, FileWeights weights, InternalSession session, Stager stager) {
+    this.plan = plan;
+    this.weights = weights;
     this.session = session;
     this.stager = stager;
-    this.table = table;
+    this.table = plan.table();
     this.schema = table.getSchema();
     this.sortColumns = session.getSortColumns(table);
+    this.inputRowCount =
+        plan.inputs().stream().map(FileWeights::getFile).mapToLong(DataFile::rowCount).sum();
+    this.inputDecodedBytes = plan.inputs().stream().mapToLong(weights::getDecodedBytes).sum();
   }
 
-  /**
-   * Returns the changes for {@code plan}, which was made at {@code snapshotVersion}. They must
-   * commit together.
-   */
-  static List<Change> rewrite(
-      CompactionPlan plan, long snapshotVersion, InternalSession session, Stager stager) {
-    TableRewriter rewriter = new TableRewriter(session, stager, plan.table());
-    TableTarget target = TableTarget.of(plan.table());
-    List<Change> changes = new ArrayList<>();
-    for (CompactionPlan.Rewrite rewrite : plan.rewrites()) {
-      changes.add(
-          new Change.Compact(
-              target,
-              snapshotVersion,
-              Lists.transform(rewrite.inputs(), FileEntry::getKey),
-              rewriter.writeOutputs(rewrite)));
+  /** Returns the changes for a plan made at {@code snapshotVersion}. They must commit together. */
+  List<Change.Compact> rewriteTable(long snapshotVersion) {
+    List<Change.Compact> changes = new ArrayList<>();
+    if (!plan.inputs().isEmpty()) {
+      changes.add(createChange(snapshotVersion, plan.inputs(), writeOutputs()));
     }
     if (!plan.retiredDeletes().isEmpty()) {
-      changes.add(
-          new Change.Compact(
-              target,
-              snapshotVersion,
-              Lists.transform(plan.retiredDeletes(), FileEntry::getKey),
-              List.of()));
+      changes.add(createChange(snapshotVersion, plan.retiredDeletes(), List.of()));
     }
     return changes;
   }
 
-  private List<EntryContent> writeOutputs(CompactionPlan.Rewrite rewrite) {
+  private Change.Compact createChange(
+      long snapshotVersion, List<FileEntry> removed, List<EntryContent> outputs) {
+    return new Change.Compact(
+        TableTarget.of(table), snapshotVersion, Lists.transform(removed, FileEntry::getKey), outputs);
+  }
+
+  private List<EntryContent> writeOutputs() {
     List<EntryContent> outputs = new ArrayList<>();
-    writeLiveRows(rewrite).forEach(file -> outputs.add(new EntryContent.Rows(file)));
-    if (rewrite.mayExposeOlderRows()) {
-      writeFile(selectDeadKeys(rewrite.inputs()), schema.getKeyColumns(), rewrite)
+    if (plan.output() == CompactionPlan.Output.NONE) {
+      return outputs;
+    }
+    for (DataFile file : writeLiveRows()) {
+      int minLevel = file.location().length() < weights.getSealWeight() ? 0 : 1;
+      outputs.add(new EntryContent.Rows(file.withLevel(Math.max(minLevel, plan.level()))));
+    }
+    if (schema.hasPrimaryKey() && new PendingDeletes(table).mayExposeOlderRows(plan.inputs())) {
+      writeFile(selectDeadKeys(), schema.getKeyColumns())
           .map(EntryContent.EqualityDelete::new)
           .ifPresent(outputs::add);
     }
     return outputs;
   }
 
-  private List<DataFile> writeLiveRows(CompactionPlan.Rewrite rewrite) {
-    Optional<List<@Nullable Object[]>> rows =
-        rewrite.standalone() ? Optional.empty() : session.readLiveRows(table, rewrite.inputs());
-    if (rows.isPresent()) {
-      return stager.packRows(schema, sortRows(rows.get())).stream().toList();
+  private List<DataFile> writeLiveRows() {
+    if (plan.output() == CompactionPlan.Output.PACKED && inputDecodedBytes <= MAX_HEAP_BYTES) {
+      Optional<List<@Nullable Object[]>> rows = session.readLiveRows(table, plan.inputs());
+      if (rows.isPresent()) {
+        return stager.packRows(schema, sortRows(rows.get())).stream().toList();
+      }
     }
+    String liveRows = session.bindLiveRows(table, plan.inputs());
+    long weight = weights.sumWeights(plan.inputs());
+    boolean mayKeepInput = plan.output() == CompactionPlan.Output.INPUT_IF_LIVE;
+    if (!mayKeepInput && weight <= weights.getMaxOutputWeight()) {
+      return writeRanges(liveRows, 1);
+    }
+    long liveRowCount = FileWeights.queryLong(session, "SELECT count(*) FROM " + liveRows);
+    if (liveRowCount == 0) {
+      return List.of();
+    }
+    if (mayKeepInput && liveRowCount == inputRowCount) {
+      return List.of(
+          FileWeights.getFile(plan.inputs().getFirst()).withDecodedBytes(inputDecodedBytes));
+    }
+    double liveWeight = (double) weight * liveRowCount / inputRowCount;
+    List<DataFile> files =
+        writeRanges(liveRows, (long) Math.ceil(liveWeight / weights.getMaxOutputWeight()));
+    long writtenRowCount = files.stream().mapToLong(DataFile::rowCount).sum();
+    checkState(
+        writtenRowCount == liveRowCount,
+        "writtenRowCount=%s differs from liveRowCount=%s",
+        writtenRowCount,
+        liveRowCount);
+    return files;
+  }
+
+  // One pass for each range sorts only one output at a time.
+  private List<DataFile> writeRanges(String liveRows, long rangeCount) {
     String order = sortColumns.isEmpty() ? "" : " ORDER BY " + joinNames(sortColumns);
-    String liveRows =
-        "SELECT "
-            + joinNames(schema.columns())
-            + " FROM "
-            + session.bindLiveRows(table, rewrite.inputs())
-            + order;
-    return writeFile(liveRows, schema.columns(), rewrite).stream().toList();
+    List<DataFile> files = new ArrayList<>();
+    for (String condition : OutputRanges.listConditions(session, schema, liveRows, rangeCount)) {
+      String sql =
+          "SELECT %s FROM %s WHERE %s%s"
+              .formatted(joinNames(schema.columns()), liveRows, condition, order);
+      writeFile(sql, schema.columns()).ifPresent(files::add);
+    }
+    return files;
   }
 
   private List<@Nullable Object[]> sortRows(List<@Nullable Object[]> rows) {
@@ -122,31 +164,28 @@ final class TableRewriter {
   }
 
   // A key whose live row is in a newer file must not be listed: the delete would be newer still.
-  private String selectDeadKeys(List<FileEntry> inputs) {
-    Bounds bounds =
-        inputs.stream()
-            .map(input -> input.content().getBounds())
-            .reduce(Bounds::union)
-            .orElseThrow();
-    String keys = joinNames(schema.getKeyColumns());
+  private String selectDeadKeys() {
     return "SELECT %1$s FROM %2$s EXCEPT SELECT %1$s FROM %3$s"
         .formatted(
-            keys,
-            session.bindFiles(schema.getKeyColumns(), inputs),
-            session.bindTable(table, bounds.toFilter(schema.primaryKey())));
+            joinNames(schema.getKeyColumns()),
+            session.bindFiles(schema.getKeyColumns(), plan.inputs()),
+            session.bindTable(table, KeyLevels.createKeyFilter(schema, plan.inputs())));
   }
 
-  private Optional<DataFile> writeFile(
-      String sql, List<Column> columns, CompactionPlan.Rewrite rewrite) {
-    InternalSession.ParquetOutput output = session.copyToParquet(sql, columns, ROW_GROUP_ROW_COUNT);
+  private Optional<DataFile> writeFile(String sql, List<Column> columns) {
+    long rowBytes = Math.max(1, inputDecodedBytes / Math.max(1, inputRowCount));
+    InternalSession.ParquetOutput output =
+        session.copyToParquet(
+            sql, columns, Math.clamp(MAX_ROW_GROUP_BYTES / rowBytes, 1, ROW_GROUP_ROW_COUNT));
     if (output.rowCount() == 0) {
       return Optional.empty();
     }
+    long decodedBytes = FileWeights.measureOutput(session, columns, output);
     StagedFile staged =
-        rewrite.standalone()
-            ? stager.adoptStandaloneFile(schema, output.file())
-            : stager.adoptFile(schema, output.file());
-    return Optional.of(staged.file());
+        plan.output() == CompactionPlan.Output.PACKED
+            ? stager.adoptFile(schema, output.file())
+            : stager.adoptStandaloneFile(schema, output.file());
+    return Optional.of(staged.file().withDecodedBytes(decodedBytes));
   }
 
   private static String joinNames(List<Column> columns) {

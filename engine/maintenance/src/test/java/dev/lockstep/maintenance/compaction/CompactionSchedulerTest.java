@@ -1,5 +1,13 @@
 package dev.lockstep.maintenance.compaction;
 
+import java.util.concurrent.CompletableFuture;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.filter.Filter;
+import java.util.List;
+import java.util.Random;
+import dev.lockstep.format.schema.TableName;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.maintenance.MaintainedWarehouse;
@@ -27,6 +35,56 @@ class CompactionSchedulerTest {
       warehouse.scheduler.advance(Duration.ofSeconds(2));
       compactions.startDueRounds();
       assertThat(getConfirmedAtNanos(warehouse)).isNotEqualTo(initialNanos);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void reportsBulkLoadAsBacklogUntilMajorStepsHaveSortedIt(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory, 64 << 10)) {
+      TableName table = warehouse.createTable("vehicles", true);
+      Random random = new Random(1);
+      for (long id = 0; id < 8; id++) {
+        var row = MaintainedWarehouse.createRow(id, 1L, CompactionTest.generatePayload(random, 40_000));
+        warehouse.commit(stager -> List.of(warehouse.stageRows(stager.withoutPacking(), table, List.of(row))));
+      }
+      CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
+      MaintenanceDuties duties =
+          new MaintenanceDuties() {
+            @Override
+            public boolean isCollector() {
+              return false;
+            }
+
+            @Override
+            public boolean ownsDataset(String dataset) {
+              return true;
+            }
+
+            @Override
+            public void preloadFiles(TableName name, List<DataFile> files) {
+              mayCommit.join();
+            }
+          };
+      CompactionScheduler compactions =
+          new CompactionScheduler(warehouse.context, warehouse.compactor, duties, warehouse.metrics);
+
+      waitForBacklog(warehouse, compactions, 8);
+      mayCommit.complete(true);
+      waitForBacklog(warehouse, compactions, 0);
+      compactions.close();
+
+      assertThat(warehouse.getTable(table).listEntries(Filter.all())).allMatch(FileEntry::isCompacted);
+      assertThat(warehouse.readRows(table)).hasSize(8);
+    }
+  }
+
+  private static void waitForBacklog(
+      MaintainedWarehouse warehouse, CompactionScheduler compactions, long expectedBacklog) {
+    while (warehouse.metrics.backlog.get() != expectedBacklog) {
+      warehouse.scheduler.advance(Duration.ofSeconds(1));
+      compactions.startDueRounds();
+      warehouse.scheduler.sleep(Duration.ofMillis(10));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.maintenance.MaintenanceDuties;
+import java.time.Duration;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,8 +48,10 @@ class CompactionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,true", "2,true", "3,true", "4,true", "5,false", "6,false"})
-  void keepsRowsEqualToModelWhenPlannedAtStaleVersions(long seed, boolean keyed) {
+  @CsvSource({"1,true,65536", "2,true,65536", "3,true,65536", "4,true,65536", "5,false,65536", "6,false,65536", "7,true,2", "8,true,8", "9,true,256", "10,false,8"})
+  void keepsRowsEqualToModelWhenPlannedAtStaleVersions(long seed, boolean keyed, long maxOutputKib, @TempDir Path directory) {
+    warehouse.close();
+    warehouse = new MaintainedWarehouse(directory, maxOutputKib << 10);
     Random random = new Random(seed);
     TableName table = warehouse.createTable("rows", keyed);
     List<List<Object>> expected = new ArrayList<>();
@@ -55,7 +59,7 @@ class CompactionTest {
     for (int step = 0; step < 80; step++) {
       int action = random.nextInt(10);
       if (action < 5) {
-        int payloadBytes = random.nextInt(8) == 0 ? 100_000 : 4;
+        int payloadBytes = random.nextInt(8) == 0 ? (int) Math.min(100_000, maxOutputKib << 9) : 4;
         List<List<Object>> rows =
             random
                 .longs(0, 30)
@@ -85,7 +89,9 @@ class CompactionTest {
       snapshots.add(warehouse.getLatest());
     }
 
-    warehouse.compactFully();
+    warehouse.scheduler.setWallClockShift(Duration.ofHours(1));
+    warehouse.compactUntilIdle(Long.MAX_VALUE - 1, /* maxRoundCount= */ maxOutputKib < 65_536 ? 40 : 5);
+    assertThat(warehouse.metrics.failureCount.sum()).isZero();
     assertSameRows(warehouse.readRowsCold(new VersionSelector.Latest(), table), expected);
     assertThat(warehouse.getTable(table).listEntries(Filter.all())).noneMatch(FileEntry::isDelete);
     assertThat(warehouse.getTable(table).getBacklog()).isZero();
@@ -127,14 +133,16 @@ class CompactionTest {
   }
 
   @Test
-  void refusesCompactorThatWakesAfterItsSuccessorAndCleanup() {
+  void refusesCompactorThatWakesAfterItsSuccessorAndCleanup(@TempDir Path directory) {
     TableName table = warehouse.createTable("events", false);
     warehouse.writeRows(table, List.of(createRow(1, 1L, "a")));
     warehouse.writeRows(table, List.of(createRow(2, 2L, "b")));
     warehouse.store.runOnce(
         InterceptingStore.Point.BEFORE_DATA_PUT,
         () -> {
-          warehouse.compactFully();
+          Snapshot latest = warehouse.getLatest();
+          new DatasetCompactor(warehouse.context, warehouse.engine, directory, MaintenanceDuties.ALL, warehouse.metrics)
+              .compactTables(latest, List.of(latest.getTable(table)), latest.getVersion());
           warehouse.passTime(MaintainedWarehouse.RETENTION.multipliedBy(2));
         });
 
@@ -160,23 +168,6 @@ class CompactionTest {
     assertThat(warehouse.metrics.compactionBytesWritten.sum()).isLessThan(8L * 256 * fileBytes);
   }
 
-  @Test
-  void throttlesWritersUntilCompactionCatchesUp() {
-    TableName table = warehouse.createTable("events", false);
-    Change delete =
-        new Change.WriteRows(
-            TableTarget.of(warehouse.getTable(table)),
-            List.of(new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS)),
-            null);
-    warehouse.commit(_ -> Collections.nCopies(BacklogThrottle.MAX_BACKLOG + 1, delete));
-    Runnable checkWrite =
-        () -> new BacklogThrottle().checkWrite(warehouse.getLatest(), ChangeSet.of(delete));
-
-    assertThatThrownBy(checkWrite::run).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
-    warehouse.compact(warehouse.getLatest(), -1);
-    checkWrite.run();
-  }
-
   // Compares hashes, so that a failure does not print megabytes of payload.
   private static void assertSameRows(List<List<Object>> actual, List<List<Object>> expected) {
     Function<List<Object>, String> describe =
@@ -185,7 +176,7 @@ class CompactionTest {
         .containsExactlyInAnyOrderElementsOf(expected.stream().map(describe).toList());
   }
 
-  private static String generatePayload(Random random, int byteCount) {
+  static String generatePayload(Random random, int byteCount) {
     byte[] bytes = new byte[byteCount];
     random.nextBytes(bytes);
     return Base64.getEncoder().encodeToString(bytes);

@@ -68,10 +68,10 @@ record SchemaDefinitions(TableName table) {
           case SetClustering _ -> schema.columns();
         };
     checkColumns(columns);
-    List<Integer> clustering =
-        alteration instanceof SetClustering(List<String> names)
-            ? resolveIds(schema, names)
-            : schema.clustering().stream()
+    if (alteration instanceof SetClustering(List<String> names)) {
+      return schema.requestClustering(resolveIds(schema, names));
+    }
+    List<Integer> clustering = schema.clustering().stream()
                 .filter(Lists.transform(columns, Column::id)::contains)
                 .toList();
     return columns.equals(schema.columns()) && clustering.equals(schema.clustering())

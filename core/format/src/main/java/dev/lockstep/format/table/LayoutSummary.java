@@ -1,0 +1,110 @@
+package dev.lockstep.format.table;
+
+import java.math.BigInteger;
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.List;
+import com.google.common.primitives.Longs;
+import java.util.function.Predicate;
+import dev.lockstep.format.proto.TableProtos;
+import dev.lockstep.format.schema.TableSchema;
+import com.google.common.primitives.ImmutableLongArray;
+
+/**
+ * Leads compaction to the data files that need it, without a walk over the others.
+ *
+ * @param uncompactedCount the files that are as a writer left them, imports excluded
+ * @param minSchemaId the oldest schema under which a file was written
+ * @param columnIds bit N is set if a file in the warehouse holds column N. Bit 0, which is no
+ *     column's, is set if that is unknown.
+ * @param levelBytes the stored bytes of the sealed files, from {@link DataFile#level} 1 up to the
+ *     highest level that has a file
+ */
+public record LayoutSummary(
+    long uncompactedCount, int minSchemaId, BigInteger columnIds, ImmutableLongArray levelBytes) {
+  private static final int NO_SCHEMA_ID = Integer.MAX_VALUE;
+
+  static final LayoutSummary EMPTY =
+      new LayoutSummary(0, NO_SCHEMA_ID, BigInteger.ZERO, ImmutableLongArray.of());
+
+  /** Stands for a subtree of format version 1, whose large files count as compacted. */
+  static final LayoutSummary UNKNOWN =
+      new LayoutSummary(0, 0, BigInteger.ONE, ImmutableLongArray.of());
+
+  static LayoutSummary of(FileEntry entry, DataFile file) {
+    long[] levelBytes = new long[file.level()];
+    if (file.level() > 0) {
+      levelBytes[file.level() - 1] = file.location().length();
+    }
+    return new LayoutSummary(
+        entry.isCompacted() || file.findImportUri().isPresent() ? 0 : 1,
+        file.schemaId(),
+        file.location().isImported() ? BigInteger.ZERO : toBits(file.columnIds()),
+        ImmutableLongArray.copyOf(levelBytes));
+  }
+
+  private static BigInteger toBits(List<Integer> ids) {
+    int maxId = ids.isEmpty() ? 0 : Collections.max(ids);
+    byte[] bytes = new byte[maxId / Byte.SIZE + 1];
+    for (int id : ids) {
+      bytes[bytes.length - 1 - id / Byte.SIZE] |= (byte) (1 << (id % Byte.SIZE));
+    }
+    return new BigInteger(1, bytes);
+  }
+
+  /**
+   * Returns a test that fails only if no file holds a column that {@code schema} lacks, or predates
+   * its clustering.
+   */
+  public static Predicate<EntrySummary> createOutdatedFilter(TableSchema schema) {
+    BigInteger currentIds = toBits(schema.getColumnIds());
+    boolean hasDroppedColumn = schema.columns().size() < schema.lastColumnId();
+    return summary ->
+        summary.layout().minSchemaId < schema.minClusteredId()
+            || (hasDroppedColumn && summary.layout().columnIds.andNot(currentIds).signum() != 0);
+  }
+
+  public long getLevelBytes(int level) {
+    return level <= levelBytes.length() ? levelBytes.get(level - 1) : 0;
+  }
+
+  static LayoutSummary merge(List<LayoutSummary> summaries) {
+    long uncompactedCount = 0;
+    int minSchemaId = NO_SCHEMA_ID;
+    BigInteger columnIds = BigInteger.ZERO;
+    long[] levelBytes = {};
+    for (LayoutSummary summary : summaries) {
+      uncompactedCount += summary.uncompactedCount;
+      minSchemaId = Math.min(minSchemaId, summary.minSchemaId);
+      if (!columnIds.equals(summary.columnIds)) {
+        columnIds = columnIds.or(summary.columnIds);
+      }
+      levelBytes = Longs.ensureCapacity(levelBytes, summary.levelBytes.length(), /* padding= */ 0);
+      for (int index = 0; index < summary.levelBytes.length(); index++) {
+        levelBytes[index] += summary.levelBytes.get(index);
+      }
+    }
+    return new LayoutSummary(
+        uncompactedCount, minSchemaId, columnIds, ImmutableLongArray.copyOf(levelBytes));
+  }
+
+  TableProtos.LayoutSummary toProto() {
+    var proto =
+        TableProtos.LayoutSummary.newBuilder()
+            .setUncompactedCount(uncompactedCount)
+            .setColumnIds(ByteString.copyFrom(columnIds.toByteArray()))
+            .addAllLevelBytes(levelBytes.asList());
+    if (minSchemaId != NO_SCHEMA_ID) {
+      proto.setMinSchemaId(minSchemaId);
+    }
+    return proto.build();
+  }
+
+  static LayoutSummary fromProto(TableProtos.LayoutSummary proto) {
+    return new LayoutSummary(
+        proto.getUncompactedCount(),
+        proto.hasMinSchemaId() ? proto.getMinSchemaId() : NO_SCHEMA_ID,
+        new BigInteger(1, proto.getColumnIds().toByteArray()),
+        ImmutableLongArray.copyOf(proto.getLevelBytesList()));
+  }
+}

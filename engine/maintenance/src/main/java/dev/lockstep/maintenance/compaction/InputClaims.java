@@ -1,0 +1,97 @@
+package dev.lockstep.maintenance.compaction;
+
+import java.util.stream.Collectors;
+import com.google.common.collect.Comparators;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import dev.lockstep.format.table.FileEntry;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import dev.lockstep.commit.runtime.Scheduler;
+import java.util.Set;
+import dev.lockstep.format.table.Table;
+/**
+ * The files that a plan must leave out: the inputs of running rewrites and, for a while, those of
+ * failed ones. Thread-safe.
+ *
+ * <p>Each input of a failed rewrite gets its own random delay. The healthy ones therefore return
+ * without the one that caused the failure, and a damaged file holds up only itself.
+ */
+final class InputClaims {
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(5);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
+
+  /** A file that has not failed again by then was removed, or has another compactor. */
+  private static final Duration FAILURE_EXPIRY = MAX_RETRY_DELAY.plusMinutes(5);
+
+  /** Stands for the table itself, when it could not be planned. */
+  private static final long NO_ENTRY_ID = -1;
+
+  private record Input(long tableId, long entryId) {}
+
+  private record Failure(long failedAtNanos, Duration delay, Duration maxDelay) {}
+
+  private final Scheduler scheduler;
+  private final Set<Input> claimedInputs = ConcurrentHashMap.newKeySet();
+  private final Map<Input, Failure> failures = new ConcurrentHashMap<>();
+
+  InputClaims(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  Predicate<FileEntry> createAvailabilityFilter(Table table) {
+    return entry -> {
+      Input input = new Input(table.getId(), entry.id());
+      Failure failure = failures.get(input);
+      return !claimedInputs.contains(input)
+          && (failure == null || scheduler.hasElapsed(failure.failedAtNanos, failure.delay));
+    };
+  }
+
+  /** Claims all inputs of {@code plan}, or returns false if another plan has one of them. */
+  synchronized boolean tryClaim(CompactionPlan plan) {
+    List<Input> inputs = listInputs(plan.table(), plan.inputs());
+    if (inputs.stream().anyMatch(claimedInputs::contains)) {
+      return false;
+    }
+    claimedInputs.addAll(inputs);
+    return true;
+  }
+
+  void releaseClaim(CompactionPlan plan) {
+    listInputs(plan.table(), plan.inputs()).forEach(claimedInputs::remove);
+  }
+
+  void recordSuccess(CompactionPlan plan) {
+    failures.remove(new Input(plan.table().getId(), NO_ENTRY_ID));
+    listInputs(plan.table(), plan.inputs()).forEach(failures::remove);
+  }
+
+  void recordFailure(Table table, List<FileEntry> entries) {
+    List<Input> inputs =
+        entries.isEmpty() ? List.of(new Input(table.getId(), NO_ENTRY_ID)) : listInputs(table, entries);
+    inputs.forEach(input -> failures.compute(input, (_, previous) -> createFailure(previous)));
+  }
+
+  private Failure createFailure(@Nullable Failure previous) {
+    Duration maxDelay =
+        previous == null
+            ? FIRST_RETRY_DELAY
+            : Comparators.min(MAX_RETRY_DELAY, previous.maxDelay.multipliedBy(3));
+    Duration delay =
+        Duration.ofNanos(scheduler.getRandom().nextLong(maxDelay.toNanos() / 4, maxDelay.toNanos()));
+    return new Failure(scheduler.getNanos(), delay, maxDelay);
+  }
+
+  /** Returns the ids of the tables with a failure that no later success has resolved. */
+  Set<Long> listFailingTableIds() {
+    failures.values().removeIf(failure -> scheduler.hasElapsed(failure.failedAtNanos, FAILURE_EXPIRY));
+    return failures.keySet().stream().map(Input::tableId).collect(Collectors.toSet());
+  }
+
+  private static List<Input> listInputs(Table table, List<FileEntry> entries) {
+    return entries.stream().map(entry -> new Input(table.getId(), entry.id())).toList();
+  }
+}

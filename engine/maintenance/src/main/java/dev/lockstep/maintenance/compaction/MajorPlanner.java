@@ -1,0 +1,199 @@
+package dev.lockstep.maintenance.compaction;
+
+import java.util.Comparator;
+import java.time.Duration;
+import dev.lockstep.format.table.EntrySummary;
+import dev.lockstep.format.table.FileEntry;
+import java.time.Instant;
+import dev.lockstep.format.table.LayoutSummary;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
+
+/**
+ * Plans the next rewrite of a table's large, sealed or imported files. It reads metadata only, and
+ * a bounded amount of it. See journal/compaction-convergence.md.
+ *
+ * @param isAvailable whether a file may be an input now
+ */
+record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAvailable) {
+  /** A delete waits one second for this many bytes of the files that it affects. */
+  private static final long PURGE_BYTES_PER_SECOND = 32 << 10;
+
+  private static final Duration MAX_PURGE_DELAY = Duration.ofDays(7);
+
+  /** About the number of sealed files at which a delete has the longest delay. */
+  private static final int MAX_FILES_PER_DELETE = 512;
+
+  /** This many pending deletes slow the scans of a sealed file enough to rewrite it. */
+  private static final int MAX_DELETES_PER_SEALED_FILE = 128;
+
+  /** Compared with 1, this saves a rewrite of every row for about one more file. */
+  private static final int UNKEYED_MERGE_RATIO = 2;
+
+  /** Deletes after {@code agedVersion} wait for others, whatever the wall clock says. */
+  Optional<CompactionPlan> findPlan(long agedVersion, Instant now) {
+    PendingDeletes deletes = new PendingDeletes(table);
+    List<FileEntry> agedFiles = List.of();
+    for (PendingDeletes.Delete delete : deletes.getDeletes()) {
+      List<FileEntry> affected = deletes.listAffectedFiles(delete, isAvailable, MAX_FILES_PER_DELETE);
+      List<FileEntry> emptied =
+          affected.stream().filter(file -> deletes.removesWholeFile(delete, file)).toList();
+      if (!emptied.isEmpty()) {
+        return Optional.of(new CompactionPlan(table, emptied, Output.NONE, /* level= */ 0));
+      }
+      if (agedFiles.isEmpty()
+          && (deletes.isUrgent()
+              || (delete.isAged(agedVersion) && hasDelayElapsed(delete, affected, now)))) {
+        agedFiles = sortByPosition(affected.stream().filter(this::isCandidate).toList());
+      }
+    }
+    List<FileEntry> unsealed = listUnsealedFiles();
+    Optional<CompactionPlan> agedPurge = planPurge(agedFiles);
+    return agedPurge
+        .filter(_ -> deletes.isUrgent())
+        .or(() -> planMerge(unsealed))
+        .or(() -> planPurge(listFilesWithManyDeletes(unsealed, deletes)))
+        .or(() -> planPurge(listOutdatedFiles()))
+        .or(() -> agedPurge);
+  }
+
+  /** Returns how many files await sorting, merging or a new schema. Each kind has a cap. */
+  long countDueFiles() {
+    List<FileEntry> unsealed = listUnsealedFiles();
+    return Stream.concat(
+            (isSealDue(unsealed) ? unsealed : selectRun(unsealed)).stream(),
+            listOutdatedFiles().stream())
+        .mapToLong(FileEntry::id)
+        .distinct()
+        .count();
+  }
+
+  // The delay holds the rate of a table's rewrites constant as its history grows.
+  private static boolean hasDelayElapsed(
+      PendingDeletes.Delete delete, List<FileEntry> affected, Instant now) {
+    long ageSeconds = now.getEpochSecond() - delete.entry().deleteEpochSecond();
+    long bytes =
+        affected.stream().mapToLong(file -> FileWeights.getFile(file).location().length()).sum();
+    // A negative age comes from a wall clock that was wrong, and must not postpone the erasure.
+    return ageSeconds < 0
+        || ageSeconds >= MAX_PURGE_DELAY.toSeconds()
+        || (affected.size() < MAX_FILES_PER_DELETE && ageSeconds >= bytes / PURGE_BYTES_PER_SECOND);
+  }
+
+  private Optional<CompactionPlan> planMerge(List<FileEntry> unsealed) {
+    if (table.getSchema().hasPrimaryKey()) {
+      return new KeyLevels(table, weights, isAvailable).findPlan(unsealed).or(() -> planRun(unsealed));
+    }
+    if (!isSealDue(unsealed)) {
+      return planRun(unsealed);
+    }
+    List<FileEntry> inputs = weights.takePrefix(unsealed, weights.getMaxOutputWeight());
+    if (!isSealDue(inputs)) {
+      inputs = unsealed.subList(0, inputs.size() + 1);
+    }
+    boolean mayKeep = inputs.size() == 1 && table.getSchema().getSortColumns().isEmpty();
+    return Optional.of(
+        new CompactionPlan(
+            table, inputs, mayKeep ? Output.INPUT_IF_LIVE : Output.STANDALONE, /* level= */ 1));
+  }
+
+  private boolean isSealDue(List<FileEntry> unsealed) {
+    return weights.sumWeights(unsealed) >= weights.getSealWeight();
+  }
+
+  private Optional<CompactionPlan> planRun(List<FileEntry> unsealed) {
+    return Optional.of(selectRun(unsealed))
+        .filter(run -> !run.isEmpty())
+        .map(run -> new CompactionPlan(table, run, Output.STANDALONE, /* level= */ 0));
+  }
+
+  /** Returns the newest files, as far back as they are unsorted or worth merging. */
+  private List<FileEntry> selectRun(List<FileEntry> unsealed) {
+    int ratio = table.getSchema().hasPrimaryKey() ? 1 : UNKEYED_MERGE_RATIO;
+    int sortedCount = (int) unsealed.stream().takeWhile(FileEntry::isCompacted).count();
+    return unsealed.subList(
+        Math.min(sortedCount, weights.findMergeStart(unsealed, ratio)), unsealed.size());
+  }
+
+  /** Rewrites the first of {@code files}, with the following ones if they have shrunk. */
+  private Optional<CompactionPlan> planPurge(List<FileEntry> files) {
+    if (files.isEmpty()) {
+      return Optional.empty();
+    }
+    FileEntry first = files.getFirst();
+    int level = getOutputLevel(first);
+    // Neighbors by position are not neighbors by key.
+    List<FileEntry> inputs =
+        table.getSchema().hasPrimaryKey()
+            ? List.of(first)
+            : weights.takePrefix(
+                files.stream().takeWhile(file -> getOutputLevel(file) == level).toList(),
+                weights.getSealWeight());
+    EntrySummary summary = EntrySummary.of(first);
+    boolean mayKeep =
+        inputs.size() == 1
+            && summary.layout().uncompactedCount() == 0
+            && !LayoutSummary.createOutdatedFilter(table.getSchema()).test(summary);
+    return Optional.of(
+        new CompactionPlan(table, inputs, mayKeep ? Output.INPUT_IF_LIVE : Output.STANDALONE, level));
+  }
+
+  private int getOutputLevel(FileEntry file) {
+    return mayHoldUnsealedFile(EntrySummary.of(file))
+        ? 0
+        : Math.max(1, FileWeights.getFile(file).level());
+  }
+
+  private boolean mayHoldUnsealedFile(EntrySummary summary) {
+    return summary.minFileBytes() < weights.getSealWeight()
+        || summary.layout().uncompactedCount() > 0;
+  }
+
+  private List<FileEntry> listUnsealedFiles() {
+    return listFiles(this::mayHoldUnsealedFile);
+  }
+
+  private List<FileEntry> listFilesWithManyDeletes(List<FileEntry> unsealed, PendingDeletes deletes) {
+    return unsealed.stream()
+        .filter(
+            file ->
+                deletes.countAffecting(file) * weights.getWeightPerDelete() >= weights.getWeight(file))
+        .findFirst()
+        .map(List::of)
+        .orElseGet(
+            () -> listFiles(summary -> deletes.countAffecting(summary) >= MAX_DELETES_PER_SEALED_FILE));
+  }
+
+  // Small files are included unless they are packed, which minor compaction ends by itself.
+  private List<FileEntry> listOutdatedFiles() {
+    return listFiles(
+        LayoutSummary.createOutdatedFilter(table.getSchema()),
+        file -> !FileWeights.getFile(file).location().isPacked() && isAvailable.test(file));
+  }
+
+  private List<FileEntry> listFiles(Predicate<EntrySummary> summaryFilter) {
+    return listFiles(summaryFilter, this::isCandidate);
+  }
+
+  private List<FileEntry> listFiles(
+      Predicate<EntrySummary> summaryFilter, Predicate<FileEntry> fileFilter) {
+    return sortByPosition(
+        table.listEntries(
+            summaryFilter,
+            entry ->
+                !entry.isDelete() && fileFilter.test(entry) && summaryFilter.test(EntrySummary.of(entry)),
+            CompactionPlan.MAX_INPUT_COUNT));
+  }
+
+  private boolean isCandidate(FileEntry file) {
+    return !weights.isSmall(file) && isAvailable.test(file);
+  }
+
+  private static List<FileEntry> sortByPosition(List<FileEntry> files) {
+    return files.stream().sorted(Comparator.comparingLong(FileEntry::position)).toList();
+  }
+}

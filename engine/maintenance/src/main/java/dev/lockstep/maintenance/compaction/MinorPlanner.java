@@ -1,0 +1,100 @@
+package dev.lockstep.maintenance.compaction;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import dev.lockstep.format.table.FileEntry;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import dev.lockstep.format.table.Table;
+/**
+ * Plans the merge of a table's small files, which is short enough for new files to wait for. It
+ * reads metadata only. See journal/compaction-policy.md.
+ *
+ * <p>Small files merge like a binary counter, so each covers a contiguous stretch of time. Deletes
+ * count as weight against the files that they affect. Packed files and deletes also have a maximum
+ * age, so that packs can be deleted and deleted rows leave the store.
+ *
+ * @param isAvailable whether a file may be an input now
+ * @param agedVersion packed files and deletes up to this version have reached their maximum age
+ */
+record MinorPlanner(
+    Table table, FileWeights weights, Predicate<FileEntry> isAvailable, long agedVersion) {
+  Optional<CompactionPlan> findPlan() {
+    List<FileEntry> files = listSmallFiles();
+    PendingDeletes deletes = new PendingDeletes(table);
+    int mergeStart = findMergeStart(files);
+    // Oldest first, so that a backlog of any length shrinks into files of contiguous times.
+    List<FileEntry> inputs = new ArrayList<>();
+    long weight = 0;
+    for (int index = 0; index < files.size() && weight < getFullWeight(weights); index++) {
+      FileEntry file = files.get(index);
+      if (index >= mergeStart || isAgedInPack(file) || hasDueDeletes(file, deletes)) {
+        inputs.add(file);
+        weight += weights.getWeight(file);
+      }
+    }
+    List<FileEntry> retiredDeletes = deletes.listRetiredBy(inputs);
+    if (inputs.isEmpty() && retiredDeletes.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean isExpectedToStay =
+        weight >= weights.getLargeWeight()
+            || table.getContentVersion() <= agedVersion
+            || inputs.stream().anyMatch(this::isAgedInPack);
+    var output = isExpectedToStay ? CompactionPlan.Output.STANDALONE : CompactionPlan.Output.PACKED;
+    return Optional.of(new CompactionPlan(table, inputs, output, /* level= */ 0, retiredDeletes));
+  }
+
+  /** Returns whether a limit may have cut {@code plan} short, so that more is due. */
+  static boolean isFull(CompactionPlan plan, FileWeights weights) {
+    // The oldest listed files may be too large to join the merge.
+    return plan.listRemovedEntries().size() >= CompactionPlan.MAX_INPUT_COUNT / 2
+        || weights.sumWeights(plan.inputs()) >= getFullWeight(weights);
+  }
+
+  private static long getFullWeight(FileWeights weights) {
+    return weights.getSealWeight() / 2;
+  }
+
+  private List<FileEntry> listSmallFiles() {
+    return table
+        .listEntries(
+            summary ->
+                summary.minFileBytes() < weights.getLargeWeight()
+                    || summary.oldestPackedVersion() != Long.MAX_VALUE,
+            entry -> !entry.isDelete() && weights.isSmall(entry) && isAvailable.test(entry),
+            CompactionPlan.MAX_INPUT_COUNT)
+        .stream()
+        .sorted(Comparator.comparingLong(FileEntry::position))
+        .toList();
+  }
+
+  // A merge reaches back to the oldest uncompacted file, however uneven the commits were.
+  private int findMergeStart(List<FileEntry> files) {
+    int start = weights.findMergeStart(files, /* ratio= */ 1);
+    int backlogStart = Iterables.indexOf(files, FileEntry::isBacklog);
+    return backlogStart >= 0 && backlogStart < files.size() - 1
+        ? Math.min(start, backlogStart)
+        : start;
+  }
+
+  private boolean isAgedInPack(FileEntry file) {
+    return FileWeights.getFile(file).location().isPacked() && file.objectVersion() <= agedVersion;
+  }
+
+  private boolean hasDueDeletes(FileEntry file, PendingDeletes deletes) {
+    long allowance = 0;
+    long weight = weights.getWeight(file);
+    for (PendingDeletes.Delete delete : deletes.getDeletes()) {
+      if (delete.mayAffect(file)) {
+        allowance += weights.getWeightPerDelete();
+        if (allowance >= weight || deletes.isUrgent() || delete.isAged(agedVersion)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,132 @@
+package dev.lockstep.maintenance.compaction;
+
+import dev.lockstep.maintenance.BacklogThrottle;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.EntrySummary;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.filter.Filter;
+import java.util.List;
+import java.util.function.Predicate;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.table.Sequences;
+import java.util.Set;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.schema.TableSchema;
+/** The oldest deletes of a table, and the data files that they may affect. */
+final class PendingDeletes {
+  private static final int MAX_DELETE_COUNT = 4_096;
+
+  /** From this count, all deletes are applied, well before writers are throttled. */
+  private static final int URGENT_DELETE_COUNT = BacklogThrottle.MAX_BACKLOG / 2;
+
+  /** A delete, with a filter that all the rows that it removes satisfy. */
+  record Delete(FileEntry entry, Filter filter) {
+    boolean mayAffect(EntrySummary summary) {
+      return summary.minRowSequence() < entry.sequence() && filter.mayMatch(summary.bounds());
+    }
+
+    boolean mayAffect(FileEntry file) {
+      return !file.isDelete()
+          && file.sequence() < entry.sequence()
+          && filter.mayMatch(file.content().getBounds());
+    }
+
+    boolean isAged(long agedVersion) {
+      return Sequences.getVersion(entry.sequence()) <= agedVersion;
+    }
+  }
+
+  private final Table table;
+  private final List<Delete> deletes;
+
+  PendingDeletes(Table table) {
+    this.table = table;
+    this.deletes =
+        table
+            .listEntries(summary -> summary.deleteCount() > 0, FileEntry::isDelete, MAX_DELETE_COUNT)
+            .stream()
+            .map(entry -> new Delete(entry, createFilter(entry)))
+            .toList();
+  }
+
+  private static Filter createFilter(FileEntry delete) {
+    return delete.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)
+        ? predicate.filter()
+        : delete.content().getBounds().toFilter(FileWeights.getFile(delete).columnIds());
+  }
+
+  List<Delete> getDeletes() {
+    return deletes;
+  }
+
+  boolean isUrgent() {
+    return deletes.size() >= URGENT_DELETE_COUNT;
+  }
+
+  boolean isTruncated() {
+    return deletes.size() == MAX_DELETE_COUNT;
+  }
+
+  long countAffecting(FileEntry file) {
+    return deletes.stream().filter(delete -> delete.mayAffect(file)).count();
+  }
+
+  long countAffecting(EntrySummary summary) {
+    return deletes.stream().filter(delete -> delete.mayAffect(summary)).count();
+  }
+
+  List<FileEntry> listAffectedFiles(Delete delete, Predicate<FileEntry> filter, int limit) {
+    return table.listEntries(
+        delete::mayAffect, file -> delete.mayAffect(file) && filter.test(file), limit);
+  }
+
+  /** Returns the deletes that affect no file other than {@code inputs}. */
+  List<FileEntry> listRetiredBy(List<FileEntry> inputs) {
+    Predicate<FileEntry> remains = excludeEntries(inputs);
+    return deletes.stream()
+        .filter(delete -> listAffectedFiles(delete, remains, 1).isEmpty())
+        .map(Delete::entry)
+        .toList();
+  }
+
+  /** Returns whether {@code file}, which {@code delete} affects, can be dropped unread. */
+  boolean removesWholeFile(Delete delete, FileEntry file) {
+    return delete.entry.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)
+        && predicate.mustMatchAllRows(file.content().getBounds())
+        && !maySpareOlderRows(delete);
+  }
+
+  /** Returns whether dropping a deleted row of {@code inputs} could uncover an older row. */
+  boolean mayExposeOlderRows(List<FileEntry> inputs) {
+    TableSchema schema = table.getSchema();
+    if (!schema.hasPrimaryKey()
+        || (!isTruncated() && deletes.stream().noneMatch(delete -> mayHideKey(delete, inputs)))) {
+      return false;
+    }
+    Delete replacement =
+        new Delete(
+            Collections.max(inputs, Comparator.comparingLong(FileEntry::sequence)),
+            KeyLevels.createKeyFilter(schema, inputs));
+    return !listAffectedFiles(replacement, excludeEntries(inputs), 1).isEmpty();
+  }
+
+  private boolean mayHideKey(Delete delete, List<FileEntry> inputs) {
+    return maySpareOlderRows(delete) && inputs.stream().anyMatch(delete::mayAffect);
+  }
+
+  // A predicate on key columns alone deletes every row of a key, and outlives the older ones.
+  private boolean maySpareOlderRows(Delete delete) {
+    List<Integer> primaryKey = table.getSchema().primaryKey();
+    return !primaryKey.isEmpty()
+        && delete.entry.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)
+        && !primaryKey.containsAll(predicate.columnTypes().keySet());
+  }
+
+  private static Predicate<FileEntry> excludeEntries(List<FileEntry> entries) {
+    Set<Long> ids = entries.stream().map(FileEntry::id).collect(Collectors.toSet());
+    return entry -> !ids.contains(entry.id());
+  }
+}

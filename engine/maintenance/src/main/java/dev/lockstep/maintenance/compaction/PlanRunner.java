@@ -1,0 +1,182 @@
+package dev.lockstep.maintenance.compaction;
+
+import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.commit.Attempt;
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import dev.lockstep.format.table.DataFile;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.InternalSession;
+import java.util.List;
+import com.google.common.collect.Lists;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.maintenance.MaintenanceDuties;
+import dev.lockstep.maintenance.MaintenanceMetrics;
+import java.util.Map;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryEngine;
+import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.commit.runtime.Scheduler;
+import java.util.Set;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.staging.Stager;
+import java.util.function.Supplier;
+import dev.lockstep.format.table.Table;
+/**
+ * Rewrites the inputs of plans, and commits the outputs with one data pack. That conflicts with no
+ * user's commit: the outputs are ordered before everything that was committed meanwhile.
+ */
+record PlanRunner(
+    MaintenanceContext context,
+    QueryEngine engine,
+    Path scratchDirectory,
+    MaintenanceDuties duties,
+    MaintenanceMetrics metrics,
+    FileWeights weights,
+    InputClaims claims) {
+  private static final Logger LOG = LoggerFactory.getLogger(PlanRunner.class);
+  private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(30);
+
+  /** A plan whose outputs are staged. */
+  private record Rewrite(CompactionPlan plan, List<Change.Compact> changes) {
+    List<DataFile> listWrittenFiles() {
+      Set<FileLocation> inputs =
+          plan.inputs().stream()
+              .map(input -> FileWeights.getFile(input).location())
+              .collect(Collectors.toSet());
+      return changes.stream()
+          .flatMap(change -> change.contents().stream())
+          .flatMap(content -> content.findFile().stream())
+          .filter(file -> !inputs.contains(file.location()))
+          .toList();
+    }
+  }
+
+  /**
+   * Returns a plan whose inputs are claimed and have known weights, or empty if nothing is due or
+   * planning failed. Pass the plan to {@link #commitPlans}, and then release the claim.
+   */
+  Optional<CompactionPlan> claimPlan(
+      Snapshot snapshot, Table table, Supplier<Optional<CompactionPlan>> planner) {
+    List<FileEntry> unmeasured = List.of();
+    try {
+      for (var plan = planner.get(); plan.isPresent(); plan = planner.get()) {
+        unmeasured =
+            plan.get().inputs().stream().filter(input -> weights.getDecodedBytes(input) == 0).toList();
+        if (!unmeasured.isEmpty() && plan.get().output() != CompactionPlan.Output.NONE) {
+          try (InternalSession session = engine.openSession(createQueryContext(snapshot))) {
+            weights.measureFiles(session, table.getSchema(), unmeasured);
+          }
+        } else if (claims.tryClaim(plan.get())) {
+          return plan;
+        }
+      }
+    } catch (RuntimeException e) {
+      reportFailure(table, unmeasured, e);
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Runs {@code plans}, which belong to one dataset, on {@code executor}, and returns those that
+   * were committed. A failed rewrite is reported, and does not affect the others.
+   */
+  List<CompactionPlan> commitPlans(Snapshot snapshot, List<CompactionPlan> plans, Executor executor) {
+    Scheduler scheduler = context.scheduler();
+    Map<FileLocation, byte[]> inputs = fetchPackedInputs(plans);
+    QueryContext queryContext =
+        createQueryContext(snapshot).withLocalFiles(file -> Optional.ofNullable(inputs.get(file)));
+    try (Attempt attempt = context.committer().openMaintenanceAttempt()) {
+      Stager stager =
+          new Stager(
+              context.store(), attempt.getStagingPrefix(), scratchDirectory, scheduler.getRandom());
+      List<Rewrite> rewrites =
+          plans.stream()
+              .map(
+                  plan ->
+                      CompletableFuture.supplyAsync(
+                          () -> rewriteTable(plan, queryContext, stager), executor))
+              .toList()
+              .stream()
+              .flatMap(rewrite -> scheduler.getResult(rewrite).stream())
+              .toList();
+      return !rewrites.isEmpty() && commitRewrites(attempt, stager, rewrites)
+          ? Lists.transform(rewrites, Rewrite::plan)
+          : List.of();
+    }
+  }
+
+  private Map<FileLocation, byte[]> fetchPackedInputs(List<CompactionPlan> plans) {
+    return PackedInputs.fetch(
+        plans.stream()
+            .filter(plan -> plan.output() != CompactionPlan.Output.NONE)
+            .flatMap(plan -> plan.listRemovedEntries().stream())
+            .flatMap(entry -> entry.content().findFile().stream())
+            .filter(file -> !engine.isCached(file)),
+        context.store(),
+        context.scheduler());
+  }
+
+  private static QueryContext createQueryContext(Snapshot snapshot) {
+    return QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL).withTimeout(TABLE_TIMEOUT);
+  }
+
+  private Optional<Rewrite> rewriteTable(CompactionPlan plan, QueryContext queryContext, Stager stager) {
+    try (InternalSession session = engine.openSession(queryContext)) {
+      TableRewriter rewriter = new TableRewriter(plan, weights, session, stager);
+      return Optional.of(new Rewrite(plan, rewriter.rewriteTable(queryContext.snapshot().getVersion())));
+    } catch (RuntimeException e) {
+      reportFailure(plan.table(), plan.inputs(), e);
+      return Optional.empty();
+    }
+  }
+
+  private boolean commitRewrites(Attempt attempt, Stager stager, List<Rewrite> rewrites) {
+    duties.offerFiles(
+        Identifiers.normalize(rewrites.getFirst().plan.table().getName().dataset()),
+        stager.getPackedFiles());
+    // Without a change set in the pack, recovery discards the attempt; a later round redoes it.
+    stager.finish(ByteString.EMPTY);
+    List<Long> writtenBytes = context.scheduler().mapConcurrently(rewrites, this::preloadOutputs);
+    List<Change> changes =
+        rewrites.stream().<Change>flatMap(rewrite -> rewrite.changes.stream()).toList();
+    if (!context.submit(attempt, new ChangeSet(changes, ReadSet.EMPTY, "compaction"))) {
+      return false;
+    }
+    metrics.compactionCount.increment();
+    writtenBytes.forEach(metrics.compactionBytesWritten::add);
+    for (Rewrite rewrite : rewrites) {
+      claims.recordSuccess(rewrite.plan);
+      metrics.compactedEntryCount.add(rewrite.plan.listRemovedEntries().size());
+    }
+    return true;
+  }
+
+  /** Returns the size of the outputs. */
+  private long preloadOutputs(Rewrite rewrite) {
+    List<DataFile> files = rewrite.listWrittenFiles();
+    duties.preloadFiles(rewrite.plan.table().getName(), files);
+    return files.stream().mapToLong(file -> file.location().length()).sum();
+  }
+
+  void reportFailure(Table table, List<FileEntry> inputs, RuntimeException cause) {
+    claims.recordFailure(table, inputs);
+    metrics.failureCount.increment();
+    LOG.warn(
+        "compaction of table {} failed; its {} input files will be retried",
+        table.getName(),
+        inputs.size(),
+        cause);
+  }
+}

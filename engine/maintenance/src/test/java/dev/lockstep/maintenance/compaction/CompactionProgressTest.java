@@ -1,0 +1,183 @@
+package dev.lockstep.maintenance.compaction;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
+import dev.lockstep.maintenance.BacklogThrottle;
+import org.junit.jupiter.api.BeforeEach;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import java.util.Collections;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.lockstep.format.table.DataFile;
+import java.time.Duration;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.filter.Filter;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.LongStream;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.Random;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.change.TableTarget;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.lockstep.format.filter.Value;
+import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
+import static dev.lockstep.maintenance.compaction.CompactionTest.generatePayload;
+
+/** No input stops compaction or exhausts its memory. */
+class CompactionProgressTest {
+  private static final int MAX_OUTPUT_BYTES = 4 << 20;
+
+  private MaintainedWarehouse warehouse;
+  private TableName table;
+
+  @BeforeEach
+  void startWarehouse(@TempDir Path directory) {
+    warehouse = new MaintainedWarehouse(directory, MAX_OUTPUT_BYTES);
+    table = warehouse.createTable("events", false);
+  }
+
+  @AfterEach
+  void stopWarehouse() {
+    warehouse.close();
+  }
+
+  // With 2,500 rows, a file has a dictionary, so its footer understates the decoded size too.
+  @ParameterizedTest
+  @CsvSource({"24,10,100000,true", "24,10,100000,false", "2,2500,5000,true", "2,2500,5000,false"})
+  void boundsOutputsByDecodedBytes(int fileCount, int rowCount, int length, boolean isSizeRecorded) {
+    String payload = "x".repeat(length);
+    for (long index = 0; index < fileCount; index++) {
+      List<List<Object>> rows =
+          LongStream.range(index * rowCount, (index + 1) * rowCount)
+              .mapToObj(id -> createRow(id, 1L, payload))
+              .toList();
+      warehouse.commit(
+          stager -> {
+            var write = (Change.WriteRows) warehouse.stageRows(stager, table, rows);
+            DataFile file = write.contents().getFirst().findFile().orElseThrow();
+            assertThat(file.decodedBytes()).isEqualTo(rowCount * (length + 24L));
+            return List.of(
+                createWrite(new EntryContent.Rows(isSizeRecorded ? file : file.withDecodedBytes(0))));
+          });
+    }
+
+    warehouse.compactUntilIdle(Long.MAX_VALUE - 1, /* maxRoundCount= */ 30);
+
+    List<DataFile> files = listFiles(table);
+    assertThat(files.stream().mapToLong(DataFile::rowCount).sum()).isEqualTo((long) fileCount * rowCount);
+    assertThat(files).hasSizeBetween(5, 13);
+    for (DataFile file : files) {
+      assertThat(file.decodedBytes())
+          .isEqualTo(file.rowCount() * (length + 24L))
+          .isLessThan(MAX_OUTPUT_BYTES * 5L / 4);
+    }
+  }
+
+  @Test
+  void isolatesMissingFileFromOtherTablesAndOtherFiles() {
+    TableName healthyTable = warehouse.createTable("healthy", false);
+    appendFiles(table, 1);
+    String missingKey = listFiles(table).getFirst().location().objectKey();
+    byte[] content = warehouse.objects.getObject(missingKey);
+    warehouse.objects.deleteObjects(List.of(missingKey));
+    appendFiles(table, 8);
+    appendFiles(healthyTable, 8);
+
+    warehouse.compact(warehouse.getLatest(), -1);
+
+    assertThat(listFiles(healthyTable)).hasSize(1);
+    assertThat(warehouse.metrics.failureCount.sum()).isEqualTo(1);
+    assertThat(warehouse.compactor.listFailingTableIds())
+        .containsExactly(warehouse.getTable(table).getId());
+
+    // The missing file and one file with all other rows remain.
+    for (int round = 0; listFiles(table).size() > 2; round++) {
+      assertThat(round).isLessThan(5_000);
+      warehouse.scheduler.advance(Duration.ofSeconds(10));
+      warehouse.compact(warehouse.getLatest(), -1);
+    }
+    assertThat(warehouse.compactor.listFailingTableIds()).hasSize(1);
+
+    warehouse.objects.putIfAbsent(missingKey, content);
+    warehouse.scheduler.advance(Duration.ofMinutes(10));
+    warehouse.compactFully();
+    assertThat(warehouse.compactor.listFailingTableIds()).isEmpty();
+    assertThat(warehouse.readRows(table)).hasSize(9);
+  }
+
+  @Test
+  void mergesThousandsOfStandaloneFilesOfAlternatingSizes() {
+    Random random = new Random(1);
+    warehouse.commit(
+        stager ->
+            IntStream.range(0, 4_200)
+                .mapToObj(id -> createRow(id, 1L, generatePayload(random, id % 2 == 0 ? 1_500 : 1_000)))
+                .map(row -> warehouse.stageRows(stager.withoutPacking(), table, List.of(row)))
+                .toList());
+    appendFiles(table, 100);
+
+    warehouse.compactUntilIdle(-1, /* maxRoundCount= */ 16);
+
+    assertThat(warehouse.getTable(table).getBacklog()).isZero();
+    assertThat(listFiles(table)).hasSizeLessThan(8);
+    assertThat(warehouse.readRows(table)).hasSize(4_300);
+  }
+
+  @Test
+  void throttlesRowsButNotDeletesUntilCompactionCatchesUp() {
+    appendFiles(table, BacklogThrottle.MAX_BACKLOG + 1);
+    EntryContent rows = new EntryContent.Rows(listFiles(table).getFirst());
+
+    assertThatThrownBy(() -> checkWrite(rows)).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    checkWrite(createDelete());
+    checkWrite(new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS), rows);
+
+    warehouse.compact(warehouse.getLatest(), -1);
+    checkWrite(rows);
+  }
+
+  @Test
+  void throttlesDeletesButNotTruncationWhileDeletesExceedTheLimit() {
+    warehouse.commit(
+        _ -> Collections.nCopies(BacklogThrottle.MAX_BACKLOG + 1, createWrite(createDelete())));
+
+    assertThatThrownBy(() -> checkWrite(createDelete()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    checkWrite(new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS));
+
+    warehouse.compact(warehouse.getLatest(), -1);
+    checkWrite(createDelete());
+  }
+
+  private EntryContent createDelete() {
+    return new EntryContent.PredicateDelete(
+        RowPredicate.of(Filter.equalTo(2, Value.ofLong(1)), warehouse.getTable(table).getSchema()));
+  }
+
+  private Change createWrite(EntryContent... contents) {
+    return new Change.WriteRows(TableTarget.of(warehouse.getTable(table)), List.of(contents), null);
+  }
+
+  private void checkWrite(EntryContent... contents) {
+    new BacklogThrottle().checkWrite(warehouse.getLatest(), ChangeSet.of(createWrite(contents)));
+  }
+
+  private void appendFiles(TableName name, int fileCount) {
+    warehouse.commit(
+        stager ->
+            IntStream.range(0, fileCount)
+                .mapToObj(id -> warehouse.stageRows(stager, name, List.of(createRow(id, 1L, "a"))))
+                .toList());
+  }
+
+  private List<DataFile> listFiles(TableName name) {
+    return warehouse.getTable(name).listEntries(Filter.all()).stream().map(FileWeights::getFile).toList();
+  }
+}

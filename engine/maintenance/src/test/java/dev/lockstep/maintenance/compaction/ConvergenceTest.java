@@ -1,0 +1,328 @@
+package dev.lockstep.maintenance.compaction;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.lockstep.query.AccessPolicy;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import dev.lockstep.format.change.Change;
+import java.util.stream.Collectors;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.schema.ColumnType;
+import java.util.Comparator;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.lockstep.format.table.DataFile;
+import java.time.Duration;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.filter.Filter;
+import java.util.HashMap;
+import dev.lockstep.query.InternalSession;
+import java.util.List;
+import java.time.LocalDateTime;
+import java.util.stream.LongStream;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import dev.lockstep.query.QueryContext;
+import java.util.Random;
+import dev.lockstep.staging.Stager;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.change.TableTarget;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.lockstep.format.schema.TypeKind;
+import java.util.function.UnaryOperator;
+import dev.lockstep.commit.retention.VersionSelector;
+/** The layout that each way of loading ends in, with all sizes at 1/256 of their defaults. */
+class ConvergenceTest {
+  private static final int MAX_OUTPUT_BYTES = 256 << 10;
+  private static final long ALL_AGED = Long.MAX_VALUE - 1;
+  private static final LocalDateTime START_TIME = LocalDateTime.of(2027, 1, 1, 0, 0);
+  private static final int ID = 1;
+  private static final int CUSTOMER = 2;
+  private static final int TIME = 3;
+  private static final int PAYLOAD = 4;
+  private static final List<Column> COLUMNS =
+      List.of(
+          new Column(ID, "id", ColumnType.of(TypeKind.BIGINT), false),
+          new Column(CUSTOMER, "customer", ColumnType.of(TypeKind.BIGINT), false),
+          new Column(TIME, "event_time", ColumnType.of(TypeKind.TIMESTAMP), false),
+          new Column(PAYLOAD, "payload", ColumnType.of(TypeKind.VARCHAR), true));
+
+  private final Random random = new Random(1);
+  private final Map<Long, List<Object>> expectedRows = new HashMap<>();
+  private MaintainedWarehouse warehouse;
+  private TableName table;
+  private long loadedBytes;
+
+  @BeforeEach
+  void startWarehouse(@TempDir Path directory) {
+    warehouse = new MaintainedWarehouse(directory, MAX_OUTPUT_BYTES);
+  }
+
+  @AfterEach
+  void checkRowsAndStopWarehouse() {
+    try (MaintainedWarehouse _ = warehouse) {
+      warehouse.passTime(MaintainedWarehouse.RETENTION.multipliedBy(2));
+      List<List<Object>> rows = warehouse.readRowsCold(new VersionSelector.Latest(), table);
+      assertThat(rows.size()).isEqualTo(expectedRows.size());
+      rows.forEach(row -> assertThat(row).isEqualTo(expectedRows.remove((Long) row.getFirst())));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,20000", "8,2500", "20,1000"})
+  void clustersBulkLoadWithinTimeRangesInOneRewrite(int loadCount, int rowCount) {
+    createTable(List.of(), List.of(CUSTOMER, TIME));
+    appendFiles(loadCount, rowCount);
+    assertThat(countDueFiles()).isEqualTo(loadCount);
+
+    compactTable(ALL_AGED);
+
+    assertThat(countDueFiles()).isZero();
+    assertThat(listFiles()).hasSizeBetween(8, 17);
+    assertDisjoint(listFiles(), TIME);
+    assertSortedByCustomer();
+    assertThat((double) getWrittenBytes() / loadedBytes).isLessThan(1.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsStreamInFewFilesAndLeavesOldOnesAlone(boolean keyed) {
+    createTable(keyed ? List.of(CUSTOMER, TIME) : List.of(), List.of(CUSTOMER, TIME));
+    List<DataFile> oldFiles = List.of();
+    for (int round = 0; round < 80; round++) {
+      appendFiles(2, 80);
+      compactTable(-1);
+      assertThat(listFiles().stream().filter(file -> file.level() == 0)).hasSizeLessThan(7);
+      if (round == 50) {
+        oldFiles = listFiles().subList(0, 2);
+      }
+    }
+    assertThat(listFiles()).containsAll(oldFiles).hasSizeLessThan(15);
+    assertDisjoint(listFiles(), TIME);
+    assertThat((double) getWrittenBytes() / loadedBytes).isLessThan(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000,2000,15", "2000,300,15", "20000,1500,3"})
+  void boundsKeyedTableUnderRandomUpserts(int keyCount, int rowCount, int sizeMultiple) {
+    createTable(List.of(ID), List.of());
+    appendFiles(1, keyCount);
+    compactTable(ALL_AGED);
+    long initialBytes = getTableBytes();
+    long maxBytes = 0;
+    for (int index = 0; index < sizeMultiple * keyCount / rowCount; index++) {
+      writeRows(random.longs(0, keyCount).distinct().limit(rowCount));
+      compactTable(-1);
+      maxBytes = Math.max(maxBytes, getTableBytes());
+      listFiles().stream()
+          .filter(file -> file.level() > 0)
+          .collect(Collectors.groupingBy(DataFile::level))
+          .values()
+          .forEach(files -> assertDisjoint(files, ID));
+    }
+    assertThat(maxBytes).isLessThan(2 * initialBytes);
+    assertThat(getWrittenBytes()).isLessThan(5 * loadedBytes);
+  }
+
+  @Test
+  void appliesManyCustomerDeletesInOneRewriteOfHistory() {
+    loadHistory();
+    long historyBytes = getTableBytes();
+    for (long customer = 20; customer < 40; customer += 2) {
+      deleteCustomer(customer);
+      compactTable(ALL_AGED);
+    }
+    assertThat(getWrittenBytes()).isZero();
+
+    warehouse.scheduler.setWallClockShift(Duration.ofMinutes(5));
+    compactTable(ALL_AGED);
+
+    assertThat(getWrittenBytes()).isBetween(historyBytes / 2, historyBytes);
+    assertThat(warehouse.getTable(table).getBacklog()).isZero();
+    assertThat(listFiles().stream().mapToLong(DataFile::rowCount).sum()).isEqualTo(expectedRows.size());
+  }
+
+  @Test
+  void keepsFilesInWhichDeleteMatchesNoRow() {
+    loadHistory();
+    List<DataFile> files = listFiles();
+    deleteCustomer(51);
+
+    warehouse.scheduler.setWallClockShift(Duration.ofMinutes(5));
+    compactTable(ALL_AGED);
+
+    assertThat(listFiles()).containsExactlyInAnyOrderElementsOf(files);
+    assertThat(getWrittenBytes()).isZero();
+    assertThat(warehouse.getTable(table).getBacklog()).isZero();
+  }
+
+  @Test
+  void dropsFullyDeletedFilesAtOnceWithoutReadingThem() {
+    loadHistory();
+    warehouse.objects.deleteObjects(List.of(listFiles().getFirst().location().objectKey()));
+    warehouse.deleteRows(table, "id < 9000");
+    expectedRows.keySet().removeIf(id -> id < 9_000);
+
+    compactTable(-1);
+
+    assertThat(listFiles()).hasSize(6);
+    assertThat(getWrittenBytes()).isZero();
+  }
+
+  @Test
+  void removesDroppedColumnFromStore() {
+    loadHistory();
+    List<String> oldKeys = listFiles().stream().map(file -> file.location().objectKey()).toList();
+    alterTable(schema -> schema.evolve(COLUMNS.subList(0, 3), schema.clustering()));
+    expectedRows.replaceAll((_, row) -> row.subList(0, 3));
+    assertThat(countDueFiles()).isEqualTo(10);
+
+    compactTable(-1);
+    warehouse.passTime(MaintainedWarehouse.RETENTION.multipliedBy(2));
+
+    assertThat(listFiles())
+        .noneMatch(file -> file.columnIds().contains(PAYLOAD) || file.bounds().columns().containsKey(PAYLOAD));
+    assertThat(warehouse.listKeys("data/")).doesNotContainAnyElementsOf(oldKeys);
+  }
+
+  @Test
+  void clustersImportsOnlyOnRequest() {
+    createTable(List.of(), List.of(CUSTOMER, TIME));
+    for (long start = 0; start < 6_000; start += 2_000) {
+      writeRows(LongStream.range(start, start + 2_000), "s3://archive/" + start);
+    }
+    compactTable(ALL_AGED);
+    assertThat(getWrittenBytes()).isZero();
+
+    alterTable(schema -> schema.requestClustering(schema.clustering()));
+    compactTable(-1);
+
+    assertThat(warehouse.metrics.compactedEntryCount.sum()).isEqualTo(3);
+    assertSortedByCustomer();
+  }
+
+  @Test
+  void runsMinorRoundAndSecondMajorStepDuringMajorStep() {
+    createTable(List.of(), List.of(CUSTOMER, TIME));
+    appendFiles(2, 2_000);
+    Runnable compactConcurrently =
+        () -> {
+          appendFiles(8, 1);
+          warehouse.compact(warehouse.getLatest(), -1);
+          assertThat(warehouse.getTable(table).getBacklog()).isZero();
+          assertThat(countDueFiles()).isEqualTo(1);
+        };
+
+    warehouse.compactor.compactLargeFiles(
+        warehouse.getLatest(), warehouse.getTable(table), -1, compactConcurrently);
+
+    assertThat(warehouse.metrics.compactionCount.sum()).isEqualTo(3);
+    assertThat(listFiles()).hasSize(3);
+  }
+
+  private void createTable(List<Integer> primaryKey, List<Integer> clustering) {
+    table = warehouse.createTable("events", TableSchema.create(COLUMNS, primaryKey, clustering));
+  }
+
+  private void alterTable(UnaryOperator<TableSchema> alteration) {
+    Table current = warehouse.getTable(table);
+    warehouse.commit(
+        _ -> List.of(new Change.AlterTable(TableTarget.of(current), alteration.apply(current.getSchema()))));
+  }
+
+  /** Leaves ten sealed files. */
+  private void loadHistory() {
+    createTable(List.of(), List.of(CUSTOMER, TIME));
+    appendFiles(10, 2_000);
+    compactTable(ALL_AGED);
+    warehouse.metrics.compactionBytesWritten.reset();
+  }
+
+  private void appendFiles(int fileCount, int rowCount) {
+    for (int index = 0; index < fileCount; index++) {
+      long start = expectedRows.size();
+      writeRows(LongStream.range(start, start + rowCount));
+    }
+  }
+
+  private void writeRows(LongStream ids) {
+    writeRows(ids, /* sourceUri= */ "");
+  }
+
+  /** Writes one file, which is packed only if it would be at the default sizes. */
+  private void writeRows(LongStream ids, String sourceUri) {
+    List<List<Object>> rows = ids.mapToObj(this::generateRow).toList();
+    rows.forEach(row -> expectedRows.put((Long) row.getFirst(), row));
+    warehouse.commit(
+        stager -> {
+          Stager target = rows.size() > 100 ? stager.withoutPacking() : stager;
+          var write = (Change.WriteRows) warehouse.stageRows(target, table, rows);
+          DataFile file = write.contents().getFirst().findFile().orElseThrow();
+          loadedBytes += file.location().length();
+          EntryContent content = new EntryContent.Rows(file.withSourceUri(sourceUri));
+          return List.of(new Change.WriteRows(write.target(), List.of(content), null));
+        });
+  }
+
+  /** Returns a row of about 100 stored bytes, with an even customer number. */
+  private List<Object> generateRow(long id) {
+    return List.of(
+        id, 2 * random.nextLong(100), START_TIME.plusSeconds(id), CompactionTest.generatePayload(random, 96));
+  }
+
+  private void deleteCustomer(long customer) {
+    warehouse.deleteRows(table, "customer = " + customer);
+    expectedRows.values().removeIf(row -> row.get(1).equals(customer));
+  }
+
+  private void compactTable(long agedVersion) {
+    warehouse.compactUntilIdle(agedVersion, /* maxRoundCount= */ 15);
+  }
+
+  private long countDueFiles() {
+    return warehouse.compactor.countDueLargeFiles(warehouse.getTable(table));
+  }
+
+  private long getWrittenBytes() {
+    return warehouse.metrics.compactionBytesWritten.sum();
+  }
+
+  private long getTableBytes() {
+    return warehouse.getTable(table).findSummary().orElseThrow().byteCount();
+  }
+
+  private List<DataFile> listFiles() {
+    return warehouse.getTable(table).listEntries(Filter.all()).stream()
+        .filter(entry -> !entry.isDelete())
+        .map(FileWeights::getFile)
+        .toList();
+  }
+
+  private static void assertDisjoint(List<DataFile> files, int columnId) {
+    List<ColumnBounds> ranges =
+        files.stream()
+            .map(file -> file.bounds().columns().get(columnId))
+            .sorted(Comparator.comparing(ColumnBounds::min))
+            .toList();
+    for (int index = 1; index < ranges.size(); index++) {
+      assertThat(ranges.get(index).min()).isGreaterThan(ranges.get(index - 1).max());
+    }
+  }
+
+  private void assertSortedByCustomer() {
+    QueryContext context = QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL);
+    for (FileEntry entry : warehouse.getTable(table).listEntries(Filter.all())) {
+      try (InternalSession session = warehouse.engine.openSession(context)) {
+        String sql = "SELECT c2 FROM " + session.bindFiles(COLUMNS, List.of(entry));
+        assertThat(session.query(sql).readAllRows().stream().map(row -> (Long) row.getFirst())).isSorted();
+      }
+    }
+  }
+}

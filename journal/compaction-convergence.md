@@ -1,0 +1,67 @@
+# Compaction that is bounded and converges
+
+**Problem.** [The first policy](compaction-policy.md) was tuned for streams of small commits. A stress test found:
+
+| Input | Result |
+|---|---|
+| 12 MB of files that hold 600 MB of strings | Every maintenance node ran out of heap, again after each restart |
+| One table with an unreadable file | No table of its dataset was compacted |
+| 4,200 small files | The planner saw only the oldest 4,096, and the table refused all writes |
+| 120 bulk files of 26 MB | 114 were unsorted after 19 minutes, with a backlog of 0 |
+| 50 million upserts of 3 million keys | 807 MB for a table of 39 MB |
+| A deleted customer every few minutes | Each rewrote the whole history, so compaction's output grew with the table |
+
+The figures below are counts from `ConvergenceTest`, which runs with all sizes at 1/256. Options without figures were
+rejected by reasoning, and not built.
+
+## Memory
+
+- *Rejected: the footer's uncompressed size.* It counts a dictionary's strings once, and the encoder copies them per row.
+- *Rejected: estimating an output's size from its share of the input rows.* If the replaced rows are short and the
+  surviving ones long, the estimate decays with every merge.
+- *Chosen:* the encoder records the decoded size, which costs nothing. Other files are measured once, by a streaming query.
+  All limits use a weight: the greatest of the stored size, a quarter of the decoded size, and the decoded bytes beyond 1 KiB per row.
+
+## Failures
+
+Backing off per table protects its neighbors, but the table itself is throttled 2,048 files later. Probing each input finds a
+damaged file, but not a failure that only a combination causes, and multiplies requests during an outage. Instead each input of a
+failed rewrite gets its own random, growing delay. New files never wait, and old ones separate from the damaged one by chance.
+
+## Large rewrites
+
+They now run beside the rounds. That needed no change of protocol: any two plans with disjoint inputs can commit in either order,
+so a node only has to keep its own plans apart. A file is *sealed* when its inputs reach 32 MiB. Deciding by the output's size
+would let an old file that has shrunk merge with new rows, and lose its narrow time range.
+
+The old merge rule stopped at the first older file that was larger than the run, so equal loads never merged. The new one starts
+at the oldest file that all newer ones together outweigh.
+
+| Load | Bytes written per byte loaded | Result |
+|---|--:|---|
+| 1, 8 or 20 bulk files | 0.98 to 1.00 | 8 to 10 sorted files with disjoint times |
+| A stream of 160 commits | 2.2 | 10 files |
+| The same, keyed by customer and time | 2.6 | 10 files with disjoint times |
+
+## Keyed tables
+
+Merging everything once the new rows reach a share of the old ones is simplest, but one rewrite is then as large as the table.
+Levels bound it. A ratio of 3, not the usual 10, keeps a merge near five files, which matters because each output is one pass over
+the inputs. One pass with a temporary table would sort all inputs at once. Ranges are cut on a time column of the key first, so that
+a rollup's new rows overlap only its last file.
+
+| Table, in full files | Upserts | Peak size / live size | Bytes written per byte loaded |
+|--:|---|--:|--:|
+| 0.8 | All keys, 15 times | 1.01 | 1.0 |
+| 0.8 | 15% of the keys, 100 times | 1.32 | 2.9 |
+| 8 | 7.5% of the keys, 40 times | 1.40 | 4.4 |
+
+## Deletes
+
+A tenant has rows in every time range, so erasing one must rewrite the history once. Any fixed delay therefore makes the output
+proportional to the history. The delay is now proportional to the affected bytes, which holds a table at 32 KiB/s, and one rewrite applies
+every delete that has arrived. Ten deleted customers cost 0.89 times the history in total. Erasure needs a bound, so the delay ends at
+7 days; beyond 18 GiB per table the output grows again, by one rewrite a week. A delete's age is stored in its entry, because a node's own
+timeline would restart with the node.
+
+Dividing files by tenant would make this delete cheap, but every new row would overlap old files.
