@@ -1,11 +1,11 @@
 package dev.lockstep.parquet;
 
-import dev.lockstep.format.table.DataFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Timestamps;
+import dev.lockstep.format.table.DataFile;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;

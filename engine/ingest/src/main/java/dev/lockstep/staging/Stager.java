@@ -220,12 +220,13 @@ public final class Stager {
   private static DataFile describeFile(
       TableSchema schema, ParquetEncoder encoder, FileLocation location) {
     return new DataFile(
-        location,
-        encoder.getRowCount(),
-        schema.id(),
-        schema.getColumnIds(),
-        List.of(),
-        encoder.getBounds()).withDecodedBytes(encoder.getDecodedBytes());
+            location,
+            encoder.getRowCount(),
+            schema.id(),
+            schema.getColumnIds(),
+            List.of(),
+            encoder.getBounds())
+        .withDecodedBytes(encoder.getDecodedBytes());
   }
 
   /**

@@ -1,16 +1,16 @@
 package dev.lockstep.maintenance;
 
-import dev.lockstep.format.table.EntryContent;
-import java.util.HashSet;
-import dev.lockstep.format.filter.RowPredicate;
-import java.util.Set;
 import dev.lockstep.commit.sequencer.WriteThrottle;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.Table;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Refuses writes to a table whose compaction is so far behind that its queries would suffer. A
@@ -20,7 +20,8 @@ public final class BacklogThrottle implements WriteThrottle {
   /** Over two minutes of ingest on the hottest table at the reference load. */
   public static final int MAX_BACKLOG = 2_048;
 
-  private static final EntryContent TRUNCATION = new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS);
+  private static final EntryContent TRUNCATION =
+      new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS);
 
   @Override
   public void checkWrite(Snapshot snapshot, ChangeSet changeSet) {
@@ -33,7 +34,8 @@ public final class BacklogThrottle implements WriteThrottle {
         snapshot
             .findTable(write.target().name())
             .filter(table -> table.getId() == write.target().tableId())
-            .filter(table -> !truncatedTableIds.contains(table.getId())).ifPresent(table -> checkBacklog(table, write));
+            .filter(table -> !truncatedTableIds.contains(table.getId()))
+            .ifPresent(table -> checkBacklog(table, write));
       }
     }
   }

@@ -105,7 +105,9 @@ public final class MaintainedWarehouse implements AutoCloseable {
         new MaintenanceContext(
             catalog, store, nodes, commits.getCommitter(), heads, retention, snapshots, scheduler);
     engine = new DuckDbQueryEngine(QueryConfig.createDefault(directory.resolve("query")), objects);
-    compactor = new DatasetCompactor(context, engine, directory, MaintenanceDuties.ALL, metrics, maxOutputBytes);
+    compactor =
+        new DatasetCompactor(
+            context, engine, directory, MaintenanceDuties.ALL, metrics, maxOutputBytes);
     checkpointer = new Checkpointer(context, metrics);
     collector = new Collector(context, metrics);
     orphanScanner = new OrphanScanner(context, metrics);
@@ -125,7 +127,8 @@ public final class MaintainedWarehouse implements AutoCloseable {
   }
 
   public TableName createTable(String name, boolean keyed) {
-    return createTable(name, TableSchema.create(COLUMNS, keyed ? List.of(1) : List.of(), List.of()));
+    return createTable(
+        name, TableSchema.create(COLUMNS, keyed ? List.of(1) : List.of(), List.of()));
   }
 
   public TableName createTable(String name, TableSchema schema) {
@@ -151,7 +154,9 @@ public final class MaintainedWarehouse implements AutoCloseable {
   public Change stageRows(Stager stager, TableName name, List<List<Object>> rows) {
     Table table = getTable(name);
     RowSource source =
-        MemoryRows.of(Lists.transform(table.getSchema().columns(), Column::name), Lists.transform(rows, List::toArray));
+        MemoryRows.of(
+            Lists.transform(table.getSchema().columns(), Column::name),
+            Lists.transform(rows, List::toArray));
     List<EntryContent> contents =
         Lists.transform(
             stager.stageRows(table.getSchema(), source),

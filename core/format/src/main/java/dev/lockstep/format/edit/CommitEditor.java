@@ -66,7 +66,9 @@ final class CommitEditor {
     this.version = version;
     this.namespace =
         new NamespaceEditor(pack, source, writer.read(base.root(), RootManifest.CODEC).datasets());
-    this.root = new RootEditor(namespace, version, Timestamps.toInstant(base.timestampMicros()).getEpochSecond());
+    this.root =
+        new RootEditor(
+            namespace, version, Timestamps.toInstant(base.timestampMicros()).getEpochSecond());
     this.ledger = ledger;
     this.versionIndex = base.versionIndex();
     this.droppedTables = base.droppedTables();

@@ -1,7 +1,5 @@
 package dev.lockstep.format.edit;
 
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.ReadSet;
@@ -13,8 +11,10 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.TableEditor;
 import java.util.ArrayList;
@@ -56,7 +56,8 @@ final class RootEditor {
 
   RootEditor(NamespaceEditor namespace, long version, long epochSecond) {
     this.namespace = namespace;
-    this.version = version; this.epochSecond = epochSecond;
+    this.version = version;
+    this.epochSecond = epochSecond;
   }
 
   /**
@@ -80,7 +81,8 @@ final class RootEditor {
       case Change.CreateTable(var name, long tableId, var schema) ->
           addTable(
               name,
-              TableEditor.create(namespace.getWriter(name.dataset()), version, epochSecond, tableId, schema));
+              TableEditor.create(
+                  namespace.getWriter(name.dataset()), version, epochSecond, tableId, schema));
       case Change.AlterTable alter -> alterTable(alter);
       case Change.RenameTable(var target, var newName) -> renameTable(target, newName);
       case Change.DropTable(var target) ->
@@ -121,7 +123,8 @@ final class RootEditor {
       table =
           new OpenTable(
               storedName,
-              TableEditor.open(namespace.getWriter(name.dataset()), version, epochSecond, link.manifest()),
+              TableEditor.open(
+                  namespace.getWriter(name.dataset()), version, epochSecond, link.manifest()),
               link);
       openTables.put(name, table);
     }

@@ -137,7 +137,8 @@ public record TableSchema(
         .setLastColumnId(lastColumnId)
         .addAllColumns(Lists.transform(columns, Column::toProto))
         .addAllPrimaryKey(primaryKey)
-        .addAllClustering(clustering).setMinClusteredId(minClusteredId)
+        .addAllClustering(clustering)
+        .setMinClusteredId(minClusteredId)
         .build();
   }
 
@@ -148,6 +149,7 @@ public record TableSchema(
         proto.getLastColumnId(),
         Lists.transform(proto.getColumnsList(), Column::fromProto),
         proto.getPrimaryKeyList(),
-        proto.getClusteringList(), proto.getMinClusteredId());
+        proto.getClusteringList(),
+        proto.getMinClusteredId());
   }
 }

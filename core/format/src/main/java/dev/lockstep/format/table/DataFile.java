@@ -60,15 +60,26 @@ public record DataFile(
   }
 
   public DataFile withSourceUri(String uri) {
-    return new DataFile(location, rowCount, schemaId, columnIds, importedNames, bounds, uri, decodedBytes, level);
+    return new DataFile(
+        location, rowCount, schemaId, columnIds, importedNames, bounds, uri, decodedBytes, level);
   }
 
   public DataFile withDecodedBytes(long bytes) {
-    return new DataFile(location, rowCount, schemaId, columnIds, importedNames, bounds, sourceUri, bytes, level);
+    return new DataFile(
+        location, rowCount, schemaId, columnIds, importedNames, bounds, sourceUri, bytes, level);
   }
 
   public DataFile withLevel(int newLevel) {
-    return new DataFile(location, rowCount, schemaId, columnIds, importedNames, bounds, sourceUri, decodedBytes, newLevel);
+    return new DataFile(
+        location,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        bounds,
+        sourceUri,
+        decodedBytes,
+        newLevel);
   }
 
   /** Returns the URI from which the rows were imported, whether in place or by conversion. */
@@ -110,7 +121,9 @@ public record DataFile(
             .setSchemaId(schemaId)
             .addAllColumnIds(columnIds)
             .addAllImportedNames(importedNames)
-            .setSourceUri(sourceUri).setDecodedBytes(decodedBytes).setLevel(level)
+            .setSourceUri(sourceUri)
+            .setDecodedBytes(decodedBytes)
+            .setLevel(level)
             .addAllBounds(bounds.toProto());
     FileLocation.Tail tail = location.tail();
     if (tail != null) {
@@ -136,6 +149,8 @@ public record DataFile(
         proto.getColumnIdsList(),
         proto.getImportedNamesList(),
         Bounds.fromProto(proto.getBoundsList()),
-        proto.getSourceUri(), proto.getDecodedBytes(), proto.getLevel());
+        proto.getSourceUri(),
+        proto.getDecodedBytes(),
+        proto.getLevel());
   }
 }

@@ -24,7 +24,8 @@ public record EntrySummary(
     long minFileBytes,
     long minRowSequence,
     long oldestPackedVersion,
-    Bounds bounds, LayoutSummary layout) {
+    Bounds bounds,
+    LayoutSummary layout) {
   private static final long NONE = Long.MAX_VALUE;
 
   static final NodeCodec<EntrySummary> CODEC =
@@ -39,9 +40,11 @@ public record EntrySummary(
     FileLocation location = file.location();
     long packedVersion = location.isPacked() ? entry.objectVersion() : NONE;
     if (entry.isDelete()) {
-      return new EntrySummary(1, 1, 0, location.length(), NONE, NONE, packedVersion, bounds, LayoutSummary.EMPTY);
+      return new EntrySummary(
+          1, 1, 0, location.length(), NONE, NONE, packedVersion, bounds, LayoutSummary.EMPTY);
     }
-    long ownedBytes = file.findImportUri().isPresent() || file.level() > 0 ? NONE : location.length();
+    long ownedBytes =
+        file.findImportUri().isPresent() || file.level() > 0 ? NONE : location.length();
     return new EntrySummary(
         1,
         0,
@@ -50,7 +53,8 @@ public record EntrySummary(
         ownedBytes,
         entry.sequence(),
         packedVersion,
-        bounds, LayoutSummary.of(entry, file));
+        bounds,
+        LayoutSummary.of(entry, file));
   }
 
   /** Merges one or more summaries. */
@@ -79,7 +83,8 @@ public record EntrySummary(
         minFileBytes,
         minRowSequence,
         oldestPackedVersion,
-        Bounds.unionAll(Lists.transform(summaries, EntrySummary::bounds)), LayoutSummary.merge(Lists.transform(summaries, EntrySummary::layout)));
+        Bounds.unionAll(Lists.transform(summaries, EntrySummary::bounds)),
+        LayoutSummary.merge(Lists.transform(summaries, EntrySummary::layout)));
   }
 
   private ByteString toBytes() {
@@ -88,7 +93,8 @@ public record EntrySummary(
             .setEntryCount(entryCount)
             .setDeleteCount(deleteCount)
             .setRowCount(rowCount)
-            .setByteCount(byteCount).setLayout(layout.toProto())
+            .setByteCount(byteCount)
+            .setLayout(layout.toProto())
             .addAllBounds(bounds.toProto());
     if (minFileBytes != NONE) {
       proto.setMinFileBytes(minFileBytes);
@@ -112,6 +118,7 @@ public record EntrySummary(
         proto.hasMinFileBytes() ? proto.getMinFileBytes() : NONE,
         proto.hasMinRowSequence() ? proto.getMinRowSequence() : NONE,
         proto.hasOldestPackedVersion() ? proto.getOldestPackedVersion() : NONE,
-        Bounds.fromProto(proto.getBoundsList()), proto.hasLayout() ? LayoutSummary.fromProto(proto.getLayout()) : LayoutSummary.UNKNOWN);
+        Bounds.fromProto(proto.getBoundsList()),
+        proto.hasLayout() ? LayoutSummary.fromProto(proto.getLayout()) : LayoutSummary.UNKNOWN);
   }
 }

@@ -17,8 +17,14 @@ import dev.lockstep.format.proto.TableProtos;
  *     schedules compaction; else, or if unknown, 0
  */
 public record FileEntry(
-    long id, long sequence, long position, long objectVersion, EntryContent content, long deleteEpochSecond) {
-  public FileEntry(long id, long sequence, long position, long objectVersion, EntryContent content) {
+    long id,
+    long sequence,
+    long position,
+    long objectVersion,
+    EntryContent content,
+    long deleteEpochSecond) {
+  public FileEntry(
+      long id, long sequence, long position, long objectVersion, EntryContent content) {
     this(id, sequence, position, objectVersion, content, 0);
   }
 
@@ -58,7 +64,8 @@ public record FileEntry(
         .setSequenceOffset(id - sequence)
         .setPositionOffset(id - position)
         .setObjectVersionOffset(getAddedVersion() - objectVersion)
-        .setContent(content.toProto()).setDeleteEpochSecond(deleteEpochSecond)
+        .setContent(content.toProto())
+        .setDeleteEpochSecond(deleteEpochSecond)
         .build();
   }
 
@@ -69,6 +76,7 @@ public record FileEntry(
         id - proto.getSequenceOffset(),
         id - proto.getPositionOffset(),
         Sequences.getVersion(id) - proto.getObjectVersionOffset(),
-        EntryContent.fromProto(proto.getContent()), proto.getDeleteEpochSecond());
+        EntryContent.fromProto(proto.getContent()),
+        proto.getDeleteEpochSecond());
   }
 }

@@ -1,14 +1,14 @@
 package dev.lockstep.format.table;
 
-import java.math.BigInteger;
-import com.google.protobuf.ByteString;
-import java.util.Collections;
-import java.util.List;
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Longs;
-import java.util.function.Predicate;
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.proto.TableProtos;
 import dev.lockstep.format.schema.TableSchema;
-import com.google.common.primitives.ImmutableLongArray;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Leads compaction to the data files that need it, without a walk over the others.

@@ -45,9 +45,15 @@ public final class TableEditor {
   private boolean modified;
 
   private TableEditor(
-      NodeWriter writer, long version, long epochSecond, long tableId, NodeRef schemaRef, @Nullable Stored stored) {
+      NodeWriter writer,
+      long version,
+      long epochSecond,
+      long tableId,
+      NodeRef schemaRef,
+      @Nullable Stored stored) {
     this.writer = writer;
-    this.version = version; this.epochSecond = epochSecond;
+    this.version = version;
+    this.epochSecond = epochSecond;
     this.tableId = tableId;
     this.schemaRef = schemaRef;
     this.stored = stored;
@@ -58,19 +64,26 @@ public final class TableEditor {
       NodeWriter writer, long version, long epochSecond, long tableId, TableSchema schema) {
     TableEditor editor =
         new TableEditor(
-            writer, version, epochSecond, tableId, writer.write(TableManifest.SCHEMA_CODEC, schema), null);
+            writer,
+            version,
+            epochSecond,
+            tableId,
+            writer.write(TableManifest.SCHEMA_CODEC, schema),
+            null);
     editor.schemaChanged = true;
     return editor;
   }
 
   /** Opens a stored table for the commit that becomes {@code version}. */
-  public static TableEditor open(NodeWriter writer, long version, long epochSecond, NodeRef manifestRef) {
+  public static TableEditor open(
+      NodeWriter writer, long version, long epochSecond, NodeRef manifestRef) {
     TableManifest manifest = writer.read(manifestRef, TableManifest.CODEC);
     TableEditor editor =
         new TableEditor(
             writer,
             version,
-epochSecond, manifest.tableId(),
+            epochSecond,
+            manifest.tableId(),
             manifest.schema(),
             new Stored(manifestRef, manifest));
     editor.recentEntries.addAll(manifest.recentEntries());
@@ -114,7 +127,9 @@ epochSecond, manifest.tableId(),
   /** Adds an entry that takes the place of older ones: a compaction output or a restored entry. */
   public FileEntry addReplacement(
       EntryContent content, long sequence, long position, long objectVersion) {
-    FileEntry entry = new FileEntry(allocateId(), sequence, position, objectVersion, content, getDeleteTime(content));
+    FileEntry entry =
+        new FileEntry(
+            allocateId(), sequence, position, objectVersion, content, getDeleteTime(content));
     addEntry(entry);
     return entry;
   }

@@ -1,9 +1,10 @@
 package dev.lockstep.maintenance.compaction;
 
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.stream.Stream;
-import dev.lockstep.format.table.Table;
+
 /**
  * One step in the compaction of a table: the live rows of {@code inputs} replace them.
  *

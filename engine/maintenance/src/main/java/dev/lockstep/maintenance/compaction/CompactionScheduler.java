@@ -1,6 +1,5 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -23,13 +22,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when each of this node's datasets is compacted. A dataset has one minor round at a time. */
+/**
+ * Decides when each of this node's datasets is compacted. A dataset has one minor round at a time.
+ */
 public final class CompactionScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionScheduler.class);
 

@@ -1,27 +1,28 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.concurrent.Executor;
-import dev.lockstep.format.table.FileEntry;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
 import com.google.common.collect.Lists;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.query.QueryEngine;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
-import dev.lockstep.query.QueryEngine;
-import dev.lockstep.commit.runtime.Scheduler;
 import java.util.Set;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.table.Table;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Runs the two kinds of compaction, which never share an input file. A minor round merges the small
  * files of a dataset's tables. A major step rewrites some large files of one table. Thread-safe.
@@ -61,7 +62,8 @@ public final class DatasetCompactor {
     this.scheduler = context.scheduler();
     this.weights = new FileWeights(maxOutputBytes);
     this.claims = new InputClaims(scheduler);
-    this.runner = new PlanRunner(context, engine, scratchDirectory, duties, metrics, weights, claims);
+    this.runner =
+        new PlanRunner(context, engine, scratchDirectory, duties, metrics, weights, claims);
   }
 
   /**
@@ -100,11 +102,14 @@ public final class DatasetCompactor {
    */
   public RoundResult compactTables(Snapshot snapshot, List<Table> tables, long agedVersion) {
     List<CompactionPlan> plans =
-        scheduler.mapConcurrently(tables, table -> claimMinorPlan(snapshot, table, agedVersion)).stream()
+        scheduler
+            .mapConcurrently(tables, table -> claimMinorPlan(snapshot, table, agedVersion))
+            .stream()
             .flatMap(Optional::stream)
             .sorted(Comparator.comparingLong(plan -> weights.sumWeights(plan.inputs())))
             .toList();
-    Set<Long> unfinishedTableIds = new HashSet<>(Lists.transform(plans, plan -> plan.table().getId()));
+    Set<Long> unfinishedTableIds =
+        new HashSet<>(Lists.transform(plans, plan -> plan.table().getId()));
     Map<Long, Long> removedBacklogs = new HashMap<>();
     try {
       for (List<CompactionPlan> batch : partitionPlans(plans)) {
@@ -123,8 +128,10 @@ public final class DatasetCompactor {
     return new RoundResult(plans.isEmpty(), unfinishedTableIds, removedBacklogs);
   }
 
-  private Optional<CompactionPlan> claimMinorPlan(Snapshot snapshot, Table table, long agedVersion) {
-    var planner = new MinorPlanner(table, weights, claims.createAvailabilityFilter(table), agedVersion);
+  private Optional<CompactionPlan> claimMinorPlan(
+      Snapshot snapshot, Table table, long agedVersion) {
+    var planner =
+        new MinorPlanner(table, weights, claims.createAvailabilityFilter(table), agedVersion);
     return runner.claimPlan(snapshot, table, planner::findPlan);
   }
 
@@ -159,7 +166,8 @@ public final class DatasetCompactor {
       Snapshot snapshot, Table table, long agedVersion, Runnable claimListener) {
     var planner = new MajorPlanner(table, weights, claims.createAvailabilityFilter(table));
     Optional<CompactionPlan> plan =
-        runner.claimPlan(snapshot, table, () -> planner.findPlan(agedVersion, scheduler.getWallTime()));
+        runner.claimPlan(
+            snapshot, table, () -> planner.findPlan(agedVersion, scheduler.getWallTime()));
     if (plan.isEmpty()) {
       return false;
     }

@@ -1,24 +1,26 @@
 package dev.lockstep.maintenance.compaction;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.util.Collection;
-import java.util.stream.Collectors;
+import com.google.common.primitives.Longs;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
-import java.util.HashMap;
 import dev.lockstep.query.InternalSession;
+import dev.lockstep.sql.SqlLiterals;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import com.google.common.primitives.Longs;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import dev.lockstep.sql.SqlLiterals;
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.schema.TypeKind;
+import java.util.stream.Collectors;
+
 /**
  * The sizes that compaction plans with. Thread-safe.
  *
@@ -113,7 +115,8 @@ final class FileWeights {
 
   /**
    * Returns the index of the oldest of {@code entries} that the newer ones outweigh {@code ratio}
-   * times, or their count if there is none. Merging from there leaves a logarithmic number of files.
+   * times, or their count if there is none. Merging from there leaves a logarithmic number of
+   * files.
    */
   int findMergeStart(List<FileEntry> entries, int ratio) {
     long newerWeight = sumWeights(entries);
@@ -140,7 +143,8 @@ final class FileWeights {
                   renderLengthSum(stringColumns),
                   session.bindFiles(stringColumns, entries));
       for (var row : session.query(sql).readAllRows()) {
-        stringBytesBySequence.put((Long) requireNonNull(row.get(0)), (Long) requireNonNull(row.get(1)));
+        stringBytesBySequence.put(
+            (Long) requireNonNull(row.get(0)), (Long) requireNonNull(row.get(1)));
       }
     }
     for (FileEntry entry : entries) {

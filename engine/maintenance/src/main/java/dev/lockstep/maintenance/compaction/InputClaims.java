@@ -1,17 +1,18 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Comparators;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import dev.lockstep.commit.runtime.Scheduler;
 import java.util.Set;
-import dev.lockstep.format.table.Table;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The files that a plan must leave out: the inputs of running rewrites and, for a while, those of
  * failed ones. Thread-safe.
@@ -71,7 +72,9 @@ final class InputClaims {
 
   void recordFailure(Table table, List<FileEntry> entries) {
     List<Input> inputs =
-        entries.isEmpty() ? List.of(new Input(table.getId(), NO_ENTRY_ID)) : listInputs(table, entries);
+        entries.isEmpty()
+            ? List.of(new Input(table.getId(), NO_ENTRY_ID))
+            : listInputs(table, entries);
     inputs.forEach(input -> failures.compute(input, (_, previous) -> createFailure(previous)));
   }
 
@@ -81,13 +84,16 @@ final class InputClaims {
             ? FIRST_RETRY_DELAY
             : Comparators.min(MAX_RETRY_DELAY, previous.maxDelay.multipliedBy(3));
     Duration delay =
-        Duration.ofNanos(scheduler.getRandom().nextLong(maxDelay.toNanos() / 4, maxDelay.toNanos()));
+        Duration.ofNanos(
+            scheduler.getRandom().nextLong(maxDelay.toNanos() / 4, maxDelay.toNanos()));
     return new Failure(scheduler.getNanos(), delay, maxDelay);
   }
 
   /** Returns the ids of the tables with a failure that no later success has resolved. */
   Set<Long> listFailingTableIds() {
-    failures.values().removeIf(failure -> scheduler.hasElapsed(failure.failedAtNanos, FAILURE_EXPIRY));
+    failures
+        .values()
+        .removeIf(failure -> scheduler.hasElapsed(failure.failedAtNanos, FAILURE_EXPIRY));
     return failures.keySet().stream().map(Input::tableId).collect(Collectors.toSet());
   }
 

@@ -1,19 +1,20 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.ArrayList;
+import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Bounds;
-import java.util.Comparator;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.LayoutSummary;
+import dev.lockstep.format.table.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Optional;
 import java.util.function.Predicate;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.format.schema.TableSchema;
+
 /**
  * Plans the leveled merges of a keyed table, which remove replaced rows from large files.
  *
@@ -83,7 +84,8 @@ record KeyLevels(Table table, FileWeights weights, Predicate<FileEntry> isAvaila
   private CompactionPlan createPlan(List<FileEntry> files, List<FileEntry> overlap, int level) {
     List<FileEntry> inputs = new ArrayList<>(files);
     // Oldest first, so that a truncated overlap loses its replaced rows in turns.
-    inputs.addAll(weights.takePrefix(overlap, MAX_OVERLAP_OUTPUT_COUNT * weights.getMaxOutputWeight()));
+    inputs.addAll(
+        weights.takePrefix(overlap, MAX_OVERLAP_OUTPUT_COUNT * weights.getMaxOutputWeight()));
     boolean isSorted = inputs.size() == 1 && inputs.getFirst().isCompacted();
     var output = isSorted ? CompactionPlan.Output.INPUT_IF_LIVE : CompactionPlan.Output.STANDALONE;
     return new CompactionPlan(table, inputs, output, level);

@@ -1,17 +1,17 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.Comparator;
-import java.time.Duration;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
-import java.time.Instant;
 import dev.lockstep.format.table.LayoutSummary;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
 
 /**
  * Plans the next rewrite of a table's large, sealed or imported files. It reads metadata only, and
@@ -39,7 +39,8 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
     PendingDeletes deletes = new PendingDeletes(table);
     List<FileEntry> agedFiles = List.of();
     for (PendingDeletes.Delete delete : deletes.getDeletes()) {
-      List<FileEntry> affected = deletes.listAffectedFiles(delete, isAvailable, MAX_FILES_PER_DELETE);
+      List<FileEntry> affected =
+          deletes.listAffectedFiles(delete, isAvailable, MAX_FILES_PER_DELETE);
       List<FileEntry> emptied =
           affected.stream().filter(file -> deletes.removesWholeFile(delete, file)).toList();
       if (!emptied.isEmpty()) {
@@ -86,7 +87,9 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
 
   private Optional<CompactionPlan> planMerge(List<FileEntry> unsealed) {
     if (table.getSchema().hasPrimaryKey()) {
-      return new KeyLevels(table, weights, isAvailable).findPlan(unsealed).or(() -> planRun(unsealed));
+      return new KeyLevels(table, weights, isAvailable)
+          .findPlan(unsealed)
+          .or(() -> planRun(unsealed));
     }
     if (!isSealDue(unsealed)) {
       return planRun(unsealed);
@@ -139,7 +142,8 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
             && summary.layout().uncompactedCount() == 0
             && !LayoutSummary.createOutdatedFilter(table.getSchema()).test(summary);
     return Optional.of(
-        new CompactionPlan(table, inputs, mayKeep ? Output.INPUT_IF_LIVE : Output.STANDALONE, level));
+        new CompactionPlan(
+            table, inputs, mayKeep ? Output.INPUT_IF_LIVE : Output.STANDALONE, level));
   }
 
   private int getOutputLevel(FileEntry file) {
@@ -157,15 +161,14 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
     return listFiles(this::mayHoldUnsealedFile);
   }
 
-  private List<FileEntry> listFilesWithManyDeletes(List<FileEntry> unsealed, PendingDeletes deletes) {
-    return unsealed.stream()
-        .filter(
-            file ->
-                deletes.countAffecting(file) * weights.getWeightPerDelete() >= weights.getWeight(file))
-        .findFirst()
-        .map(List::of)
-        .orElseGet(
-            () -> listFiles(summary -> deletes.countAffecting(summary) >= MAX_DELETES_PER_SEALED_FILE));
+  private List<FileEntry> listFilesWithManyDeletes(
+      List<FileEntry> unsealed, PendingDeletes deletes) {
+    for (FileEntry file : unsealed) {
+      if (deletes.countAffecting(file) * weights.getWeightPerDelete() >= weights.getWeight(file)) {
+        return List.of(file);
+      }
+    }
+    return listFiles(summary -> deletes.countAffecting(summary) >= MAX_DELETES_PER_SEALED_FILE);
   }
 
   // Small files are included unless they are packed, which minor compaction ends by itself.
@@ -185,7 +188,9 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
         table.listEntries(
             summaryFilter,
             entry ->
-                !entry.isDelete() && fileFilter.test(entry) && summaryFilter.test(EntrySummary.of(entry)),
+                !entry.isDelete()
+                    && fileFilter.test(entry)
+                    && summaryFilter.test(EntrySummary.of(entry)),
             CompactionPlan.MAX_INPUT_COUNT));
   }
 

@@ -1,20 +1,21 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import dev.lockstep.commit.retention.SnapshotLease;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import java.util.Optional;
 import java.util.Set;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.commit.retention.SnapshotLease;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.commit.retention.VersionSelector;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Runs major steps beside the minor rounds. Tables take turns, one step each. Thread-safe. */
 final class MajorQueue {
   private static final Logger LOG = LoggerFactory.getLogger(MajorQueue.class);
@@ -23,7 +24,8 @@ final class MajorQueue {
   private final DatasetCompactor compactor;
   private final MaintenanceDuties duties;
   private final MaintenanceMetrics metrics;
-  private final Executor pool = DatasetCompactor.createPool("major-compaction-", /* coresPerThread= */ 8);
+  private final Executor pool =
+      DatasetCompactor.createPool("major-compaction-", /* coresPerThread= */ 8);
   private final Set<TableName> queuedTables = ConcurrentHashMap.newKeySet();
 
   /** Concurrent merges into one level would write overlapping key ranges. */

@@ -1,13 +1,14 @@
 package dev.lockstep.maintenance.compaction;
 
+import com.google.common.collect.Iterables;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
-import dev.lockstep.format.table.FileEntry;
-import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import dev.lockstep.format.table.Table;
+
 /**
  * Plans the merge of a table's small files, which is short enough for new files to wait for. It
  * reads metadata only. See journal/compaction-policy.md.

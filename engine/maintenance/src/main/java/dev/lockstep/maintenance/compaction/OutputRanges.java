@@ -1,15 +1,16 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import dev.lockstep.format.schema.Column;
-import java.util.Comparator;
-import dev.lockstep.query.InternalSession;
-import java.util.List;
-import dev.lockstep.sql.SqlLiterals;
-import java.util.stream.Stream;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.sql.SqlLiterals;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Divides the rows of a rewrite into ranges, each of which becomes one file. */
 final class OutputRanges {
   private static final int SAMPLE_ROW_COUNT = 8_192;

@@ -1,8 +1,8 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.common.LockstepException;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -28,8 +28,8 @@ final class PackedInputs {
   private PackedInputs() {}
 
   /**
-   * Returns the content of the packed files among {@code inputs}. A file that is unreadable or fails
-   * its checksum is left out, so that only the rewrite of its own table fails.
+   * Returns the content of the packed files among {@code inputs}. A file that is unreadable or
+   * fails its checksum is left out, so that only the rewrite of its own table fails.
    */
   static Map<FileLocation, byte[]> fetch(
       Stream<DataFile> inputs, ObjectStore store, Scheduler scheduler) {

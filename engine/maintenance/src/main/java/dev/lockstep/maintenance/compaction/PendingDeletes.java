@@ -1,20 +1,21 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.maintenance.BacklogThrottle;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.Comparator;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.filter.Filter;
-import java.util.List;
-import java.util.function.Predicate;
-import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.table.Sequences;
-import java.util.Set;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.maintenance.BacklogThrottle;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
 /** The oldest deletes of a table, and the data files that they may affect. */
 final class PendingDeletes {
   private static final int MAX_DELETE_COUNT = 4_096;
@@ -46,7 +47,8 @@ final class PendingDeletes {
     this.table = table;
     this.deletes =
         table
-            .listEntries(summary -> summary.deleteCount() > 0, FileEntry::isDelete, MAX_DELETE_COUNT)
+            .listEntries(
+                summary -> summary.deleteCount() > 0, FileEntry::isDelete, MAX_DELETE_COUNT)
             .stream()
             .map(entry -> new Delete(entry, createFilter(entry)))
             .toList();

@@ -1,38 +1,39 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.query.AccessPolicy;
-import dev.lockstep.commit.Attempt;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
+import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.table.DataFile;
-import java.time.Duration;
-import java.util.concurrent.Executor;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.InternalSession;
-import java.util.List;
-import com.google.common.collect.Lists;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
+import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
-import dev.lockstep.format.change.ReadSet;
-import dev.lockstep.commit.runtime.Scheduler;
-import java.util.Set;
-import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.staging.Stager;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import dev.lockstep.format.table.Table;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Rewrites the inputs of plans, and commits the outputs with one data pack. That conflicts with no
  * user's commit: the outputs are ordered before everything that was committed meanwhile.
@@ -73,7 +74,9 @@ record PlanRunner(
     try {
       for (var plan = planner.get(); plan.isPresent(); plan = planner.get()) {
         unmeasured =
-            plan.get().inputs().stream().filter(input -> weights.getDecodedBytes(input) == 0).toList();
+            plan.get().inputs().stream()
+                .filter(input -> weights.getDecodedBytes(input) == 0)
+                .toList();
         if (!unmeasured.isEmpty() && plan.get().output() != CompactionPlan.Output.NONE) {
           try (InternalSession session = engine.openSession(createQueryContext(snapshot))) {
             weights.measureFiles(session, table.getSchema(), unmeasured);
@@ -92,7 +95,8 @@ record PlanRunner(
    * Runs {@code plans}, which belong to one dataset, on {@code executor}, and returns those that
    * were committed. A failed rewrite is reported, and does not affect the others.
    */
-  List<CompactionPlan> commitPlans(Snapshot snapshot, List<CompactionPlan> plans, Executor executor) {
+  List<CompactionPlan> commitPlans(
+      Snapshot snapshot, List<CompactionPlan> plans, Executor executor) {
     Scheduler scheduler = context.scheduler();
     Map<FileLocation, byte[]> inputs = fetchPackedInputs(plans);
     QueryContext queryContext =
@@ -132,10 +136,12 @@ record PlanRunner(
     return QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL).withTimeout(TABLE_TIMEOUT);
   }
 
-  private Optional<Rewrite> rewriteTable(CompactionPlan plan, QueryContext queryContext, Stager stager) {
+  private Optional<Rewrite> rewriteTable(
+      CompactionPlan plan, QueryContext queryContext, Stager stager) {
     try (InternalSession session = engine.openSession(queryContext)) {
       TableRewriter rewriter = new TableRewriter(plan, weights, session, stager);
-      return Optional.of(new Rewrite(plan, rewriter.rewriteTable(queryContext.snapshot().getVersion())));
+      return Optional.of(
+          new Rewrite(plan, rewriter.rewriteTable(queryContext.snapshot().getVersion())));
     } catch (RuntimeException e) {
       reportFailure(plan.table(), plan.inputs(), e);
       return Optional.empty();

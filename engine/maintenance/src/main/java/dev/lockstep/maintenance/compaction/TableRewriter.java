@@ -1,10 +1,10 @@
 package dev.lockstep.maintenance.compaction;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
@@ -74,7 +74,10 @@ final class TableRewriter {
   private Change.Compact createChange(
       long snapshotVersion, List<FileEntry> removed, List<EntryContent> outputs) {
     return new Change.Compact(
-        TableTarget.of(table), snapshotVersion, Lists.transform(removed, FileEntry::getKey), outputs);
+        TableTarget.of(table),
+        snapshotVersion,
+        Lists.transform(removed, FileEntry::getKey),
+        outputs);
   }
 
   private List<EntryContent> writeOutputs() {

@@ -1,34 +1,35 @@
 package dev.lockstep.maintenance.compaction;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import dev.lockstep.maintenance.BacklogThrottle;
-import org.junit.jupiter.api.BeforeEach;
-import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.ChangeSet;
-import java.util.Collections;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.lockstep.format.table.DataFile;
-import java.time.Duration;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.format.filter.Filter;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import dev.lockstep.maintenance.MaintainedWarehouse;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.change.TableTarget;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.lockstep.format.filter.Value;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static dev.lockstep.maintenance.compaction.CompactionTest.generatePayload;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.maintenance.BacklogThrottle;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No input stops compaction or exhausts its memory. */
 class CompactionProgressTest {
@@ -51,7 +52,8 @@ class CompactionProgressTest {
   // With 2,500 rows, a file has a dictionary, so its footer understates the decoded size too.
   @ParameterizedTest
   @CsvSource({"24,10,100000,true", "24,10,100000,false", "2,2500,5000,true", "2,2500,5000,false"})
-  void boundsOutputsByDecodedBytes(int fileCount, int rowCount, int length, boolean isSizeRecorded) {
+  void boundsOutputsByDecodedBytes(
+      int fileCount, int rowCount, int length, boolean isSizeRecorded) {
     String payload = "x".repeat(length);
     for (long index = 0; index < fileCount; index++) {
       List<List<Object>> rows =
@@ -64,14 +66,16 @@ class CompactionProgressTest {
             DataFile file = write.contents().getFirst().findFile().orElseThrow();
             assertThat(file.decodedBytes()).isEqualTo(rowCount * (length + 24L));
             return List.of(
-                createWrite(new EntryContent.Rows(isSizeRecorded ? file : file.withDecodedBytes(0))));
+                createWrite(
+                    new EntryContent.Rows(isSizeRecorded ? file : file.withDecodedBytes(0))));
           });
     }
 
     warehouse.compactUntilIdle(Long.MAX_VALUE - 1, /* maxRoundCount= */ 30);
 
     List<DataFile> files = listFiles(table);
-    assertThat(files.stream().mapToLong(DataFile::rowCount).sum()).isEqualTo((long) fileCount * rowCount);
+    assertThat(files.stream().mapToLong(DataFile::rowCount).sum())
+        .isEqualTo((long) fileCount * rowCount);
     assertThat(files).hasSizeBetween(5, 13);
     for (DataFile file : files) {
       assertThat(file.decodedBytes())
@@ -118,7 +122,8 @@ class CompactionProgressTest {
     warehouse.commit(
         stager ->
             IntStream.range(0, 4_200)
-                .mapToObj(id -> createRow(id, 1L, generatePayload(random, id % 2 == 0 ? 1_500 : 1_000)))
+                .mapToObj(
+                    id -> createRow(id, 1L, generatePayload(random, id % 2 == 0 ? 1_500 : 1_000)))
                 .map(row -> warehouse.stageRows(stager.withoutPacking(), table, List.of(row)))
                 .toList());
     appendFiles(table, 100);
@@ -135,7 +140,8 @@ class CompactionProgressTest {
     appendFiles(table, BacklogThrottle.MAX_BACKLOG + 1);
     EntryContent rows = new EntryContent.Rows(listFiles(table).getFirst());
 
-    assertThatThrownBy(() -> checkWrite(rows)).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThatThrownBy(() -> checkWrite(rows))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
     checkWrite(createDelete());
     checkWrite(new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS), rows);
 
@@ -178,6 +184,8 @@ class CompactionProgressTest {
   }
 
   private List<DataFile> listFiles(TableName name) {
-    return warehouse.getTable(name).listEntries(Filter.all()).stream().map(FileWeights::getFile).toList();
+    return warehouse.getTable(name).listEntries(Filter.all()).stream()
+        .map(FileWeights::getFile)
+        .toList();
   }
 }

@@ -1,20 +1,20 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.concurrent.CompletableFuture;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.filter.Filter;
-import java.util.List;
-import java.util.Random;
-import dev.lockstep.format.schema.TableName;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class CompactionSchedulerTest {
@@ -45,8 +45,10 @@ class CompactionSchedulerTest {
       TableName table = warehouse.createTable("vehicles", true);
       Random random = new Random(1);
       for (long id = 0; id < 8; id++) {
-        var row = MaintainedWarehouse.createRow(id, 1L, CompactionTest.generatePayload(random, 40_000));
-        warehouse.commit(stager -> List.of(warehouse.stageRows(stager.withoutPacking(), table, List.of(row))));
+        var row =
+            MaintainedWarehouse.createRow(id, 1L, CompactionTest.generatePayload(random, 40_000));
+        warehouse.commit(
+            stager -> List.of(warehouse.stageRows(stager.withoutPacking(), table, List.of(row))));
       }
       CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
       MaintenanceDuties duties =
@@ -67,14 +69,16 @@ class CompactionSchedulerTest {
             }
           };
       CompactionScheduler compactions =
-          new CompactionScheduler(warehouse.context, warehouse.compactor, duties, warehouse.metrics);
+          new CompactionScheduler(
+              warehouse.context, warehouse.compactor, duties, warehouse.metrics);
 
       waitForBacklog(warehouse, compactions, 8);
       mayCommit.complete(true);
       waitForBacklog(warehouse, compactions, 0);
       compactions.close();
 
-      assertThat(warehouse.getTable(table).listEntries(Filter.all())).allMatch(FileEntry::isCompacted);
+      assertThat(warehouse.getTable(table).listEntries(Filter.all()))
+          .allMatch(FileEntry::isCompacted);
       assertThat(warehouse.readRows(table)).hasSize(8);
     }
   }

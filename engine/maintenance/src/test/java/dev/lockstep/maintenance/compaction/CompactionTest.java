@@ -1,29 +1,21 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.maintenance.MaintenanceDuties;
-import java.time.Duration;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.maintenance.BacklogThrottle;
 import dev.lockstep.maintenance.InterceptingStore;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.MaintenanceDuties;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
@@ -48,8 +40,20 @@ class CompactionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,true,65536", "2,true,65536", "3,true,65536", "4,true,65536", "5,false,65536", "6,false,65536", "7,true,2", "8,true,8", "9,true,256", "10,false,8"})
-  void keepsRowsEqualToModelWhenPlannedAtStaleVersions(long seed, boolean keyed, long maxOutputKib, @TempDir Path directory) {
+  @CsvSource({
+    "1,true,65536",
+    "2,true,65536",
+    "3,true,65536",
+    "4,true,65536",
+    "5,false,65536",
+    "6,false,65536",
+    "7,true,2",
+    "8,true,8",
+    "9,true,256",
+    "10,false,8"
+  })
+  void keepsRowsEqualToModelWhenPlannedAtStaleVersions(
+      long seed, boolean keyed, long maxOutputKib, @TempDir Path directory) {
     warehouse.close();
     warehouse = new MaintainedWarehouse(directory, maxOutputKib << 10);
     Random random = new Random(seed);
@@ -90,7 +94,8 @@ class CompactionTest {
     }
 
     warehouse.scheduler.setWallClockShift(Duration.ofHours(1));
-    warehouse.compactUntilIdle(Long.MAX_VALUE - 1, /* maxRoundCount= */ maxOutputKib < 65_536 ? 40 : 5);
+    warehouse.compactUntilIdle(
+        Long.MAX_VALUE - 1, /* maxRoundCount= */ maxOutputKib < 65_536 ? 40 : 5);
     assertThat(warehouse.metrics.failureCount.sum()).isZero();
     assertSameRows(warehouse.readRowsCold(new VersionSelector.Latest(), table), expected);
     assertThat(warehouse.getTable(table).listEntries(Filter.all())).noneMatch(FileEntry::isDelete);
@@ -141,7 +146,12 @@ class CompactionTest {
         InterceptingStore.Point.BEFORE_DATA_PUT,
         () -> {
           Snapshot latest = warehouse.getLatest();
-          new DatasetCompactor(warehouse.context, warehouse.engine, directory, MaintenanceDuties.ALL, warehouse.metrics)
+          new DatasetCompactor(
+                  warehouse.context,
+                  warehouse.engine,
+                  directory,
+                  MaintenanceDuties.ALL,
+                  warehouse.metrics)
               .compactTables(latest, List.of(latest.getTable(table)), latest.getVersion());
           warehouse.passTime(MaintainedWarehouse.RETENTION.multipliedBy(2));
         });

@@ -1,43 +1,45 @@
 package dev.lockstep.maintenance.compaction;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.lockstep.query.AccessPolicy;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.change.Change;
-import java.util.stream.Collectors;
-import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.ColumnBounds;
-import dev.lockstep.format.schema.ColumnType;
-import java.util.Comparator;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.lockstep.format.table.DataFile;
-import java.time.Duration;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.filter.Filter;
-import java.util.HashMap;
-import dev.lockstep.query.InternalSession;
-import java.util.List;
-import java.time.LocalDateTime;
-import java.util.stream.LongStream;
-import dev.lockstep.maintenance.MaintainedWarehouse;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.lockstep.query.QueryContext;
-import java.util.Random;
-import dev.lockstep.staging.Stager;
-import dev.lockstep.format.table.Table;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.change.TableTarget;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.staging.Stager;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.UnaryOperator;
-import dev.lockstep.commit.retention.VersionSelector;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The layout that each way of loading ends in, with all sizes at 1/256 of their defaults. */
 class ConvergenceTest {
   private static final int MAX_OUTPUT_BYTES = 256 << 10;
@@ -146,7 +148,8 @@ class ConvergenceTest {
 
     assertThat(getWrittenBytes()).isBetween(historyBytes / 2, historyBytes);
     assertThat(warehouse.getTable(table).getBacklog()).isZero();
-    assertThat(listFiles().stream().mapToLong(DataFile::rowCount).sum()).isEqualTo(expectedRows.size());
+    assertThat(listFiles().stream().mapToLong(DataFile::rowCount).sum())
+        .isEqualTo(expectedRows.size());
   }
 
   @Test
@@ -188,7 +191,9 @@ class ConvergenceTest {
     warehouse.passTime(MaintainedWarehouse.RETENTION.multipliedBy(2));
 
     assertThat(listFiles())
-        .noneMatch(file -> file.columnIds().contains(PAYLOAD) || file.bounds().columns().containsKey(PAYLOAD));
+        .noneMatch(
+            file ->
+                file.columnIds().contains(PAYLOAD) || file.bounds().columns().containsKey(PAYLOAD));
     assertThat(warehouse.listKeys("data/")).doesNotContainAnyElementsOf(oldKeys);
   }
 
@@ -234,7 +239,10 @@ class ConvergenceTest {
   private void alterTable(UnaryOperator<TableSchema> alteration) {
     Table current = warehouse.getTable(table);
     warehouse.commit(
-        _ -> List.of(new Change.AlterTable(TableTarget.of(current), alteration.apply(current.getSchema()))));
+        _ ->
+            List.of(
+                new Change.AlterTable(
+                    TableTarget.of(current), alteration.apply(current.getSchema()))));
   }
 
   /** Leaves ten sealed files. */
@@ -274,7 +282,10 @@ class ConvergenceTest {
   /** Returns a row of about 100 stored bytes, with an even customer number. */
   private List<Object> generateRow(long id) {
     return List.of(
-        id, 2 * random.nextLong(100), START_TIME.plusSeconds(id), CompactionTest.generatePayload(random, 96));
+        id,
+        2 * random.nextLong(100),
+        START_TIME.plusSeconds(id),
+        CompactionTest.generatePayload(random, 96));
   }
 
   private void deleteCustomer(long customer) {
@@ -321,7 +332,8 @@ class ConvergenceTest {
     for (FileEntry entry : warehouse.getTable(table).listEntries(Filter.all())) {
       try (InternalSession session = warehouse.engine.openSession(context)) {
         String sql = "SELECT c2 FROM " + session.bindFiles(COLUMNS, List.of(entry));
-        assertThat(session.query(sql).readAllRows().stream().map(row -> (Long) row.getFirst())).isSorted();
+        assertThat(session.query(sql).readAllRows().stream().map(row -> (Long) row.getFirst()))
+            .isSorted();
       }
     }
   }

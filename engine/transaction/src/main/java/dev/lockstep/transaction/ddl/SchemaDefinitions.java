@@ -71,9 +71,10 @@ record SchemaDefinitions(TableName table) {
     if (alteration instanceof SetClustering(List<String> names)) {
       return schema.requestClustering(resolveIds(schema, names));
     }
-    List<Integer> clustering = schema.clustering().stream()
-                .filter(Lists.transform(columns, Column::id)::contains)
-                .toList();
+    List<Integer> clustering =
+        schema.clustering().stream()
+            .filter(Lists.transform(columns, Column::id)::contains)
+            .toList();
     return columns.equals(schema.columns()) && clustering.equals(schema.clustering())
         ? schema
         : schema.evolve(columns, clustering);

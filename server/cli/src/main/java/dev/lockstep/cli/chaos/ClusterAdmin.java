@@ -45,6 +45,20 @@ final class ClusterAdmin implements AutoCloseable {
     return mapper.readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
   }
 
+  /** Returns the number of tables whose compaction fails, summed over all nodes. */
+  long countFailingTables() throws IOException, InterruptedException {
+    String prefix = "lockstep_compaction_failing_tables ";
+    long count = 0;
+    for (URI node : cluster.readClusterFile().getNodeUrls()) {
+      String metrics =
+          sendRequest("GET", node.resolve("/metrics"), cluster.getSettings().token()).body();
+      String sample =
+          metrics.lines().filter(line -> line.startsWith(prefix)).findFirst().orElseThrow();
+      count += (long) Double.parseDouble(sample.substring(prefix.length()));
+    }
+    return count;
+  }
+
   /** Makes every store member answer a share of its requests with 503. */
   void throttleStore(Duration duration, double probability)
       throws IOException, InterruptedException {

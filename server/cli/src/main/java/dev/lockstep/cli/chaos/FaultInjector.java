@@ -62,6 +62,8 @@ final class FaultInjector {
       case CACHE_TRUNCATE -> damageCaches(/* truncate= */ true);
       case DUCKDB_CRASH -> sendStatements(StatementFaults.CRASHING);
       case DUCKDB_MEMORY -> sendStatements(StatementFaults.EXHAUSTING_MEMORY);
+      case COMPACTION_LARGE_STRINGS, COMPACTION_MANY_FILES, COMPACTION_MISSING_FILE ->
+          injectCompactionFault(kind);
       case SEQUENCER_KILL -> killProcesses(findSequencer());
       case SEQUENCER_DRAIN -> drainNode(findSequencer());
       case SEQUENCER_PAUSE -> pauseProcess(findSequencer());
@@ -183,6 +185,16 @@ final class FaultInjector {
       throws IOException, InterruptedException {
     return StatementFaults.sendStatements(
         admin, pickElement(cluster.readClusterFile().getNodeUrls()), statements, duration);
+  }
+
+  private String injectCompactionFault(FaultKind kind) throws IOException, InterruptedException {
+    try (CompactionFaults faults = new CompactionFaults(cluster, admin, random)) {
+      return switch (kind) {
+        case COMPACTION_LARGE_STRINGS -> faults.writeLargeStrings();
+        case COMPACTION_MANY_FILES -> faults.writeManyFiles();
+        default -> faults.removeFile();
+      };
+    }
   }
 
   private String throttleStore() throws IOException, InterruptedException {

@@ -79,7 +79,10 @@ public final class ComponentMetrics {
     metrics.addCounter("deleted_orphans", "Orphans deleted", source.deletedOrphanCount::sum);
     metrics.addCounter("maintenance.failures", "Steps that failed", source.failureCount::sum);
     metrics.addGauge("compaction.backlog", "Entries awaiting compaction", source.backlog::get);
-    metrics.addGauge("compaction.failing_tables", "Tables whose compaction fails", source.failingTableCount::get);
+    metrics.addGauge(
+        "compaction.failing_tables",
+        "Tables whose compaction fails",
+        source.failingTableCount::get);
     metrics.addGauge(
         "ledger_objects", "Objects in use; set on the collector", source.ledgerObjectCount::get);
   }
