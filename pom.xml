@@ -35,6 +35,7 @@
     <module>server/catalog-server</module>
     <module>server/store-server</module>
     <module>server/cli</module>
+    <module>server/distribution</module>
     <module>clients/java</module>
     <module>testing/simulation</module>
     <module>testing/chaos</module>

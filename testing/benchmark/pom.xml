@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.lockstep</groupId>
-      <artifactId>lockstep-common</artifactId>
+      <artifactId>lockstep-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

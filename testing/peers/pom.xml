@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.lockstep</groupId>
-      <artifactId>lockstep-cli</artifactId>
+      <artifactId>lockstep-benchmark</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

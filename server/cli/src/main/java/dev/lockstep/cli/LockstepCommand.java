@@ -1,8 +1,5 @@
 package dev.lockstep.cli;
 
-import dev.lockstep.cli.bench.BenchCommand;
-import dev.lockstep.cli.bench.DemoCommand;
-import dev.lockstep.cli.chaos.ChaosCommand;
 import dev.lockstep.cli.client.CommitCommand;
 import dev.lockstep.cli.client.DiffCommand;
 import dev.lockstep.cli.client.GcCommand;
@@ -27,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -41,13 +39,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Keeps many tables in object storage and changes them as one versioned unit.",
     synopsisSubcommandLabel = "COMMAND")
 public final class LockstepCommand {
-  /** In the order of the help text. */
+  /** In the order of the help text, where they follow the plug-ins. */
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
-          // Demo and benchmark
-          DemoCommand.class,
-          BenchCommand.class,
-          ChaosCommand.class,
+
           // Clients
           SqlCommand.class,
           CommitCommand.class,
@@ -78,6 +73,8 @@ public final class LockstepCommand {
   /** Returns the parser with all subcommands. Tests can redirect its output. */
   public static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new LockstepCommand());
+    ServiceLoader.load(CommandPlugin.class).stream()
+        .forEach(plugin -> commandLine.addSubcommand(plugin.type()));
     SUBCOMMANDS.forEach(commandLine::addSubcommand);
     addHelpOptions(commandLine);
     String version =

@@ -5,15 +5,15 @@ import static java.util.Objects.requireNonNull;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import dev.lockstep.benchmark.command.ClusterProbes;
+import dev.lockstep.benchmark.command.ReportOptions;
+import dev.lockstep.benchmark.command.RunOptions;
 import dev.lockstep.benchmark.run.RetentionChecks;
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
 import dev.lockstep.benchmark.targets.Target;
 import dev.lockstep.benchmark.workload.TenantWorkload;
-import dev.lockstep.cli.bench.ClusterProbes;
-import dev.lockstep.cli.bench.ReportOptions;
-import dev.lockstep.cli.bench.RunOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.cluster.Role;
 import dev.lockstep.cli.option.DurationConverter;

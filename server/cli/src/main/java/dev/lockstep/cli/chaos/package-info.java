@@ -1,5 +1,0 @@
-/** The {@code chaos} command: a local cluster, seeded faults, and the recorder and checker. */
-@NullMarked
-package dev.lockstep.cli.chaos;
-
-import org.jspecify.annotations.NullMarked;

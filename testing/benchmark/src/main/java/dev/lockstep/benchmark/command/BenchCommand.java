@@ -1,0 +1,224 @@
+package dev.lockstep.benchmark.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lockstep.benchmark.run.RetentionChecks;
+import dev.lockstep.benchmark.run.RunSettings;
+import dev.lockstep.benchmark.targets.DuckDbTarget;
+import dev.lockstep.benchmark.targets.LockstepTarget;
+import dev.lockstep.benchmark.targets.PostgresTarget;
+import dev.lockstep.benchmark.targets.Probe;
+import dev.lockstep.benchmark.targets.Probes;
+import dev.lockstep.benchmark.targets.QueryProtocol;
+import dev.lockstep.benchmark.targets.Target;
+import dev.lockstep.benchmark.workload.WorkloadSettings;
+import dev.lockstep.benchmark.workload.dashboards.DashboardsWorkload;
+import dev.lockstep.catalogserver.MemberAddress;
+import dev.lockstep.cli.CommandPlugin;
+import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.option.ConnectionOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lockstep bench}. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    subcommands = BenchMergeCommand.class,
+    description =
+        "Run ingest and dashboards at fixed rates, check every answer, and report latencies and costs."
+            + " Exits with 1 if an answer was wrong, and with 3 if a request failed.")
+public final class BenchCommand implements CommandPlugin {
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final RunOptions run = new RunOptions();
+  @Mixin private final ReportOptions report = new ReportOptions();
+
+  @Option(names = "--limit", description = "Run on in-memory DuckDB tables instead of a cluster.")
+  private boolean isLimit;
+
+  @Option(
+      names = "--postgresql",
+      paramLabel = "JDBC_URL",
+      description = "Run on this PostgreSQL database instead of a cluster.")
+  private @Nullable String postgresUrl;
+
+  @Option(
+      names = "--postgresql-pid",
+      paramLabel = "PID",
+      description = "The postmaster, whose CPU time is reported with that of its children.")
+  private @Nullable Long postgresPid;
+
+  @Option(
+      names = "--commit-url",
+      paramLabel = "URL",
+      split = ",",
+      description = "Send commits to these nodes, and only queries to the others.")
+  private List<URI> commitUrls = List.of();
+
+  @Option(
+      names = "--store-url",
+      paramLabel = "URL",
+      split = ",",
+      description = "Store servers to read counters from. --dir finds its own.")
+  private List<URI> storeUrls = List.of();
+
+  @Option(
+      names = "--catalog",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description =
+          "Catalog members without TLS to read the entry count from. --dir finds its own.")
+  private List<String> catalogMembers = List.of();
+
+  @Option(
+      names = "--restart-nodes",
+      description =
+          "With --dir: restart the nodes after the preload, which otherwise stays in their caches.")
+  private boolean restartsNodes;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "FAULT",
+      split = ",",
+      description =
+          "With --dir: one for each sample interval after the warm-up, injected at its start: ${COMPLETION-CANDIDATES}.")
+  private List<ClusterSchedule.Fault> faults = List.of();
+
+  @Option(
+      names = "--affinity",
+      negatable = true,
+      description = "Send queries to the nodes that responses recommend, instead of random ones.")
+  private boolean followsPreferredNodes;
+
+  @Option(
+      names = "--protocol",
+      description =
+          "How queries are sent: json (default), arrow, or postgresql on the port after each node's HTTP port.")
+  private QueryProtocol protocol = QueryProtocol.JSON;
+
+  @Option(
+      names = "--metrics",
+      paramLabel = "REGEX",
+      description =
+          "The node metrics to sum into the time series (default: Lockstep's own and JVM memory).")
+  private Pattern metricPattern =
+      Pattern.compile("(?!.*_(bucket|sum|max)\\b)(lockstep_|jvm_memory_used_bytes).*");
+
+  @Option(
+      names = "--long-query",
+      paramLabel = "DURATION",
+      description =
+          "How long each query of the long reader runs; 0s for none (default: the measured time, up to 30m).")
+  private @Nullable Duration longQueryDuration;
+
+  @Option(
+      names = "--pin-at",
+      paramLabel = "DURATION",
+      description = "Pin the latest version this long after the warm-up.")
+  private @Nullable Duration pinTime;
+
+  @Option(
+      names = "--pin-read-at",
+      paramLabel = "DURATION",
+      description = "When to check the pinned version (default: at the end).")
+  private @Nullable Duration pinReadTime;
+
+  @Option(
+      names = "--pin-read-url",
+      paramLabel = "URL",
+      description = "The node that serves that read (default: any).")
+  private @Nullable URI pinReadUrl;
+
+  @Override
+  public Integer call() throws IOException {
+    RunSettings settings = run.createSettings();
+    checkArgument(
+        faults.isEmpty() || connection.getDirectory().isPresent(), "--faults needs --dir");
+    checkArgument(faults.isEmpty() || settings.warmUp().isPositive(), "--faults needs a --warm-up");
+    checkArgument(
+        !restartsNodes || connection.getDirectory().isPresent(), "--restart-nodes needs --dir");
+    checkArgument(
+        !followsPreferredNodes || protocol != QueryProtocol.POSTGRESQL,
+        "--affinity needs --protocol json or arrow");
+    if (isLimit || postgresUrl != null) {
+      return runOnOtherSystem(settings);
+    }
+    RetentionChecks checks =
+        new RetentionChecks(
+            Objects.requireNonNullElse(
+                longQueryDuration,
+                Collections.min(List.of(settings.duration(), Duration.ofMinutes(30)))),
+            pinTime,
+            Objects.requireNonNullElse(pinReadTime, settings.duration()),
+            pinReadUrl);
+    List<URI> urls = connection.getUrls();
+    String token = connection.getToken();
+    List<Probe> probes =
+        new ArrayList<>(
+            connection.getDirectory().map(ClusterProbes::createProbes).orElse(List.of()));
+    storeUrls.forEach(url -> probes.add(Probes.createStoreProbe(url)));
+    if (!catalogMembers.isEmpty()) {
+      checkArgument(connection.getDirectory().isEmpty(), "--catalog cannot be combined with --dir");
+      probes.add(
+          ClusterProbes.createCatalogProbe(
+              catalogMembers.stream().map(MemberAddress::parse).toList()));
+    }
+    for (URI url : Stream.concat(urls.stream(), commitUrls.stream()).distinct().toList()) {
+      String role = commitUrls.contains(url) ? "commit_node" : "node";
+      probes.add(
+          Probes.createNodeProbe(
+              url, token, metricPattern, connection.getDirectory().isPresent() ? null : role));
+    }
+    List<URI> queryUrls = urls.stream().filter(url -> !commitUrls.contains(url)).toList();
+    checkArgument(
+        !queryUrls.isEmpty(), "--commit-url names all nodes, which leaves none for queries");
+    try (LockstepTarget target =
+        new LockstepTarget(
+            queryUrls,
+            commitUrls.isEmpty() ? urls : commitUrls,
+            token,
+            followsPreferredNodes,
+            protocol)) {
+      if (connection.getDirectory().isEmpty()) {
+        return report.runBench(settings, target, probes, checks);
+      }
+      LocalCluster cluster = LocalCluster.open(connection.getDirectory().orElseThrow());
+      try (ClusterSchedule schedule =
+          new ClusterSchedule(cluster, target::fetchSequencerName, restartsNodes, faults)) {
+        return report.runBench(settings, target, probes, checks, schedule);
+      }
+    }
+  }
+
+  private int runOnOtherSystem(RunSettings settings) throws IOException {
+    checkArgument(
+        !connection.isPresent() && !(isLimit && postgresUrl != null),
+        "give only one of --dir, --url, --limit and --postgresql");
+    List<Probe> probes =
+        Stream.ofNullable(postgresPid)
+            .map(pid -> Probes.createProcessProbe("node", () -> ProcessHandle.of(pid).stream()))
+            .toList();
+    WorkloadSettings workload = settings.workload();
+    try (Target target =
+        postgresUrl == null
+            ? new DuckDbTarget()
+            : new PostgresTarget(
+                postgresUrl,
+                workload.isAppendOnly(),
+                workload.workload() instanceof DashboardsWorkload)) {
+      return report.runBench(settings, target, probes, RetentionChecks.NONE);
+    }
+  }
+}

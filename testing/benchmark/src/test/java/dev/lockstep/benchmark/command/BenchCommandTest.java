@@ -1,0 +1,124 @@
+package dev.lockstep.benchmark.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.lockstep.benchmark.report.Measurements;
+import dev.lockstep.benchmark.report.ResultFile;
+import dev.lockstep.cli.LockstepCommand;
+import dev.lockstep.cli.cluster.ClusterOptions;
+import dev.lockstep.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BenchCommandTest {
+  private final StringWriter output = new StringWriter();
+
+  @Test
+  void writesReportThatMergeReadsBack(@TempDir Path directory) throws IOException {
+    Path json = directory.resolve("result.json");
+    Path csv = directory.resolve("series.csv");
+
+    int exitCode =
+        execute(
+            "bench --limit --scale 0.02 --history-rows 1000 --warm-up 0s --duration 2s --json",
+            json.toString(),
+            "--csv",
+            csv.toString());
+
+    assertThat(exitCode).as(output.toString()).isZero();
+    assertThat(output.toString()).contains("2 datasets, 40 tables, 4 writers", "PASSED");
+    assertThat(Files.readString(csv))
+        .startsWith("elapsed_s,series,value\n")
+        .contains("2.0,failures,0.000");
+    output.getBuffer().setLength(0);
+    assertThat(execute("bench merge", json.toString())).isZero();
+    assertThat(output.toString()).containsPattern("commit +4 +2.0");
+  }
+
+  /**
+   * A short soak, in which the long query outlasts several retention periods. Its cluster then
+   * serves the other protocols.
+   */
+  @Test
+  void readsStayRightWhileCleanupDeletesObjects(@TempDir Path directory) throws Exception {
+    Path clusterDirectory = directory.resolve("cluster");
+    Path json = directory.resolve("result.json");
+    LocalCluster cluster =
+        LocalCluster.start(
+            clusterDirectory,
+            ClusterOptions.DEFAULTS
+                .withProcessCounts(2, 1, 1)
+                .withRetention(Duration.ofSeconds(10))
+                .withJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+    int exitCode;
+    try {
+      exitCode =
+          execute(
+              "bench --datasets 2 --tables 16 --writers 4 --commit-interval 1s --rows-per-commit 100 --query-rate 10 --history-rows 20000 --history-days 2"
+                  + " --warm-up 0s --duration 50s --pin-at 30s --pin-read-at 37s --dir",
+              clusterDirectory.toString(),
+              "--json",
+              json.toString());
+      for (String protocol : List.of("arrow", "postgresql")) {
+        checkDashboards(clusterDirectory, protocol);
+      }
+    } finally {
+      cluster.stopAll();
+    }
+
+    assertThat(exitCode).as(output.toString()).isZero();
+    Measurements measurements = ResultFile.readResult(json).measurements();
+    assertThat(measurements.getRequestCount("long_query")).isEqualTo(1);
+    assertThat(measurements.getRequestCount("pinned_read")).isEqualTo(1);
+    assertThat(measurements.getCount("lockstep_deleted_objects_total")).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      bench | give either --dir or --url
+      bench --limit --faults kill_node | --faults needs --dir
+      bench --limit --shard 1 | is not of the form I/N
+      bench --limit --shard 1/2 | needs --start-at
+      bench --limit --writers 10 | each dataset needs a writer
+      bench --limit --overlap-fraction 2 | must be between 0 and 1
+      """)
+  void namesInvalidOption(String command, String expectedMessage) {
+    assertThat(execute(command)).isNotZero();
+    assertThat(output.toString()).contains(expectedMessage);
+  }
+
+  private void checkDashboards(Path clusterDirectory, String protocol) {
+    int exitCode =
+        execute(
+            "bench --workload dashboards --datasets 2 --tables 16 --writers 2 --rows-per-commit 100"
+                + " --query-rate 20 --history-rows 2000 --history-days 2 --warm-up 0s --duration 2s"
+                + " --long-query 0s",
+            "--dir=" + clusterDirectory,
+            "--protocol=" + protocol);
+    assertThat(exitCode).as(output.toString()).isZero();
+  }
+
+  private int execute(String command, String... otherArguments) {
+    PrintWriter writer = new PrintWriter(output, true);
+    return LockstepCommand.createCommandLine()
+        .setOut(writer)
+        .setErr(writer)
+        .execute(
+            Stream.concat(Splitter.on(' ').splitToStream(command), Stream.of(otherArguments))
+                .toArray(String[]::new));
+  }
+}

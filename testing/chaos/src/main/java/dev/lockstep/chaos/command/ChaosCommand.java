@@ -1,0 +1,91 @@
+package dev.lockstep.chaos.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.cli.CommandPlugin;
+import dev.lockstep.cli.cluster.ClusterOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code lockstep chaos}. */
+@Command(
+    name = "chaos",
+    description = "Run a new cluster under load and faults, and check every response.",
+    subcommands = {ChaosRecordCommand.class, ChaosRereadCommand.class, ChaosCheckCommand.class})
+public final class ChaosCommand implements CommandPlugin {
+  private static final int PROCESSES_PER_ROLE = 3;
+
+  @Spec private @Nullable CommandSpec spec;
+  @Mixin private final LoadOptions load = new LoadOptions();
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "A new directory for the cluster, its logs and history.jsonl.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Default: all of ${COMPLETION-CANDIDATES}.")
+  private List<FaultKind> faultKinds = List.of();
+
+  @Option(names = "--store-profile", description = "none, s3 or s3-slow. Default: none.")
+  private String storeProfile = "none";
+
+  @Option(names = "--node-option", paramLabel = "NAME=VALUE", description = "For every node.")
+  private Map<String, String> nodeOptions = Map.of();
+
+  @Option(
+      names = "--no-namespaces",
+      description = "Run on loopback, without Linux namespaces, partitions or full disks.")
+  private boolean withoutNamespaces;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    CommandSpec command = requireNonNull(spec);
+    checkArgument(directory != null, "--dir is required");
+    checkArgument(!Files.exists(directory), "--dir %s already exists", directory);
+    List<FaultKind> kinds = selectFaultKinds();
+    if (!withoutNamespaces && !Namespaces.isInside()) {
+      return Namespaces.runInside(command.commandLine().getParseResult().originalArgs());
+    }
+    ClusterOptions options =
+        ClusterOptions.DEFAULTS
+            .withProcessCounts(PROCESSES_PER_ROLE, PROCESSES_PER_ROLE, PROCESSES_PER_ROLE)
+            .withStoreProfile(storeProfile)
+            .withRetention(load.retention)
+            .withNodeOptions(nodeOptions)
+            // Nine JVMs that each size their thread pools for the whole machine would thrash.
+            .withJvmOptions(List.of("-XX:ActiveProcessorCount=2", "-Xmx1g"));
+    Namespaces namespaces =
+        withoutNamespaces ? null : Namespaces.createForCluster(directory, PROCESSES_PER_ROLE);
+    PrintWriter output = command.commandLine().getOut();
+    Path historyFile = new ChaosRun(directory, load, output).executeRun(options, namespaces, kinds);
+    return ChaosCheckCommand.checkFiles(List.of(historyFile), output);
+  }
+
+  private List<FaultKind> selectFaultKinds() {
+    Predicate<FaultKind> isAvailable = kind -> !withoutNamespaces || !kind.needsNamespaces();
+    for (FaultKind kind : faultKinds) {
+      checkArgument(isAvailable.test(kind), "--faults %s cannot run with --no-namespaces", kind);
+    }
+    return faultKinds.isEmpty()
+        ? Arrays.stream(FaultKind.values()).filter(isAvailable).toList()
+        : faultKinds;
+  }
+}

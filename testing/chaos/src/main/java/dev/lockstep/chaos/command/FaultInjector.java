@@ -1,0 +1,233 @@
+package dev.lockstep.chaos.command;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.cluster.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Injects one fault at a time, and undoes it. Each method returns a description of its target. */
+final class FaultInjector {
+  private enum Direction {
+    BOTH,
+    OUTBOUND,
+    INBOUND
+  }
+
+  private final LocalCluster cluster;
+  private final ClusterAdmin admin;
+  private final @Nullable Namespaces namespaces;
+  private final Path snapshotDirectory;
+  private final SplittableRandom random;
+  private final Duration duration;
+
+  /** Creates the injector of one fault, which lasts for {@code duration}. */
+  FaultInjector(
+      LocalCluster cluster,
+      ClusterAdmin admin,
+      @Nullable Namespaces namespaces,
+      Path snapshotDirectory,
+      SplittableRandom random,
+      Duration duration) {
+    this.cluster = cluster;
+    this.admin = admin;
+    this.namespaces = namespaces;
+    this.snapshotDirectory = snapshotDirectory;
+    this.random = random;
+    this.duration = duration;
+  }
+
+  /** Returns once the fault is undone. Its targets may still be catching up. */
+  String injectFault(FaultKind kind) throws IOException, InterruptedException {
+    List<String> everyone = cluster.getProcessNames();
+    return switch (kind) {
+      case NODE_KILL -> killProcesses(pickOtherNode());
+      case NODE_PAUSE -> pauseProcess(pickOtherNode());
+      case NODE_OLD_DISK -> restoreOldDisk(pickProcess(Role.NODE));
+      case NODE_EMPTY_DISK -> wipeDisk(pickProcess(Role.NODE));
+      case NODE_PARTITION -> blockLinks(pickOtherNode(), everyone, Direction.BOTH);
+      case CACHE_DISK_FULL -> fillDisk(pickProcess(Role.NODE));
+      case CACHE_CORRUPT -> damageCaches(/* truncate= */ false);
+      case CACHE_TRUNCATE -> damageCaches(/* truncate= */ true);
+      case DUCKDB_CRASH -> sendStatements(StatementFaults.CRASHING);
+      case DUCKDB_MEMORY -> sendStatements(StatementFaults.EXHAUSTING_MEMORY);
+      case COMPACTION_LARGE_STRINGS, COMPACTION_MANY_FILES, COMPACTION_MISSING_FILE ->
+          injectCompactionFault(kind);
+      case SEQUENCER_KILL -> killProcesses(findSequencer());
+      case SEQUENCER_DRAIN -> drainNode(findSequencer());
+      case SEQUENCER_PAUSE -> pauseProcess(findSequencer());
+      case SEQUENCER_PARTITION -> blockLinks(findSequencer(), everyone, Direction.BOTH);
+      case SEQUENCER_ONE_WAY -> blockLinks(findSequencer(), everyone, pickDirection());
+      case SEQUENCER_PARTIAL ->
+          blockLinks(
+              findSequencer(),
+              cluster.getProcessNames(pickElement(List.of(Role.values()))),
+              Direction.BOTH);
+      case TWO_NODE_KILL -> killProcesses(findSequencer(), pickOtherNode());
+      case CATALOG_LEADER_KILL -> killProcesses(findCatalogLeader());
+      case CATALOG_LEADER_PAUSE -> pauseProcess(findCatalogLeader());
+      case CATALOG_PARTITION ->
+          blockLinks(findCatalogLeader(), cluster.getProcessNames(Role.CATALOG), Direction.BOTH);
+      case CATALOG_ONE_WAY -> blockLinks(findCatalogLeader(), everyone, pickDirection());
+      case CATALOG_OLD_DISK -> restoreOldDisk(pickProcess(Role.CATALOG));
+      case CATALOG_EMPTY_DISK -> wipeDisk(pickProcess(Role.CATALOG));
+      case STORE_KILL -> killProcesses(pickProcess(Role.STORE));
+      case STORE_PAUSE -> pauseProcess(pickProcess(Role.STORE));
+      case STORE_PARTITION ->
+          blockLinks(pickProcess(Role.STORE), cluster.getProcessNames(Role.STORE), Direction.BOTH);
+      case STORE_ONE_WAY -> blockLinks(pickProcess(Role.STORE), everyone, pickDirection());
+      case STORE_OLD_DISK -> restoreOldDisk(pickProcess(Role.STORE));
+      case STORE_EMPTY_DISK -> wipeDisk(pickProcess(Role.STORE));
+      case STORE_503_BURST -> throttleStore();
+      case EVERY_ROLE_KILL ->
+          killProcesses(findSequencer(), findCatalogLeader(), pickProcess(Role.STORE));
+    };
+  }
+
+  private String killProcesses(String... targets) throws InterruptedException {
+    Set<String> names = new TreeSet<>(List.of(targets));
+    for (String name : names) {
+      cluster.killProcess(name);
+    }
+    Thread.sleep(duration);
+    for (String name : names) {
+      cluster.startProcess(name);
+    }
+    return String.join(", ", names);
+  }
+
+  private String drainNode(String name) throws IOException, InterruptedException {
+    cluster.stopProcess(name);
+    cluster.startProcess(name);
+    return name;
+  }
+
+  private String pauseProcess(String name) throws IOException, InterruptedException {
+    cluster.pauseProcess(name);
+    Thread.sleep(duration);
+    cluster.resumeProcess(name);
+    return name;
+  }
+
+  private String wipeDisk(String name) throws IOException, InterruptedException {
+    cluster.killProcess(name);
+    cluster.wipeProcess(name);
+    cluster.startProcess(name);
+    return name;
+  }
+
+  /** Copies the disk, lets the process acknowledge more writes, and restarts it from the copy. */
+  private String restoreOldDisk(String name) throws IOException, InterruptedException {
+    Path data = cluster.getDataDirectory(name);
+    cluster.pauseProcess(name);
+    Subprocesses.runCommand("cp", "-a", data, snapshotDirectory);
+    cluster.resumeProcess(name);
+    Thread.sleep(duration);
+    cluster.killProcess(name);
+    cluster.wipeProcess(name);
+    Subprocesses.runCommand("cp", "-a", snapshotDirectory + "/.", data);
+    MoreFiles.deleteRecursively(snapshotDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    cluster.startProcess(name);
+    return name;
+  }
+
+  private String blockLinks(String name, List<String> peers, Direction direction)
+      throws IOException, InterruptedException {
+    List<String> others = peers.stream().filter(peer -> !peer.equals(name)).toList();
+    setLinksBlocked(name, others, direction, true);
+    Thread.sleep(duration);
+    setLinksBlocked(name, others, direction, false);
+    return name + " " + direction + " " + others;
+  }
+
+  private void setLinksBlocked(
+      String name, List<String> peers, Direction direction, boolean blocked)
+      throws IOException, InterruptedException {
+    for (String peer : peers) {
+      if (direction != Direction.INBOUND) {
+        requireNonNull(namespaces).setLinkBlocked(name, peer, blocked);
+      }
+      if (direction != Direction.OUTBOUND) {
+        requireNonNull(namespaces).setLinkBlocked(peer, name, blocked);
+      }
+    }
+  }
+
+  private String fillDisk(String name) throws IOException, InterruptedException {
+    DiskFaults.fillDisk(cluster.getDataDirectory(name), duration);
+    return name;
+  }
+
+  private String damageCaches(boolean truncate) throws IOException, InterruptedException {
+    int fileCount = 0;
+    for (long second = 0; second < duration.toSeconds(); second++) {
+      for (String name : cluster.getProcessNames(Role.NODE)) {
+        fileCount += DiskFaults.damageCache(cluster.getDataDirectory(name), truncate, random);
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+    checkState(fileCount > 0, "no node has a cached file to damage");
+    return fileCount + " files";
+  }
+
+  private String sendStatements(List<StatementFaults.FailingStatement> statements)
+      throws IOException, InterruptedException {
+    return StatementFaults.sendStatements(
+        admin, pickElement(cluster.readClusterFile().getNodeUrls()), statements, duration);
+  }
+
+  private String injectCompactionFault(FaultKind kind) throws IOException, InterruptedException {
+    try (CompactionFaults faults = new CompactionFaults(cluster, admin, random)) {
+      return switch (kind) {
+        case COMPACTION_LARGE_STRINGS -> faults.writeLargeStrings();
+        case COMPACTION_MANY_FILES -> faults.writeManyFiles();
+        default -> faults.removeFile();
+      };
+    }
+  }
+
+  private String throttleStore() throws IOException, InterruptedException {
+    double probability = pickElement(List.of(0.3, 0.7, 1.0));
+    admin.throttleStore(duration, probability);
+    Thread.sleep(duration);
+    return "probability " + probability;
+  }
+
+  private String findSequencer() throws IOException, InterruptedException {
+    String name = admin.readStatus().path("sequencer").asText();
+    return cluster.getProcessNames(Role.NODE).contains(name) ? name : pickProcess(Role.NODE);
+  }
+
+  private String findCatalogLeader() {
+    return cluster.findCatalogLeader().orElse(pickProcess(Role.CATALOG));
+  }
+
+  private String pickOtherNode() throws IOException, InterruptedException {
+    List<String> nodes = new ArrayList<>(cluster.getProcessNames(Role.NODE));
+    nodes.remove(findSequencer());
+    return pickElement(nodes);
+  }
+
+  private Direction pickDirection() {
+    return random.nextBoolean() ? Direction.INBOUND : Direction.OUTBOUND;
+  }
+
+  private String pickProcess(Role role) {
+    return pickElement(cluster.getProcessNames(role));
+  }
+
+  private <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

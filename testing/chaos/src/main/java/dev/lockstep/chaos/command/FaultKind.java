@@ -1,0 +1,67 @@
+package dev.lockstep.chaos.command;
+
+import java.util.Locale;
+
+/** The faults that {@link FaultInjector} can inject. */
+enum FaultKind {
+  NODE_KILL,
+  NODE_PAUSE,
+  NODE_OLD_DISK,
+  NODE_EMPTY_DISK,
+  NODE_PARTITION,
+  CACHE_DISK_FULL,
+  CACHE_CORRUPT,
+  CACHE_TRUNCATE,
+  DUCKDB_CRASH,
+  DUCKDB_MEMORY,
+  COMPACTION_LARGE_STRINGS,
+  COMPACTION_MANY_FILES,
+  COMPACTION_MISSING_FILE,
+  SEQUENCER_KILL,
+  SEQUENCER_DRAIN,
+  SEQUENCER_PAUSE,
+  SEQUENCER_PARTITION,
+  SEQUENCER_ONE_WAY,
+  /** The sequencer loses all processes of one role, and keeps the others. */
+  SEQUENCER_PARTIAL,
+  /** Writers die together with the sequencer that would resolve their intents. */
+  TWO_NODE_KILL,
+  CATALOG_LEADER_KILL,
+  CATALOG_LEADER_PAUSE,
+  /** The leader loses its followers while nodes still reach it, so it can serve stale reads. */
+  CATALOG_PARTITION,
+  CATALOG_ONE_WAY,
+  CATALOG_OLD_DISK,
+  CATALOG_EMPTY_DISK,
+  STORE_KILL,
+  STORE_PAUSE,
+  STORE_PARTITION,
+  STORE_ONE_WAY,
+  STORE_OLD_DISK,
+  STORE_EMPTY_DISK,
+  STORE_503_BURST,
+  /** The sequencer, the catalog leader and a store member die at once. */
+  EVERY_ROLE_KILL;
+
+  boolean needsNamespaces() {
+    return switch (this) {
+      case NODE_PARTITION,
+          CACHE_DISK_FULL,
+          SEQUENCER_PARTITION,
+          SEQUENCER_ONE_WAY,
+          SEQUENCER_PARTIAL,
+          CATALOG_PARTITION,
+          CATALOG_ONE_WAY,
+          STORE_PARTITION,
+          STORE_ONE_WAY ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Returns the name in options and reports. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

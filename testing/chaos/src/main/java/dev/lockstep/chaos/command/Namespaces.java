@@ -1,0 +1,117 @@
+package dev.lockstep.chaos.command;
+
+import static dev.lockstep.chaos.command.Subprocesses.runCommand;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.cli.LockstepCommand;
+import dev.lockstep.cli.cluster.ProcessPlacement;
+import dev.lockstep.cli.cluster.Role;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives each process its own network namespace, and each node a small file system.
+ *
+ * <p>The command first restarts itself in new user, mount, network and PID namespaces. So it needs
+ * no privileges, changes nothing on the host, and leaves no process behind. Its own network
+ * namespace routes between those of the processes, which is where partitions drop packets.
+ */
+final class Namespaces implements ProcessPlacement {
+  private static final String INSIDE_PROPERTY = "lockstep.chaos.namespaces";
+
+  /** From the range that RFC 2544 reserves for benchmarks, so that it is no real network's. */
+  private static final String ROUTER_ADDRESS = "198.18.0.1";
+
+  private static final String NODE_DISK_SIZE = "512m";
+
+  private final Map<String, String> hosts;
+
+  private Namespaces(Map<String, String> hosts) {
+    this.hosts = Map.copyOf(hosts);
+  }
+
+  static boolean isInside() {
+    return Boolean.getBoolean(INSIDE_PROPERTY);
+  }
+
+  /** Runs {@code lockstep arguments} in new namespaces, and returns its exit code. */
+  static int runInside(List<String> arguments) throws IOException, InterruptedException {
+    try {
+      runCommand("unshare", "--map-root-user", "--net", "ip", "link", "set", "lo", "up");
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          "chaos needs Linux with user namespaces, unshare and ip, or --no-namespaces: "
+              + e.getMessage(),
+          e);
+    }
+    List<String> command = new ArrayList<>();
+    command.addAll(List.of("unshare", "--map-root-user", "--net", "--mount"));
+    command.addAll(List.of("--pid", "--mount-proc", "--kill-child"));
+    command.add(ProcessHandle.current().info().command().orElseThrow());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(List.of("-D" + INSIDE_PROPERTY + "=true", "-cp"));
+    command.add(requireNonNull(System.getProperty("java.class.path")));
+    command.add(LockstepCommand.class.getName());
+    command.addAll(arguments);
+    Process child = new ProcessBuilder(command).inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(child::destroyForcibly));
+    return child.waitFor();
+  }
+
+  static Namespaces createForCluster(Path directory, int processesPerRole)
+      throws IOException, InterruptedException {
+    // A private /run, where ip keeps the names of network namespaces.
+    runCommand("mount", "-t", "tmpfs", "tmpfs", "/run");
+    runCommand("ip", "link", "set", "lo", "up");
+    Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
+    Map<String, String> hosts = new HashMap<>();
+    for (Role role : Role.values()) {
+      for (int index = 0; index < processesPerRole; index++) {
+        String name = role.getCommandName() + "-" + index;
+        String host = "198.18.1." + (hosts.size() + 1);
+        hosts.put(name, host);
+        createNetwork(name, host);
+        if (role == Role.NODE) {
+          Path data = Files.createDirectories(directory.resolve("data").resolve(name));
+          runCommand("mount", "-t", "tmpfs", "-o", "size=" + NODE_DISK_SIZE, "tmpfs", data);
+        }
+      }
+    }
+    return new Namespaces(hosts);
+  }
+
+  @Override
+  public String getHost(String processName) {
+    return requireNonNull(hosts.get(processName), processName);
+  }
+
+  @Override
+  public List<String> getCommandPrefix(String processName) {
+    return List.of("nsenter", "--net=/run/netns/" + processName);
+  }
+
+  /** Starts or stops silently dropping the packets that {@code source} sends to {@code target}. */
+  void setLinkBlocked(String source, String target, boolean blocked)
+      throws IOException, InterruptedException {
+    String action = blocked ? "add" : "delete";
+    runCommand("ip", "rule", action, "from", getHost(source), "to", getHost(target), "blackhole");
+  }
+
+  private static void createNetwork(String name, String host)
+      throws IOException, InterruptedException {
+    runCommand("ip", "netns", "add", name);
+    runCommand("ip", "link", "add", name, "type", "veth", "peer", "name", "eth0", "netns", name);
+    runCommand("ip", "address", "add", ROUTER_ADDRESS, "peer", host, "dev", name);
+    runCommand("ip", "link", "set", name, "up");
+    runCommand("ip", "-n", name, "address", "add", host, "peer", ROUTER_ADDRESS, "dev", "eth0");
+    runCommand("ip", "-n", name, "link", "set", "lo", "up");
+    runCommand("ip", "-n", name, "link", "set", "eth0", "up");
+    runCommand("ip", "-n", name, "route", "add", "default", "via", ROUTER_ADDRESS);
+  }
+}
