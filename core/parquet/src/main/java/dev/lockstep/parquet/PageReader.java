@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -50,23 +49,53 @@ final class PageReader {
 
   private final ByteSource source;
   private final ParquetColumn column;
-  private final ColumnMetaData chunk;
+  private final CompressionCodec codec;
   private final long endOffset;
   private long offset;
   private boolean hasDictionary;
 
   PageReader(ByteSource source, RowGroup rowGroup, ParquetColumn column) {
+    this(source, column, ChunkLocation.of(rowGroup, column));
+  }
+
+  PageReader(ByteSource source, ParquetColumn column, ChunkLocation chunk) {
     this.source = source;
     this.column = column;
-    this.chunk = column.getChunk(rowGroup);
-    this.offset = ParquetFooter.getChunkOffset(chunk);
-    this.endOffset = offset + chunk.getTotal_compressed_size();
+    this.codec = chunk.codec();
+    this.offset = chunk.offset();
+    this.endOffset = offset + chunk.length();
+  }
+
+  private CountingInputStream openPage() {
+    return new CountingInputStream(
+        ByteStreams.limit(source.openStream(offset), endOffset - offset));
+  }
+
+  /** Skips whole data pages with at most {@code maxRowCount} rows, and returns their row count. */
+  long skipDataPages(long maxRowCount) throws IOException {
+    long skippedCount = 0;
+    while (skippedCount < maxRowCount) {
+      CountingInputStream input = openPage();
+      PageHeader header = Util.readPageHeader(input);
+      int rowCount =
+          header.isSetData_page_header()
+              ? header.getData_page_header().getNum_values()
+              : header.isSetData_page_header_v2()
+                  ? header.getData_page_header_v2().getNum_values()
+                  : 0;
+      if (header.isSetDictionary_page_header() || skippedCount + rowCount > maxRowCount) {
+        break;
+      }
+      checkState(header.getCompressed_page_size() >= 0, "a page has a negative size");
+      offset += input.getCount() + header.getCompressed_page_size();
+      skippedCount += rowCount;
+    }
+    return skippedCount;
   }
 
   Page readPage() throws IOException {
     while (true) {
-      CountingInputStream input =
-          new CountingInputStream(ByteStreams.limit(source.openStream(offset), endOffset - offset));
+      CountingInputStream input = openPage();
       PageHeader header = Util.readPageHeader(input);
       byte[] content = readContent(header, input);
       offset += input.getCount();
@@ -139,12 +168,12 @@ final class PageReader {
 
   private ByteBuffer decompress(byte[] input, int inputOffset, int size) throws IOException {
     int length = input.length - inputOffset;
-    if (chunk.getCodec() == CompressionCodec.UNCOMPRESSED || length == 0) {
+    if (codec == CompressionCodec.UNCOMPRESSED || length == 0) {
       return ByteBuffer.wrap(input, inputOffset, length).order(ByteOrder.LITTLE_ENDIAN);
     }
     byte[] output = new byte[size];
     long actualSize =
-        switch (chunk.getCodec()) {
+        switch (codec) {
           case ZSTD -> Zstd.decompressByteArray(output, 0, size, input, inputOffset, length);
           case SNAPPY ->
               new SnappyDecompressor().decompress(input, inputOffset, length, output, 0, size);
@@ -161,8 +190,7 @@ final class PageReader {
                   output);
           default ->
               throw new InvalidInputException(
-                  "compression %s is not supported; use ZSTD or SNAPPY"
-                      .formatted(chunk.getCodec()));
+                  "compression %s is not supported; use ZSTD or SNAPPY".formatted(codec));
         };
     checkState(actualSize == size, "a page has %s bytes instead of %s", actualSize, size);
     return ByteBuffer.wrap(output).order(ByteOrder.LITTLE_ENDIAN);

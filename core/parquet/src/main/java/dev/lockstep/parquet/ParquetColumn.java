@@ -101,6 +101,11 @@ public final class ParquetColumn {
         && (annotation instanceof Decimal || element.getType() == expected.getType());
   }
 
+  /** Returns the scale of a decimal, and zero for any other type. */
+  public int getScale() {
+    return annotation instanceof Decimal decimal ? decimal.scale() : 0;
+  }
+
   public boolean hasNanosecondUnit() {
     return annotation instanceof Timestamp timestamp && timestamp.unit() == ChronoUnit.NANOS;
   }

@@ -39,7 +39,7 @@ public record QueryConfig(
         Runtime.getRuntime().availableProcessors(),
         2L << 30,
         8L << 30,
-        Runtime.getRuntime().maxMemory() / 8,
+        Runtime.getRuntime().maxMemory() / 3,
         Duration.ofMinutes(5),
         true);
   }

@@ -2,6 +2,7 @@ package dev.lockstep.scan;
 
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.scan.vector.BatchSource;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +25,12 @@ public interface Scan extends BatchSource {
 
   /** Returns a source for another thread. Each remaining row reaches exactly one of the sources. */
   BatchSource fork();
+
+  /**
+   * Returns a new pass over all rows except those of {@link #extractParquetSplits}, with other
+   * {@code columns}. The files of a scan are counted once, however many passes it has.
+   */
+  BatchSource reopen(List<Column> columns);
 
   /** Consumes the scan and returns its row count, from manifests and footers where they suffice. */
   long countRows();

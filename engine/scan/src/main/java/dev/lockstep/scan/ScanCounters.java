@@ -16,7 +16,11 @@ public final class ScanCounters {
     /** Small files and row groups that came from the object store. */
     CACHE_MISSES,
     FETCHED_BYTES,
-    DECODED_VALUES
+    DECODED_VALUES,
+    /** Scans of whole tables, as opposed to those of selected entries. */
+    SCANS,
+    /** Those of the {@link #SCANS} that waited for the object store or for a large decoding. */
+    COLD_SCANS
   }
 
   private static final int COUNTER_COUNT = Counter.values().length;

@@ -147,6 +147,12 @@ public final class ParquetTail {
     return new ParquetTail(location, blockChecksums, tail.slice(footerOffset, footerLength));
   }
 
+  /** Returns a copy that only verifies blocks, and does not keep the footer in memory. */
+  public ParquetTail withoutFooter() {
+    ByteBuffer checksums = ByteString.copyFrom(blockChecksums.duplicate()).asReadOnlyByteBuffer();
+    return new ParquetTail(location, checksums, ByteBuffer.allocate(0));
+  }
+
   /** Returns the Thrift-encoded {@code FileMetaData}. */
   public ByteBuffer getFooter() {
     return footer.duplicate();

@@ -5,6 +5,7 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.pack.PackWriter;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.RootManifest;
@@ -13,9 +14,6 @@ import java.util.List;
 
 /** Lets a transaction read its own writes, by applying them to a snapshot in memory. */
 public final class ProvisionalSnapshots {
-  /** No sequencer has this epoch, so a provisional reference never equals a stored one. */
-  private static final long PROVISIONAL_EPOCH = Long.MAX_VALUE >> 1;
-
   private ProvisionalSnapshots() {}
 
   /**
@@ -31,7 +29,8 @@ public final class ProvisionalSnapshots {
   /** Like {@link #apply(Snapshot, List)}, and also checks the definitions that were read. */
   public static Snapshot apply(Snapshot base, ChangeSet changeSet) {
     long version = base.getVersion() + 1;
-    PackWriter pack = new PackWriter(PROVISIONAL_EPOCH, base.getRootRef().pack().sequence() + 1);
+    PackWriter pack =
+        new PackWriter(PackId.PROVISIONAL_EPOCH, base.getRootRef().pack().sequence() + 1);
     RootManifest baseRoot = base.getRootManifest();
     NamespaceEditor namespace = new NamespaceEditor(pack, base.getReader(), baseRoot.datasets());
     RootEditor editor = new RootEditor(namespace, version, /* epochSecond= */ 0);

@@ -2,6 +2,7 @@ package dev.lockstep.format.filter;
 
 import dev.lockstep.format.proto.SchemaProtos;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,26 @@ public record ColumnBounds(
         max == null || (other.max != null && other.max.compareTo(max) < 0) ? other.max : max,
         hasNulls && other.hasNulls,
         onlyNulls || other.onlyNulls);
+  }
+
+  /**
+   * Returns false only if no value within these bounds is also within {@code other}, NULL included.
+   */
+  public boolean mayShareValue(ColumnBounds other) {
+    if (hasNulls && other.hasNulls) {
+      return true;
+    }
+    return !onlyNulls
+        && !other.onlyNulls
+        && !endsBefore(other)
+        && !other.endsBefore(this)
+        && (values.isEmpty()
+            || other.values.isEmpty()
+            || !Collections.disjoint(values, other.values));
+  }
+
+  private boolean endsBefore(ColumnBounds other) {
+    return max != null && other.min != null && max.compareTo(other.min) < 0;
   }
 
   /** Returns a filter that every row within these bounds satisfies. */

@@ -11,6 +11,9 @@ import java.util.Optional;
  * @param checkpoint true for the long-lived object that holds nodes moved out of older packs
  */
 public record PackId(boolean checkpoint, long epoch, long sequence) {
+  /** No sequencer has this epoch, so a provisional reference never equals a stored one. */
+  public static final long PROVISIONAL_EPOCH = Long.MAX_VALUE >> 1;
+
   /** The directory of all metadata objects. Its keys sort by sequence. */
   public static final String ROOT = "metadata/";
 

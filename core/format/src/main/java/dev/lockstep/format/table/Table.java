@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
@@ -45,6 +46,33 @@ public final class Table {
   /** Returns the version of the last user commit to this table. Maintenance does not change it. */
   public long getContentVersion() {
     return manifest.lastChange().version();
+  }
+
+  /** Returns whether the table has uncommitted changes. Its references are then not unique. */
+  public boolean isProvisional() {
+    return manifestRef.pack().epoch() == PackId.PROVISIONAL_EPOCH;
+  }
+
+  /** Returns a committed content version that this table equals or extends; zero if none. */
+  public long findCommittedVersion() {
+    Table table = this;
+    while (table.isProvisional()) {
+      NodeRef parent = table.manifest.lastChange().parent();
+      if (parent == null || parent.pack().epoch() != PackId.PROVISIONAL_EPOCH) {
+        return table.manifest.lastChange().parentVersion();
+      }
+      table = new Table(reader, name, parent);
+    }
+    return getContentVersion();
+  }
+
+  public TableManifest getManifest() {
+    return manifest;
+  }
+
+  /** Returns the reader of the nodes that {@link #getManifest} references. */
+  public NodeReader getReader() {
+    return reader;
   }
 
   /** Returns the number of entries that await their first compaction, without I/O. */

@@ -107,6 +107,17 @@ public final class Tree<V, S> {
     return values;
   }
 
+  /** Returns the subtrees of {@code node} in key order, with their summaries; none for a leaf. */
+  public Map<NodeRef, S> getSubtrees(Node node) {
+    Map<NodeRef, S> subtrees = new LinkedHashMap<>();
+    for (Slot<V, S> slot : node.decode(codec).slots()) {
+      if (slot instanceof Subtree<V, S> subtree) {
+        subtrees.put(subtree.ref(), subtree.summary());
+      }
+    }
+    return subtrees;
+  }
+
   public Optional<S> findSummary(NodeReader reader, @Nullable NodeRef root) {
     return root == null ? Optional.empty() : Optional.of(reader.read(root, codec).summarize(type));
   }

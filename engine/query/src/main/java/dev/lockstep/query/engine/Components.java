@@ -17,6 +17,8 @@ import dev.lockstep.query.heap.DecodedFiles;
 import dev.lockstep.query.hot.LookupColumns;
 import dev.lockstep.query.hot.Prefetcher;
 import dev.lockstep.query.scan.TableTotals;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -29,6 +31,7 @@ record Components(
     MonotonicClock clock,
     Database database,
     Compiler compiler,
+    ScanService scanner,
     FileCache files,
     DecodedFiles decodedFiles,
     BackgroundDecoder decoder,
@@ -54,6 +57,12 @@ record Components(
         clock,
         database,
         new Compiler(wallClock, config.pruningEnabled()),
+        new ScanService(
+            store,
+            directory.resolveSibling("data-cache"),
+            config.decodedFileBytes(),
+            config.diskCacheBytes(),
+            clock),
         files,
         decodedFiles,
         new BackgroundDecoder(decodedFiles, database, files, config.threadCount()),
@@ -71,6 +80,10 @@ record Components(
     execution.register(() -> context.cancellation().removeListener(listener));
     context.cancellation().addListener(listener);
     return execution;
+  }
+
+  ScanContext createScanContext(Execution execution, QueryContext context) {
+    return new StatementScanContext(execution, context);
   }
 
   TableTotals getTotals(Snapshot snapshot, Table table) {

@@ -239,11 +239,13 @@ public final class DuckDbQueryEngine implements QueryEngine {
   @Override
   public void offerFile(FileLocation location, byte[] content) {
     components.files().offer(location, content);
+    components.scanner().offerFile(location, content);
   }
 
   @Override
   public void preloadFiles(TableName table, List<DataFile> files) {
     components.prefetcher().preloadFiles(table, files);
+    components.scanner().preloadFiles(table, files);
   }
 
   @Override
@@ -253,6 +255,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   @Override
   public void prefetch(Snapshot snapshot, Collection<TableName> tables) {
+    components.scanner().followTables(snapshot, tables);
     tables.stream()
         .collect(groupingBy(TableName::dataset, toSet()))
         .forEach(
@@ -263,11 +266,14 @@ public final class DuckDbQueryEngine implements QueryEngine {
   @Override
   public void prefetch(Snapshot snapshot, String dataset) {
     components.prefetcher().prefetch(snapshot, dataset, _ -> true);
+    components.scanner().followDataset(snapshot, dataset);
   }
 
   /** Returns whether a prefetch or a decoding task is running. */
   public boolean hasBackgroundWork() {
-    return components.prefetcher().isBusy() || components.decoder().isBusy();
+    return components.prefetcher().isBusy()
+        || components.decoder().isBusy()
+        || components.scanner().hasBackgroundWork();
   }
 
   @Override
@@ -286,5 +292,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
   public void close() {
     components.database().close();
     components.decoder().close();
+    components.scanner().close();
   }
 }

@@ -1,0 +1,122 @@
+package dev.lockstep.parquet;
+
+import dev.lockstep.parquet.PageReader.Page;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes a range of rows of one column chunk into a primitive array. */
+public final class VectorDecoder {
+  private static final int INDEX_BUFFER_SIZE = 1024;
+
+  /**
+   * The decoded rows.
+   *
+   * @param values per row: an index into {@code dictionary} if there is one; else the bits of a
+   *     double if {@code isFloatingPoint}; else an integer, a boolean, an unscaled decimal, epoch
+   *     days or epoch microseconds. Undefined for a NULL.
+   * @param dictionary instances of String, ByteString, UUID or BigInteger, which may repeat
+   */
+  @SuppressWarnings("ArrayRecordComponent") // The caller takes the array over.
+  public record Result(
+      long[] values, BitSet nulls, @Nullable List<Object> dictionary, boolean isFloatingPoint) {}
+
+  private final ValueConverter converter;
+  private final long[] values;
+  private final BitSet nulls = new BitSet(0);
+  private final int[] indexBuffer;
+  private int rowCount;
+
+  private VectorDecoder(ValueConverter converter, int capacity) {
+    this.converter = converter;
+    this.values = new long[capacity];
+    this.indexBuffer = new int[Math.min(capacity, INDEX_BUFFER_SIZE)];
+  }
+
+  /**
+   * Decodes {@code rowCount} rows, from row {@code firstRow} of the chunk on.
+   *
+   * @param content the part of the file from {@code contentOffset} on, which includes the chunk
+   * @param scale the scale to which decimals are converted, at least that of the column
+   * @throws InvalidInputException if the values exceed a limit of size
+   */
+  public static Result decodeRows(
+      byte[] content,
+      long contentOffset,
+      ParquetColumn column,
+      ChunkLocation chunk,
+      int scale,
+      long firstRow,
+      int rowCount)
+      throws IOException {
+    ValueConverter converter = new ValueConverter(column, scale);
+    VectorDecoder decoder = new VectorDecoder(converter, rowCount);
+    PageReader pages = new PageReader(ByteSource.ofRange(content, contentOffset), column, chunk);
+    long skipCount = firstRow;
+    while (decoder.rowCount < rowCount) {
+      skipCount -= pages.skipDataPages(skipCount);
+      Page page = pages.readPage();
+      if (page.isDictionary()) {
+        converter.readDictionary(page);
+      } else {
+        decoder.decodePage(page, Math.toIntExact(skipCount));
+        skipCount = 0;
+      }
+    }
+    return new Result(
+        decoder.values, decoder.nulls, converter.getObjects(), converter.isFloatingPoint());
+  }
+
+  private void decodePage(Page page, int skippedRowCount) {
+    int count = Math.min(page.valueCount() - skippedRowCount, values.length - rowCount);
+    int skippedValueCount = skippedRowCount;
+    int valueCount = count;
+    HybridDecoder levels = page.definitionLevels();
+    if (levels != null) {
+      skippedValueCount = readLevels(levels, skippedRowCount, new BitSet());
+      valueCount = readLevels(levels, count, nulls);
+    }
+    if (valueCount > 0 && page.hasDictionaryIndexes()) {
+      readIndexes(page, skippedValueCount, valueCount);
+    } else if (valueCount > 0) {
+      converter.readValues(page, skippedValueCount, values, rowCount, valueCount);
+    }
+    // Moves the values, which are stored without gaps, to their rows.
+    int source = rowCount + valueCount - 1;
+    for (int row = rowCount + count - 1; row > source && source >= rowCount; row--) {
+      if (!nulls.get(row)) {
+        values[row] = values[source--];
+      }
+    }
+    rowCount += count;
+  }
+
+  /** Marks the NULLs among the next {@code count} rows, and returns the number of other rows. */
+  private int readLevels(HybridDecoder levels, int count, BitSet target) {
+    int valueCount = 0;
+    for (int index = 0; index < count; ) {
+      boolean isNull = levels.readInt() == 0;
+      int runLength = 1 + levels.skipRepeats(count - index - 1);
+      if (isNull) {
+        target.set(rowCount + index, rowCount + index + runLength);
+      } else {
+        valueCount += runLength;
+      }
+      index += runLength;
+    }
+    return valueCount;
+  }
+
+  private void readIndexes(Page page, int skippedCount, int count) {
+    HybridDecoder indexes = new HybridDecoder(page.values(), page.values().get());
+    for (int i = 0; i < skippedCount; i++) {
+      var _ = indexes.readInt();
+    }
+    for (int start = 0; start < count; start += indexBuffer.length) {
+      int length = Math.min(indexBuffer.length, count - start);
+      indexes.readInts(indexBuffer, length);
+      converter.resolveIndexes(indexBuffer, values, rowCount + start, length);
+    }
+  }
+}

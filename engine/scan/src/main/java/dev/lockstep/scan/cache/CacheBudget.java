@@ -1,0 +1,132 @@
+package dev.lockstep.scan.cache;
+
+import com.google.common.collect.EvictingQueue;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * Bounds the bytes of a set of slots, with the S3-FIFO policy. A new value enters a probation
+ * queue, and reaches the main queue only if it is used again. So a large scan evicts its own values
+ * and no others. Thread-safe.
+ */
+public final class CacheBudget {
+  private static final int PROBATION_DIVISOR = 4;
+  private static final int MAX_GHOST_COUNT = 50_000;
+
+  private final long capacityBytes;
+  private final Consumer<Object> evictionListener;
+
+  // Guarded by this.
+  private final SequencedSet<CacheSlot<?>> probation = new LinkedHashSet<>();
+  private final SequencedSet<CacheSlot<?>> main = new LinkedHashSet<>();
+
+  /** Keeps evicted slots, and so their eviction clocks, reachable from a {@link SlotMap}. */
+  private final Queue<CacheSlot<?>> ghosts = EvictingQueue.create(MAX_GHOST_COUNT);
+
+  private long probationBytes;
+  private long usedBytes;
+
+  /** The bytes admitted so far, which measure the distance between two uses. */
+  private long clock;
+
+  public CacheBudget(long capacityBytes) {
+    this(capacityBytes, _ -> {});
+  }
+
+  /** {@code evictionListener} receives each removed value, outside the lock. */
+  CacheBudget(long capacityBytes, Consumer<Object> evictionListener) {
+    this.capacityBytes = capacityBytes;
+    this.evictionListener = evictionListener;
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  public synchronized long getUsedBytes() {
+    return usedBytes;
+  }
+
+  void admit(CacheSlot<?> slot, long byteCount, Runnable setValue) {
+    List<Object> evicted = new ArrayList<>();
+    synchronized (this) {
+      boolean isReused =
+          main.contains(slot)
+              || (slot.evictionClock >= 0 && clock - slot.evictionClock < capacityBytes / 2);
+      unlink(slot);
+      slot.byteCount = byteCount;
+      slot.idleSweepCount = 0;
+      setValue.run();
+      usedBytes += byteCount;
+      clock += byteCount;
+      (isReused ? main : probation).add(slot);
+      probationBytes += isReused ? 0 : byteCount;
+      if (byteCount > capacityBytes) {
+        evict(slot, evicted);
+      }
+      while (usedBytes > capacityBytes) {
+        examineOldestSlot(evicted);
+      }
+    }
+    evicted.forEach(evictionListener);
+  }
+
+  private void examineOldestSlot(List<Object> evicted) {
+    boolean isProbation = main.isEmpty() || probationBytes > capacityBytes / PROBATION_DIVISOR;
+    CacheSlot<?> slot = (isProbation ? probation : main).getFirst();
+    if (slot.useCount > 0) {
+      slot.useCount--;
+      unlink(slot);
+      main.add(slot);
+      usedBytes += slot.byteCount;
+    } else {
+      evict(slot, evicted);
+      slot.evictionClock = clock;
+      ghosts.add(slot);
+    }
+  }
+
+  void release(CacheSlot<?> slot) {
+    List<Object> evicted = new ArrayList<>(1);
+    synchronized (this) {
+      evict(slot, evicted);
+    }
+    evicted.forEach(evictionListener);
+  }
+
+  /** Evicts the values that were not used during the last {@code maxIdleSweepCount} calls. */
+  public void evictIdleValues(int maxIdleSweepCount) {
+    List<CacheSlot<?>> slots;
+    synchronized (this) {
+      slots = new ArrayList<>(probation);
+      slots.addAll(main);
+    }
+    for (CacheSlot<?> slot : slots) {
+      if (++slot.idleSweepCount >= maxIdleSweepCount) {
+        release(slot);
+      }
+    }
+  }
+
+  private void evict(CacheSlot<?> slot, List<Object> evicted) {
+    unlink(slot);
+    slot.useCount = 0;
+    Object value = slot.removeValue();
+    if (value != null) {
+      evicted.add(value);
+    }
+  }
+
+  private void unlink(CacheSlot<?> slot) {
+    if (probation.remove(slot)) {
+      probationBytes -= slot.byteCount;
+      usedBytes -= slot.byteCount;
+    } else if (main.remove(slot)) {
+      usedBytes -= slot.byteCount;
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.lockstep.scan.column;
+
+import com.google.common.collect.BoundType;
+import com.google.common.collect.Range;
+import dev.lockstep.format.filter.Value;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Disjoint closed ranges of codes, in ascending order. Immutable once it is returned. */
+public final class CodeRanges {
+  private final long[] lowers;
+  private final long[] uppers;
+  private int count;
+
+  /**
+   * The codes from {@code first} to {@code last} equal a value. If there is none, {@code first} is
+   * the next greater code and {@code last} the next smaller one.
+   *
+   * @param overflow the sign of a value that lies beyond all codes; else zero
+   */
+  private record Position(long first, long last, int overflow) {}
+
+  private CodeRanges(List<Range<Value>> ranges, Function<Value, Position> locator) {
+    lowers = new long[ranges.size()];
+    uppers = new long[ranges.size()];
+    for (Range<Value> range : ranges) {
+      addRange(range, locator);
+    }
+  }
+
+  /** Returns the ranges for a column whose codes are its values. */
+  public static CodeRanges ofIntegers(List<Range<Value>> ranges) {
+    return new CodeRanges(
+        ranges,
+        value -> {
+          BigInteger wide =
+              value.bytes().size() > Long.BYTES ? value.toUnscaled() : BigInteger.ZERO;
+          long code = value.toLong();
+          return new Position(code, code, wide.bitLength() < Long.SIZE ? 0 : wide.signum());
+        });
+  }
+
+  /** Returns the ranges for a floating-point column. */
+  public static CodeRanges ofDoubles(List<Range<Value>> ranges) {
+    return new CodeRanges(
+        ranges,
+        value -> {
+          double number = value.toDouble();
+          return Double.isNaN(number)
+              ? new Position(DoubleColumn.encode(Double.POSITIVE_INFINITY) + 1, Long.MAX_VALUE, 0)
+              : new Position(
+                  DoubleColumn.encode(number == 0 ? -0.0 : number), DoubleColumn.encode(number), 0);
+        });
+  }
+
+  /** Returns the ranges for a column whose codes are indexes into {@code sortedKeys}. */
+  static CodeRanges ofDictionary(List<Range<Value>> ranges, Value[] sortedKeys) {
+    return new CodeRanges(
+        ranges,
+        value -> {
+          int index = Arrays.binarySearch(sortedKeys, value);
+          return index >= 0
+              ? new Position(index, index, 0)
+              : new Position(-index - 1L, -index - 2L, 0);
+        });
+  }
+
+  private void addRange(Range<Value> range, Function<Value, Position> locator) {
+    long lower = Long.MIN_VALUE;
+    long upper = Long.MAX_VALUE;
+    Position start = range.hasLowerBound() ? locator.apply(range.lowerEndpoint()) : null;
+    if (start != null && start.overflow >= 0) {
+      boolean isOpen = range.lowerBoundType() == BoundType.OPEN;
+      if (start.overflow > 0 || (isOpen && start.last == Long.MAX_VALUE)) {
+        return;
+      }
+      lower = isOpen ? start.last + 1 : start.first;
+    }
+    Position end = range.hasUpperBound() ? locator.apply(range.upperEndpoint()) : null;
+    if (end != null && end.overflow <= 0) {
+      boolean isOpen = range.upperBoundType() == BoundType.OPEN;
+      if (end.overflow < 0 || (isOpen && end.first == Long.MIN_VALUE)) {
+        return;
+      }
+      upper = isOpen ? end.first - 1 : end.last;
+    }
+    if (lower <= upper) {
+      lowers[count] = lower;
+      uppers[count++] = upper;
+    }
+  }
+
+  /** Returns the index of the first range with a code from {@code min} to {@code max}, or -1. */
+  int findOverlap(long min, long max) {
+    int low = 0;
+    int high = count;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (uppers[middle] < min) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < count && lowers[low] <= max && min <= max ? low : -1;
+  }
+
+  long getLower(int index) {
+    return lowers[index];
+  }
+
+  long getUpper(int index) {
+    return uppers[index];
+  }
+}

@@ -1,0 +1,81 @@
+package dev.lockstep.scan.column;
+
+import dev.lockstep.parquet.VectorDecoder;
+import dev.lockstep.scan.vector.Vector;
+import java.util.BitSet;
+import java.util.List;
+
+/** The values of one column of a segment. Widening the column's type does not change them. */
+public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, DictionaryColumn {
+  /** The headers of a column's objects and arrays, and its cache slot. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  final PackedCodes codes;
+
+  DecodedColumn(PackedCodes codes) {
+    this.codes = codes;
+  }
+
+  /** Packs {@code decoded}, whose array it overwrites. */
+  public static DecodedColumn of(VectorDecoder.Result decoded) {
+    List<Object> dictionary = decoded.dictionary();
+    if (dictionary != null) {
+      return DictionaryColumn.create(decoded.values(), decoded.nulls(), dictionary);
+    }
+    return decoded.isFloatingPoint()
+        ? DoubleColumn.create(decoded.values(), decoded.nulls())
+        : new LongColumn(new PackedCodes(decoded.values(), decoded.nulls()));
+  }
+
+  /** Returns a column of any type that has only NULLs. */
+  public static DecodedColumn ofNulls(int rowCount) {
+    BitSet nulls = new BitSet(rowCount);
+    nulls.set(0, rowCount);
+    return new LongColumn(new PackedCodes(new long[rowCount], nulls));
+  }
+
+  public final PackedCodes getCodes() {
+    return codes;
+  }
+
+  public long getByteCount() {
+    return OVERHEAD_BYTES + codes.getByteCount();
+  }
+
+  public int getMaxValueBytes() {
+    return Long.BYTES;
+  }
+
+  /** Appends the values at the first {@code count} of {@code rows} to {@code target}. */
+  public final void appendRows(int[] rows, int count, Vector target) {
+    int offset = target.getSize();
+    target.resize(offset + count);
+    copyValues(rows, count, target, offset);
+    if (codes.hasNulls()) {
+      boolean[] nulls = target.getWritableNulls();
+      for (int i = 0; i < count; i++) {
+        nulls[offset + i] = codes.isNull(rows[i]);
+      }
+    }
+  }
+
+  abstract void copyValues(int[] rows, int count, Vector target, int offset);
+
+  /** Returns an object that is equal for values that are equal in SQL. The row is not NULL. */
+  abstract Object getKey(int row);
+
+  /** Returns the hash code of {@link #getKey}. */
+  abstract int hashKey(int row);
+
+  /** Returns whether two rows are equal or both NULL. */
+  final boolean hasEqualKey(int row, DecodedColumn other, int otherRow) {
+    boolean isNull = codes.isNull(row);
+    boolean isOtherNull = other.codes.isNull(otherRow);
+    if (isNull || isOtherNull) {
+      return isNull && isOtherNull;
+    }
+    return (this instanceof LongColumn && other instanceof LongColumn)
+        ? codes.getCode(row) == other.codes.getCode(otherRow)
+        : getKey(row).equals(other.getKey(otherRow));
+  }
+}

@@ -1,0 +1,52 @@
+package dev.lockstep.scan.column;
+
+import dev.lockstep.scan.vector.Vector;
+import java.util.BitSet;
+
+/** A floating-point column. Its codes keep every bit, and are ordered as SQL orders the values. */
+final class DoubleColumn extends DecodedColumn {
+  /** Subtracting this wraps the NaNs that have a sign bit around to the greatest codes. */
+  private static final long NEGATIVE_NAN_COUNT = (1L << 52) - 1;
+
+  private DoubleColumn(PackedCodes codes) {
+    super(codes);
+  }
+
+  static DoubleColumn create(long[] bits, BitSet nulls) {
+    for (int row = 0; row < bits.length; row++) {
+      bits[row] = invertIfNegative(bits[row]) - NEGATIVE_NAN_COUNT;
+    }
+    return new DoubleColumn(new PackedCodes(bits, nulls));
+  }
+
+  static long encode(double value) {
+    return invertIfNegative(Double.doubleToRawLongBits(value)) - NEGATIVE_NAN_COUNT;
+  }
+
+  private static long invertIfNegative(long bits) {
+    return bits ^ ((bits >> 63) >>> 1);
+  }
+
+  private double getValue(int row) {
+    return Double.longBitsToDouble(invertIfNegative(codes.getCode(row) + NEGATIVE_NAN_COUNT));
+  }
+
+  @Override
+  void copyValues(int[] rows, int count, Vector target, int offset) {
+    double[] values = target.getDoubles();
+    for (int i = 0; i < count; i++) {
+      values[offset + i] = getValue(rows[i]);
+    }
+  }
+
+  /** Adding zero turns -0.0 into 0.0. */
+  @Override
+  Object getKey(int row) {
+    return getValue(row) + 0.0;
+  }
+
+  @Override
+  int hashKey(int row) {
+    return Double.hashCode(getValue(row) + 0.0);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.lockstep.scan.column;
+
+import com.google.common.math.IntMath;
+import java.util.Arrays;
+import java.util.List;
+
+/** A hash index of the rows of one segment by some of its columns. NULL equals NULL. Immutable. */
+public final class KeyIndex {
+  private static final int NO_ROW = -1;
+  private static final int HASH_MULTIPLIER = 0x9E3779B9;
+
+  private final DecodedColumn[] columns;
+  private final int[] hashes;
+
+  /** Open addressing: the first row of each distinct key. */
+  private final int[] firstRows;
+
+  /** The next row with the same key; empty if all keys are distinct. */
+  private final int[] nextRows;
+
+  public KeyIndex(List<DecodedColumn> keyColumns) {
+    columns = keyColumns.toArray(DecodedColumn[]::new);
+    hashes = new int[columns[0].codes.getRowCount()];
+    for (DecodedColumn column : columns) {
+      for (int row = 0; row < hashes.length; row++) {
+        int hash =
+            (hashes[row] + (column.codes.isNull(row) ? 1 : column.hashKey(row))) * HASH_MULTIPLIER;
+        hashes[row] = hash ^ (hash >>> 15);
+      }
+    }
+    firstRows = createRowArray(IntMath.ceilingPowerOfTwo(2 * hashes.length));
+    int[] duplicates = {};
+    for (int row = 0; row < hashes.length; row++) {
+      int bucket = findBucket(this, row);
+      if (firstRows[bucket] != NO_ROW) {
+        duplicates = duplicates.length == 0 ? createRowArray(hashes.length) : duplicates;
+        duplicates[row] = firstRows[bucket];
+      }
+      firstRows[bucket] = row;
+    }
+    nextRows = duplicates;
+  }
+
+  private static int[] createRowArray(int length) {
+    int[] rows = new int[length];
+    Arrays.fill(rows, NO_ROW);
+    return rows;
+  }
+
+  /** Returns the bucket that has the key of a row of {@code source}, or else an empty one. */
+  private int findBucket(KeyIndex source, int sourceRow) {
+    int hash = source.hashes[sourceRow];
+    int mask = firstRows.length - 1;
+    for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
+      int row = firstRows[bucket];
+      if (row == NO_ROW || (hashes[row] == hash && hasEqualKey(row, source, sourceRow))) {
+        return bucket;
+      }
+    }
+  }
+
+  private boolean hasEqualKey(int row, KeyIndex other, int otherRow) {
+    for (int i = 0; i < columns.length; i++) {
+      if (!columns[i].hasEqualKey(row, other.columns[i], otherRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Adds the rows whose keys occur in {@code other} to {@code rows}, probing from the smaller side.
+   */
+  public void addMatchingRows(KeyIndex other, RowSet.Builder rows) {
+    boolean bothHaveDuplicates = nextRows.length > 0 && other.nextRows.length > 0;
+    if (bothHaveDuplicates || hashes.length - rows.getRowCount() < other.hashes.length) {
+      for (int row = 0; row < hashes.length; row++) {
+        if (!rows.contains(row) && other.firstRows[other.findBucket(this, row)] != NO_ROW) {
+          rows.addRow(row);
+        }
+      }
+      return;
+    }
+    for (int otherRow = 0; otherRow < other.hashes.length; otherRow++) {
+      int row = firstRows[findBucket(other, otherRow)];
+      for (; row != NO_ROW; row = nextRows.length == 0 ? NO_ROW : nextRows[row]) {
+        rows.addRow(row);
+      }
+    }
+  }
+
+  /** Includes the columns, which the index keeps in memory. */
+  public long getByteCount() {
+    long byteCount = (long) Integer.BYTES * (hashes.length + firstRows.length + nextRows.length);
+    for (DecodedColumn column : columns) {
+      byteCount += column.getByteCount();
+    }
+    return byteCount;
+  }
+}

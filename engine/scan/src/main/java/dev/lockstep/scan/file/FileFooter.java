@@ -1,0 +1,127 @@
+package dev.lockstep.scan.file;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ChunkLocation;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.ParquetColumn;
+import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.scan.ScanContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verified footer of a data file. It is several times larger than the segments that are derived
+ * from it, and so is not cached.
+ *
+ * @param blocks null for a small file
+ * @param columns the column that holds each of the file's column ids
+ */
+@SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
+record FileFooter(
+    DataFile file,
+    ParquetFooter footer,
+    @Nullable ParquetTail blocks,
+    List<ParquetColumn> columns) {
+  /** The largest row group that common writers produce by default. */
+  private static final int MAX_SEGMENT_ROWS = 1 << 20;
+
+  private static final long MAX_SEGMENT_COLUMN_BYTES = 32 << 20;
+  private static final int BYTES_PER_FILE = 600;
+  private static final int BYTES_PER_COLUMN = 200;
+  private static final int BYTES_PER_CHUNK = 100;
+
+  static FileFooter read(FileStore store, ScanContext context, DataFile file) {
+    FileLocation location = file.location();
+    byte[] bytes = store.readRanges(context, List.of(FileRange.ofFooter(location))).getFirst();
+    try {
+      if (location.tail() == null) {
+        return create(file, ParquetFooter.read(bytes), null);
+      }
+      ParquetTail tail = ParquetTail.parse(location, bytes);
+      int offset = bytes.length - ParquetTail.FOOTER_SUFFIX_BYTES - tail.getFooter().remaining();
+      byte[] encoded = Arrays.copyOfRange(bytes, offset, bytes.length);
+      return create(file, ParquetFooter.parse(encoded, location.length()), tail.withoutFooter());
+    } catch (InvalidInputException e) {
+      throw new LockstepException(ErrorCode.DATA_CORRUPTED, location + " is " + e.getMessage(), e);
+    }
+  }
+
+  private static FileFooter create(
+      DataFile file, ParquetFooter footer, @Nullable ParquetTail blocks) {
+    Map<String, ParquetColumn> columnsByName = new HashMap<>();
+    footer.getColumns().forEach(column -> columnsByName.put(column.getName(), column));
+    List<ParquetColumn> columns = new ArrayList<>(file.columnIds().size());
+    for (int columnId : file.columnIds()) {
+      String name = file.findColumnName(columnId).orElseThrow();
+      ParquetColumn column = columnsByName.get(name);
+      if (column == null) {
+        throw new LockstepException(
+            ErrorCode.DATA_CORRUPTED,
+            "file %s has no column '%s'".formatted(file.location(), name));
+      }
+      columns.add(column);
+    }
+    return new FileFooter(file, footer, blocks, columns);
+  }
+
+  /** Returns a segment for each row group, or several if its decoded columns would be too large. */
+  List<Segment> createSegments(FileStore store, List<Column> tableColumns) {
+    Segment.Source source =
+        new Segment.Source(store, file, blocks, Ints.toArray(file.columnIds()), columns);
+    List<Segment> segments = new ArrayList<>();
+    List<RowGroup> rowGroups = footer.getRowGroups();
+    for (int index = 0; index < rowGroups.size(); index++) {
+      RowGroup rowGroup = rowGroups.get(index);
+      long rowCount = rowGroup.getNum_rows();
+      long segmentCount = Math.ceilDiv(rowCount, MAX_SEGMENT_ROWS);
+      List<ChunkLocation> chunks = new ArrayList<>(columns.size());
+      for (ParquetColumn column : columns) {
+        chunks.add(ChunkLocation.of(rowGroup, column));
+        long byteCount = column.getChunk(rowGroup).getTotal_uncompressed_size();
+        segmentCount = Math.max(segmentCount, Math.ceilDiv(byteCount, MAX_SEGMENT_COLUMN_BYTES));
+      }
+      Bounds fileBounds = file.bounds();
+      BoundsSource bounds =
+          rowGroups.size() == 1
+              ? columnId -> fileBounds.columns().get(columnId)
+              : computeBounds(rowGroup, source, tableColumns);
+      Segment.RowGroupInfo info = new Segment.RowGroupInfo(index, rowCount, chunks, bounds);
+      long segmentRowCount = Math.ceilDiv(rowCount, segmentCount);
+      for (long firstRow = 0; firstRow < rowCount; firstRow += segmentRowCount) {
+        segments.add(
+            new Segment(
+                source, info, firstRow, (int) Math.min(segmentRowCount, rowCount - firstRow)));
+      }
+    }
+    return List.copyOf(segments);
+  }
+
+  private BoundsSource computeBounds(
+      RowGroup rowGroup, Segment.Source source, List<Column> tableColumns) {
+    RowGroupBounds bounds = new RowGroupBounds(source.columnIds());
+    for (Column column : tableColumns) {
+      int index = source.findColumnIndex(column.id());
+      if (index >= 0) {
+        bounds.setBounds(index, footer.computeBounds(rowGroup, columns.get(index), column.type()));
+      }
+    }
+    return bounds;
+  }
+
+  long estimateSegmentBytes(int segmentCount) {
+    return BYTES_PER_FILE
+        + columns.size() * (BYTES_PER_COLUMN + (long) BYTES_PER_CHUNK * segmentCount);
+  }
+}

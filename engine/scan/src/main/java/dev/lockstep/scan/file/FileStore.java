@@ -1,0 +1,218 @@
+package dev.lockstep.scan.file;
+
+import dev.lockstep.format.Checksums;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.cache.CacheBudget;
+import dev.lockstep.scan.cache.DiskCache;
+import dev.lockstep.scan.cache.SlotMap;
+import dev.lockstep.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded bytes of data files, from memory, from the disk cache or from the store. Thread-safe.
+ */
+public final class FileStore {
+  private static final int SLOT_OVERHEAD_BYTES = 400;
+
+  private final CacheBudget memory;
+  private final DiskCache disk;
+  private final RangeFetcher fetcher;
+  private final SlotMap<FileLocation, byte[]> smallFiles;
+  private final SlotMap<FileKey, List<Segment>> segments;
+  private final ScanCounters totals = new ScanCounters();
+
+  /** Tables and schemas can import one object with different columns and types. */
+  private record FileKey(
+      long tableId,
+      FileLocation location,
+      int schemaId,
+      List<Integer> columnIds,
+      List<String> importedNames) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof FileKey that
+          && tableId == that.tableId
+          && schemaId == that.schemaId
+          && location.equals(that.location)
+          && (!location.isImported()
+              || (columnIds.equals(that.columnIds) && importedNames.equals(that.importedNames)));
+    }
+
+    @Override
+    public int hashCode() {
+      return location.hashCode();
+    }
+  }
+
+  public FileStore(ObjectStore store, CacheBudget memory, DiskCache disk) {
+    this.memory = memory;
+    this.disk = disk;
+    this.smallFiles = new SlotMap<>(memory);
+    this.segments = new SlotMap<>(memory);
+    this.fetcher = new RangeFetcher(store, this::cacheContent);
+  }
+
+  /** Returns a handle whose decoded columns all scans of the table share. */
+  public FileHandle getSharedHandle(long tableId, DataFile file) {
+    FileKey key =
+        new FileKey(
+            tableId, file.location(), file.schemaId(), file.columnIds(), file.importedNames());
+    return new FileHandle(this, file, segments.getSlot(key));
+  }
+
+  /** Returns a handle that caches nothing decoded. */
+  public FileHandle createPrivateHandle(DataFile file) {
+    return new FileHandle(this, file, null);
+  }
+
+  public CacheBudget getMemoryBudget() {
+    return memory;
+  }
+
+  /** Returns how far one scan may read ahead without evicting what it has not read yet. */
+  public long getMaxReadAheadBytes() {
+    return 1 + disk.getBudget().getCapacityBytes() / 16;
+  }
+
+  public ScanCounters getTotals() {
+    return totals;
+  }
+
+  /** Adds to a counter of both the statement and the node. */
+  public void addCount(ScanContext context, Counter counter, long amount) {
+    context.getCounters().add(counter, amount);
+    totals.add(counter, amount);
+  }
+
+  /** Keeps a small file in memory, unless {@code content} does not match its checksum. */
+  public void offerFile(FileLocation location, byte[] content) {
+    if (location.tail() == null
+        && content.length == location.length()
+        && Checksums.compute(content) == location.checksum()) {
+      keepInMemory(location, content);
+    }
+  }
+
+  /** Copies a small file from memory to the disk cache. */
+  public void persistFile(FileLocation location) {
+    byte[] content = smallFiles.peekValue(location);
+    String name = FileRange.ofFooter(location).computeCacheName();
+    if (content != null && !disk.contains(name)) {
+      disk.write(name, content, /* isReadAhead= */ false);
+    }
+  }
+
+  private void keepInMemory(FileLocation location, byte[] content) {
+    smallFiles.getSlot(location).set(content, (long) content.length + SLOT_OVERHEAD_BYTES);
+  }
+
+  private void cacheContent(FileRange range, byte[] content) {
+    if (range.isWholeFile()) {
+      keepInMemory(range.location(), content);
+    }
+    disk.write(range.computeCacheName(), content, /* isReadAhead= */ range.blocks() != null);
+  }
+
+  public boolean containsWholeFile(FileLocation location) {
+    return location.tail() == null && isCached(FileRange.ofFooter(location));
+  }
+
+  private boolean isCached(FileRange range) {
+    return (range.isWholeFile() && smallFiles.peekValue(range.location()) != null)
+        || disk.contains(range.computeCacheName());
+  }
+
+  /** Returns those of {@code ranges} that are not on this node. */
+  public List<FileRange> selectRemoteRanges(ScanContext context, List<FileRange> ranges) {
+    return ranges.isEmpty()
+        ? ranges
+        : ranges.stream()
+            .filter(range -> !isCached(range) && context.findLocalFile(range.location()).isEmpty())
+            .toList();
+  }
+
+  /**
+   * Brings remote ranges into the caches. The future holds no content, so a stalled scan pins none.
+   *
+   * @param isBulk whether the requests yield to those of short statements
+   */
+  public CompletableFuture<Boolean> prefetchRanges(
+      ScanContext context, List<FileRange> ranges, boolean isBulk) {
+    return combineFutures(fetchRanges(context, ranges, isBulk));
+  }
+
+  /** Blocks until those of {@code ranges} that were remote have been fetched concurrently. */
+  public void loadRanges(ScanContext context, List<FileRange> ranges) {
+    List<FileRange> remote = selectRemoteRanges(context, ranges);
+    if (!remote.isEmpty()) {
+      var _ = context.await(prefetchRanges(context, remote, /* isBulk= */ false));
+    }
+  }
+
+  private static CompletableFuture<Boolean> combineFutures(
+      List<CompletableFuture<byte[]>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> true);
+  }
+
+  private List<CompletableFuture<byte[]>> fetchRanges(
+      ScanContext context, List<FileRange> ranges, boolean isBulk) {
+    // The chunks of one call count as one row group, and a tail does not count.
+    long missCount =
+        ranges.stream().filter(FileRange::isWholeFile).count()
+            + (ranges.stream().anyMatch(range -> range.blocks() != null) ? 1 : 0);
+    addCount(context, Counter.CACHE_MISSES, missCount);
+    return fetcher.fetchRanges(
+        ranges, isBulk, byteCount -> addCount(context, Counter.FETCHED_BYTES, byteCount));
+  }
+
+  /** Returns the verified content of each of {@code ranges}. The caller must not modify it. */
+  List<byte[]> readRanges(ScanContext context, List<FileRange> ranges) {
+    List<byte @Nullable []> localContents = new ArrayList<>(ranges.size());
+    List<FileRange> remote = new ArrayList<>();
+    for (FileRange range : ranges) {
+      byte[] content = findContent(context, range);
+      localContents.add(content);
+      if (content == null) {
+        remote.add(range);
+      }
+    }
+    List<CompletableFuture<byte[]>> fetched = List.of();
+    if (!remote.isEmpty()) {
+      fetched = fetchRanges(context, remote, /* isBulk= */ false);
+      var _ = context.await(combineFutures(fetched));
+    }
+    Iterator<CompletableFuture<byte[]>> remoteContents = fetched.iterator();
+    List<byte[]> contents = new ArrayList<>(ranges.size());
+    for (byte[] content : localContents) {
+      contents.add(content == null ? remoteContents.next().join() : content);
+    }
+    return contents;
+  }
+
+  private byte @Nullable [] findContent(ScanContext context, FileRange range) {
+    FileLocation location = range.location();
+    byte[] content = range.isWholeFile() ? smallFiles.peekValue(location) : null;
+    if (content != null) {
+      return content;
+    }
+    Optional<byte[]> localFile = context.findLocalFile(location);
+    if (localFile.isPresent()) {
+      return range.extractContent(localFile.get(), location.offset());
+    }
+    content = disk.read(range.computeCacheName(), range.getLength());
+    if (content != null && range.isWholeFile()) {
+      keepInMemory(location, content);
+    }
+    return content;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.lockstep.scan.file;
+
+import com.google.common.primitives.Bytes;
+import dev.lockstep.common.Futures;
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+
+/** Reads ranges from the object store with few, bounded and shared requests. Thread-safe. */
+final class RangeFetcher {
+  private static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  /** Fetching a gap of this size takes a small fraction of the latency of a request. */
+  private static final int MAX_PACK_GAP_BYTES = 256 << 10;
+
+  /** A request takes one permit for each started unit of this size. */
+  private static final int BYTES_PER_PERMIT = 1 << 20;
+
+  private static final int PERMIT_COUNT = 96;
+
+  /** Long scans leave the other permits to the statements that need only a few requests. */
+  private static final int BULK_PERMIT_COUNT = 64;
+
+  private record PendingRange(FileRange range, String name, CompletableFuture<byte[]> content) {}
+
+  private final ObjectStore store;
+  private final BiConsumer<FileRange, byte[]> cacheWriter;
+  private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
+  private final Semaphore bulkPermits = new Semaphore(BULK_PERMIT_COUNT, true);
+  private final Map<String, CompletableFuture<byte[]>> inFlight = new ConcurrentHashMap<>();
+
+  RangeFetcher(ObjectStore store, BiConsumer<FileRange, byte[]> cacheWriter) {
+    this.store = store;
+    this.cacheWriter = cacheWriter;
+  }
+
+  /** Returns the verified contents, and reports the size of each request that it starts. */
+  List<CompletableFuture<byte[]>> fetchRanges(
+      List<FileRange> ranges, boolean isBulk, LongConsumer requestListener) {
+    List<CompletableFuture<byte[]>> contents = new ArrayList<>();
+    Map<String, List<PendingRange>> pendingByObject = new HashMap<>();
+    for (FileRange range : ranges) {
+      PendingRange pending =
+          new PendingRange(range, range.computeCacheName(), new CompletableFuture<>());
+      CompletableFuture<byte[]> running = inFlight.putIfAbsent(pending.name(), pending.content());
+      contents.add(running == null ? pending.content() : running);
+      if (running == null) {
+        pendingByObject
+            .computeIfAbsent(range.location().objectKey(), _ -> new ArrayList<>())
+            .add(pending);
+      }
+    }
+    pendingByObject.values().forEach(pending -> startRequests(pending, isBulk, requestListener));
+    return contents;
+  }
+
+  private void startRequests(
+      List<PendingRange> pending, boolean isBulk, LongConsumer requestListener) {
+    pending.sort(Comparator.comparingLong(member -> member.range().getRequestStart()));
+    for (int first = 0; first < pending.size(); ) {
+      long start = pending.get(first).range().getRequestStart();
+      long end = pending.get(first).range().getRequestEnd();
+      int next = first + 1;
+      for (; next < pending.size() && canCoalesce(start, end, pending.get(next).range()); next++) {
+        end = Math.max(end, pending.get(next).range().getRequestEnd());
+      }
+      List<PendingRange> members = pending.subList(first, next);
+      long length = end - start;
+      requestListener.accept(length);
+      Thread.startVirtualThread(() -> completeRanges(members, start, length, isBulk));
+      first = next;
+    }
+  }
+
+  private static boolean canCoalesce(long start, long end, FileRange next) {
+    long gap = next.getRequestStart() - end;
+    return next.getRequestEnd() <= end
+        || (gap <= (next.isWholeFile() ? MAX_PACK_GAP_BYTES : ParquetTail.BLOCK_BYTES)
+            && next.getRequestEnd() - start <= (gap < 0 ? 8L : 1L) * MAX_REQUEST_BYTES);
+  }
+
+  private void completeRanges(List<PendingRange> members, long start, long length, boolean isBulk) {
+    try {
+      byte[] bytes =
+          readObject(members.getFirst().range().location().objectKey(), start, length, isBulk);
+      members.forEach(member -> completeRange(member, bytes, start));
+    } catch (RuntimeException | Error e) {
+      members.forEach(member -> failRange(member, e));
+    }
+  }
+
+  private void completeRange(PendingRange member, byte[] bytes, long objectOffset) {
+    try {
+      byte[] content = member.range().extractContent(bytes, objectOffset);
+      cacheWriter.accept(member.range(), content);
+      inFlight.remove(member.name(), member.content());
+      member.content().complete(content);
+    } catch (RuntimeException e) {
+      failRange(member, e);
+    }
+  }
+
+  private void failRange(PendingRange member, Throwable failure) {
+    inFlight.remove(member.name(), member.content());
+    member.content().completeExceptionally(failure);
+  }
+
+  private byte[] readObject(String objectKey, long start, long length, boolean isBulk) {
+    long end = start + length;
+    List<byte[]> parts =
+        Futures.mapConcurrently(
+            LongStream.iterate(start, offset -> offset < end, offset -> offset + MAX_REQUEST_BYTES)
+                .boxed()
+                .toList(),
+            offset ->
+                sendRequest(
+                    objectKey, offset, (int) Math.min(MAX_REQUEST_BYTES, end - offset), isBulk),
+            Futures.VIRTUAL_THREADS);
+    return parts.size() == 1 ? parts.getFirst() : Bytes.concat(parts.toArray(byte[][]::new));
+  }
+
+  private byte[] sendRequest(String objectKey, long offset, int length, boolean isBulk) {
+    int permitCount = Math.ceilDiv(length, BYTES_PER_PERMIT);
+    if (isBulk) {
+      bulkPermits.acquireUninterruptibly(permitCount);
+    }
+    permits.acquireUninterruptibly(permitCount);
+    try {
+      return store.getRange(objectKey, offset, length);
+    } finally {
+      permits.release(permitCount);
+      if (isBulk) {
+        bulkPermits.release(permitCount);
+      }
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package dev.lockstep.scan.file;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ChunkLocation;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.ParquetColumn;
+import dev.lockstep.parquet.VectorDecoder;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.cache.CacheSlot;
+import dev.lockstep.scan.column.DecodedColumn;
+import dev.lockstep.scan.column.DictionaryColumn;
+import dev.lockstep.scan.column.KeyIndex;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row group, or a part of a very large one, with its cached columns, key indexes and deletion
+ * vectors. A column that the file lacks is NULL. Thread-safe.
+ */
+public final class Segment implements BoundsSource {
+  /** A chunk is in memory as a whole while it is decoded. */
+  private static final long MAX_CHUNK_BYTES =
+      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
+
+  /** What the segments of one file share. */
+  @SuppressWarnings("ArrayRecordComponent") // It is searched for each column of each scan.
+  record Source(
+      FileStore store,
+      DataFile file,
+      @Nullable ParquetTail blocks,
+      int[] columnIds,
+      List<ParquetColumn> columns) {
+    int findColumnIndex(int columnId) {
+      return Ints.indexOf(columnIds, columnId);
+    }
+  }
+
+  record RowGroupInfo(int index, long rowCount, List<ChunkLocation> chunks, BoundsSource bounds) {}
+
+  private final Source source;
+  private final RowGroupInfo rowGroup;
+  private final long firstRow;
+  private final int rowCount;
+  private final AtomicReferenceArray<@Nullable CacheSlot<DecodedColumn>> columnSlots;
+  private final Map<List<ColumnRef>, CacheSlot<KeyIndex>> keyIndexes = new ConcurrentHashMap<>(1);
+  private final DeletionMemos deletionMemos;
+
+  Segment(Source source, RowGroupInfo rowGroup, long firstRow, int rowCount) {
+    this.source = source;
+    this.rowGroup = rowGroup;
+    this.firstRow = firstRow;
+    this.rowCount = rowCount;
+    this.columnSlots = new AtomicReferenceArray<>(source.columnIds.length);
+    this.deletionMemos = new DeletionMemos(source.store.getMemoryBudget(), rowCount);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public DeletionMemos getDeletionMemos() {
+    return deletionMemos;
+  }
+
+  Source getSource() {
+    return source;
+  }
+
+  public int getRowGroupIndex() {
+    return rowGroup.index;
+  }
+
+  public boolean isRowGroupOfLargeFile() {
+    return source.blocks != null && rowCount == rowGroup.rowCount;
+  }
+
+  @Override
+  public @Nullable ColumnBounds findBounds(int columnId) {
+    return source.findColumnIndex(columnId) < 0
+        ? ColumnBounds.ONLY_NULLS
+        : rowGroup.bounds.findBounds(columnId);
+  }
+
+  /** Returns a column if it is decoded, without counting a use. */
+  public @Nullable DecodedColumn peekColumn(int columnId) {
+    int index = source.findColumnIndex(columnId);
+    CacheSlot<DecodedColumn> slot = index < 0 ? null : columnSlots.get(index);
+    return slot == null ? null : slot.peek();
+  }
+
+  public boolean hasDecodedColumn() {
+    for (int index = 0; index < columnSlots.length(); index++) {
+      CacheSlot<DecodedColumn> slot = columnSlots.get(index);
+      if (slot != null && slot.peek() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Counts a use of each decoded column among {@code columns}, and returns whether all are. */
+  public boolean touchColumns(List<ColumnRef> columns) {
+    boolean hasAll = true;
+    for (ColumnRef column : columns) {
+      int index = source.findColumnIndex(column.id());
+      if (index >= 0) {
+        CacheSlot<DecodedColumn> slot = columnSlots.get(index);
+        hasAll &= slot != null && slot.get() != null;
+      }
+    }
+    return hasAll;
+  }
+
+  /** Returns what {@link #loadColumn} would read for {@code columns}. */
+  public List<FileRange> listRequiredRanges(List<ColumnRef> columns) {
+    Set<FileRange> ranges = new LinkedHashSet<>();
+    for (ColumnRef column : columns) {
+      int index = source.findColumnIndex(column.id());
+      if (index >= 0 && peekColumn(column.id()) == null) {
+        ranges.add(getRange(index));
+      }
+    }
+    return List.copyOf(ranges);
+  }
+
+  FileRange getRange(int columnIndex) {
+    FileLocation location = source.file.location();
+    if (source.blocks == null) {
+      return FileRange.ofFooter(location);
+    }
+    ChunkLocation chunk = rowGroup.chunks.get(columnIndex);
+    if (chunk.length() > MAX_CHUNK_BYTES) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s has %d bytes in one row group, but this node's limit is %d; write smaller row groups"
+              .formatted(describeColumn(columnIndex), chunk.length(), MAX_CHUNK_BYTES));
+    }
+    return new FileRange(location, chunk.offset(), chunk.offset() + chunk.length(), source.blocks);
+  }
+
+  /**
+   * Returns a column. If it has to be decoded, that may block, and it is cached if {@code retains}.
+   */
+  public DecodedColumn loadColumn(ScanContext context, ColumnRef column, boolean retains) {
+    DecodedColumn decoded = peekColumn(column.id());
+    if (decoded != null) {
+      return decoded;
+    }
+    int index = source.findColumnIndex(column.id());
+    if (index < 0) {
+      return DecodedColumn.ofNulls(rowCount);
+    }
+    context.checkActive();
+    FileRange range = getRange(index);
+    byte[] content = source.store.readRanges(context, List.of(range)).getFirst();
+    source.store.addCount(context, Counter.DECODED_VALUES, rowCount);
+    CacheSlot<DecodedColumn> slot = getColumnSlot(index);
+    synchronized (slot) {
+      decoded = slot.peek();
+      if (decoded == null) {
+        decoded = decodeColumn(index, column.scale(), content, range.start());
+        if (retains) {
+          slot.set(decoded, decoded.getByteCount());
+        }
+      }
+      return decoded;
+    }
+  }
+
+  /** Like {@link #loadColumn}, but the codes are ordered as the values are. */
+  public DecodedColumn loadOrderedColumn(ScanContext context, ColumnRef column) {
+    DecodedColumn decoded = loadColumn(context, column, /* retains= */ true);
+    if (decoded instanceof DictionaryColumn dictionary && !dictionary.isSorted()) {
+      decoded = dictionary.sortDictionary();
+      getColumnSlot(source.findColumnIndex(column.id())).set(decoded, decoded.getByteCount());
+    }
+    return decoded;
+  }
+
+  private CacheSlot<DecodedColumn> getColumnSlot(int index) {
+    return requireNonNull(
+        columnSlots.updateAndGet(
+            index, slot -> slot == null ? new CacheSlot<>(source.store.getMemoryBudget()) : slot));
+  }
+
+  private DecodedColumn decodeColumn(int index, int scale, byte[] content, long contentOffset) {
+    try {
+      return DecodedColumn.of(
+          VectorDecoder.decodeRows(
+              content,
+              contentOffset,
+              source.columns.get(index),
+              rowGroup.chunks.get(index),
+              scale,
+              firstRow,
+              rowCount));
+    } catch (InvalidInputException e) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s cannot be read: %s".formatted(describeColumn(index), e.getMessage()),
+          e);
+    } catch (IOException | RuntimeException e) {
+      // The decoders leave bounds checks to ByteBuffer and to the decompressors.
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED, "%s is damaged: %s".formatted(describeColumn(index), e), e);
+    }
+  }
+
+  private String describeColumn(int index) {
+    return "column %s of file %s".formatted(source.columns.get(index), source.file.location());
+  }
+
+  /** Returns the columns of the file, with their stored scales. */
+  public List<ColumnRef> listStoredColumns() {
+    return IntStream.range(0, source.columnIds.length)
+        .mapToObj(
+            index -> new ColumnRef(source.columnIds[index], source.columns.get(index).getScale()))
+        .toList();
+  }
+
+  /** Returns what {@link #loadKeyIndex} would read. */
+  public List<FileRange> listKeyRanges(List<ColumnRef> keyColumns) {
+    CacheSlot<KeyIndex> slot = keyIndexes.get(keyColumns);
+    return slot != null && slot.peek() != null ? List.of() : listRequiredRanges(keyColumns);
+  }
+
+  /** Returns the index of the rows by {@code keyColumns}. It may block. */
+  public KeyIndex loadKeyIndex(ScanContext context, List<ColumnRef> keyColumns) {
+    CacheSlot<KeyIndex> slot =
+        keyIndexes.computeIfAbsent(
+            keyColumns, _ -> new CacheSlot<>(source.store.getMemoryBudget()));
+    KeyIndex index = slot.get();
+    if (index == null) {
+      index =
+          new KeyIndex(
+              keyColumns.stream()
+                  .map(column -> loadColumn(context, column, /* retains= */ false))
+                  .toList());
+      slot.set(index, index.getByteCount());
+    }
+    return index;
+  }
+
+  void releaseMemory() {
+    for (int index = 0; index < columnSlots.length(); index++) {
+      CacheSlot<DecodedColumn> slot = columnSlots.get(index);
+      if (slot != null) {
+        slot.clear();
+      }
+    }
+    keyIndexes.values().forEach(CacheSlot::clear);
+    deletionMemos.clear();
+  }
+}

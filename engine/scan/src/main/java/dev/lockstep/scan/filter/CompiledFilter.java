@@ -1,0 +1,48 @@
+package dev.lockstep.scan.filter;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.file.BoundsSource;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.Segment;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * A {@link Filter} in which adjacent conditions on one column are one sorted set of ranges.
+ * Immutable.
+ */
+public sealed interface CompiledFilter permits ColumnFilter, Junction {
+  /** Compiles {@code filter}, given the type of each column by its id. */
+  static CompiledFilter compile(Filter filter, IntFunction<ColumnType> types) {
+    return switch (filter) {
+      case Filter.And(var operands) ->
+          Junction.combine(true, Lists.transform(operands, operand -> compile(operand, types)));
+      case Filter.Or(var operands) ->
+          Junction.combine(false, Lists.transform(operands, operand -> compile(operand, types)));
+      case Filter.Range range -> ColumnFilter.ofRange(range, types.apply(range.columnId()));
+      case Filter.IsNull(int columnId) ->
+          new ColumnFilter(columnId, types.apply(columnId), ImmutableRangeSet.of(), true);
+    };
+  }
+
+  default CompiledFilter intersect(CompiledFilter other) {
+    return Junction.combine(true, List.of(this, other));
+  }
+
+  /** Returns false only if none of the {@code rows} matches. */
+  boolean mayMatch(BoundsSource rows);
+
+  /** Returns true only if all of the {@code rows} match. */
+  boolean mustMatch(BoundsSource rows);
+
+  /** Adds the columns to {@code target} on which the bounds of {@code rows} do not decide. */
+  void collectColumns(BoundsSource rows, Collection<ColumnRef> target);
+
+  /** Loads the columns that it needs, and so may block. */
+  RowMatcher bindSegment(ScanContext context, Segment segment);
+}

@@ -1,0 +1,104 @@
+package dev.lockstep.scan.filter;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.file.BoundsSource;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.Segment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The rows that match all operands, or any of them. */
+record Junction(boolean isConjunction, List<CompiledFilter> operands) implements CompiledFilter {
+  /** Flattens nested junctions of the same kind, and merges the operands on each column. */
+  static CompiledFilter combine(boolean isConjunction, List<CompiledFilter> operands) {
+    Map<Integer, List<ColumnFilter>> filtersByColumn = new LinkedHashMap<>();
+    List<CompiledFilter> nested = new ArrayList<>();
+    for (CompiledFilter operand : operands) {
+      List<CompiledFilter> members =
+          operand instanceof Junction junction && junction.isConjunction == isConjunction
+              ? junction.operands
+              : List.of(operand);
+      for (CompiledFilter member : members) {
+        if (member instanceof ColumnFilter filter) {
+          filtersByColumn.computeIfAbsent(filter.getColumnId(), _ -> new ArrayList<>()).add(filter);
+        } else {
+          nested.add(member);
+        }
+      }
+    }
+    List<CompiledFilter> combined = new ArrayList<>();
+    filtersByColumn
+        .values()
+        .forEach(filters -> combined.add(ColumnFilter.merge(isConjunction, filters)));
+    combined.addAll(nested);
+    return combined.size() == 1 ? combined.getFirst() : new Junction(isConjunction, combined);
+  }
+
+  @Override
+  public boolean mayMatch(BoundsSource rows) {
+    for (int i = 0; i < operands.size(); i++) {
+      if (operands.get(i).mayMatch(rows) != isConjunction) {
+        return !isConjunction;
+      }
+    }
+    return isConjunction;
+  }
+
+  @Override
+  public boolean mustMatch(BoundsSource rows) {
+    return isConjunction
+        ? Iterables.all(operands, operand -> operand.mustMatch(rows))
+        : Iterables.any(operands, operand -> operand.mustMatch(rows));
+  }
+
+  @Override
+  public void collectColumns(BoundsSource rows, Collection<ColumnRef> target) {
+    operands.forEach(operand -> operand.collectColumns(rows, target));
+  }
+
+  @Override
+  public RowMatcher bindSegment(ScanContext context, Segment segment) {
+    if (operands.isEmpty()) {
+      return isConjunction ? RowMatcher.Constant.ALL : RowMatcher.Constant.NONE;
+    }
+    RowMatcher[] matchers = new RowMatcher[operands.size()];
+    for (int i = 0; i < matchers.length; i++) {
+      matchers[i] = operands.get(i).bindSegment(context, segment);
+    }
+    return new JunctionMatcher(isConjunction, matchers);
+  }
+
+  private static final class JunctionMatcher implements RowMatcher {
+    private final boolean isConjunction;
+    private final RowMatcher[] matchers;
+
+    JunctionMatcher(boolean isConjunction, RowMatcher[] matchers) {
+      this.isConjunction = isConjunction;
+      this.matchers = matchers;
+    }
+
+    @Override
+    public boolean mayMatchGroup(int group) {
+      for (RowMatcher matcher : matchers) {
+        if (matcher.mayMatchGroup(group) != isConjunction) {
+          return !isConjunction;
+        }
+      }
+      return isConjunction;
+    }
+
+    @Override
+    public long matchBlock(int block, long candidates) {
+      long undecided = candidates;
+      for (int i = 0; i < matchers.length && undecided != 0; i++) {
+        long matches = matchers[i].matchBlock(block, undecided);
+        undecided = isConjunction ? matches : undecided & ~matches;
+      }
+      return isConjunction ? undecided : candidates & ~undecided;
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package dev.lockstep.scan.service;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.common.Futures;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.file.FileRange;
+import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.table.IndexCache;
+import dev.lockstep.scan.table.ScanEntry;
+import dev.lockstep.scan.table.TableView;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the commits to the recently queried tables of one dataset. If it falls behind, it skips
+ * to the newest snapshot and fetches each data pack once. Thread-safe.
+ */
+final class CommitFollower {
+  private static final Logger LOG = LoggerFactory.getLogger(CommitFollower.class);
+
+  /** A table with more new rows is prepared on its own thread, so that it delays no other. */
+  private static final long MAX_INLINE_ROWS = 20_000;
+
+  /** Statements that started before a compaction still read its inputs. */
+  private static final Executor DELAYED_EVICTION =
+      CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Futures.VIRTUAL_THREADS);
+
+  private final FileStore store;
+  private final IndexCache index;
+  private final Supplier<ScanContext> contexts;
+  private final Executor executor;
+  private final Map<TableName, TableWatch> watches = new ConcurrentHashMap<>();
+
+  // Guarded by this.
+  private final Set<TableName> changedTables = new HashSet<>();
+  private @Nullable Snapshot newestSnapshot;
+  private boolean isRunning;
+
+  private record Update(
+      TableName name, TableWatch watch, TableWatch.Prepared target, List<ScanEntry> newEntries) {}
+
+  CommitFollower(
+      FileStore store, IndexCache index, Supplier<ScanContext> contexts, Executor executor) {
+    this.store = store;
+    this.index = index;
+    this.contexts = contexts;
+    this.executor = executor;
+  }
+
+  Map<TableName, TableWatch> getWatches() {
+    return watches;
+  }
+
+  /**
+   * Prepares the watched ones of {@code tables} for reads at {@code snapshot}, in the background.
+   */
+  void followTables(Snapshot snapshot, Collection<TableName> tables) {
+    synchronized (this) {
+      for (TableName name : tables) {
+        TableWatch watch = watches.get(name);
+        if (watch != null) {
+          watch.recordCommit();
+          changedTables.add(name);
+        }
+      }
+      if (newestSnapshot == null || newestSnapshot.getVersion() < snapshot.getVersion()) {
+        newestSnapshot = snapshot;
+      }
+      if (isRunning || changedTables.isEmpty()) {
+        return;
+      }
+      isRunning = true;
+    }
+    executor.execute(this::drainChanges);
+  }
+
+  private void drainChanges() {
+    while (true) {
+      List<TableName> names;
+      Snapshot snapshot;
+      synchronized (this) {
+        names = List.copyOf(changedTables);
+        snapshot = requireNonNull(newestSnapshot);
+        changedTables.clear();
+        isRunning = !names.isEmpty();
+        if (!isRunning) {
+          return;
+        }
+      }
+      try {
+        applyUpdates(snapshot, listUpdates(snapshot, names));
+      } catch (RuntimeException e) {
+        LOG.debug("Following {} at version {} failed", names, snapshot.getVersion(), e);
+      }
+    }
+  }
+
+  private List<Update> listUpdates(Snapshot snapshot, List<TableName> names) {
+    snapshot.prefetchTables(names);
+    List<Update> updates = new ArrayList<>();
+    for (TableName name : names) {
+      TableWatch watch = watches.get(name);
+      Table table = snapshot.findTable(name).orElse(null);
+      if (watch == null
+          || watch.isBusy.get()
+          || table == null
+          || table.getId() != watch.getTableId()) {
+        continue;
+      }
+      TableWatch.Prepared base = watch.getPrepared();
+      if (table.getManifestRef().pack().sequence() > base.view().getPackSequence()
+          || table.getContentVersion() > base.view().getTable().getContentVersion()) {
+        TableView view = watch.openView(index, table);
+        updates.add(
+            new Update(
+                name,
+                watch,
+                new TableWatch.Prepared(view, snapshot.getVersion()),
+                view.listEntriesAfter(base.view(), base.version())));
+      }
+    }
+    return updates;
+  }
+
+  private void applyUpdates(Snapshot snapshot, List<Update> updates) {
+    ScanContext context = contexts.get();
+    List<FileRange> packedRanges = new ArrayList<>();
+    List<Update> slowUpdates = new ArrayList<>();
+    for (Update update : updates) {
+      List<FileRange> ranges = new ArrayList<>();
+      long rowCount = 0;
+      for (ScanEntry entry : Iterables.filter(update.newEntries(), ScanEntry::hasFile)) {
+        ranges.addAll(store.selectRemoteRanges(context, entry.getHandle().listRequiredRanges()));
+        rowCount += entry.getRowCount();
+      }
+      if (ranges.isEmpty() && rowCount <= MAX_INLINE_ROWS) {
+        applyUpdate(context, update);
+      } else {
+        Iterables.addAll(
+            packedRanges, Iterables.filter(ranges, range -> range.location().isPacked()));
+        slowUpdates.add(update);
+      }
+    }
+    if (!packedRanges.isEmpty()) {
+      var _ = store.prefetchRanges(context, packedRanges, /* isBulk= */ false);
+    }
+    for (Update update : slowUpdates) {
+      update.watch().isBusy.set(true);
+      executor.execute(
+          () -> {
+            applyUpdate(contexts.get(), update);
+            update.watch().isBusy.set(false);
+            followTables(snapshot, List.of(update.name()));
+          });
+    }
+  }
+
+  /** After a failure, the next scan does the work itself. */
+  private void applyUpdate(ScanContext context, Update update) {
+    TableView view = update.target().view();
+    try {
+      new TablePreparer(context, store, update.watch(), view).prepareEntries(update.newEntries());
+      if (Iterables.any(
+          update.newEntries(), entry -> entry.getEntry().id() != entry.getEntry().sequence())) {
+        DELAYED_EVICTION.execute(update.watch().getPrepared().view().prepareEviction(view));
+      }
+    } catch (RuntimeException e) {
+      LOG.debug("Preparing {} at version {} failed", update.name(), update.target().version(), e);
+    }
+    update.watch().setPrepared(update.target());
+  }
+}

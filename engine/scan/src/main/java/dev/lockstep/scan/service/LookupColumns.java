@@ -1,0 +1,70 @@
+package dev.lockstep.scan.service;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Learns which column most scans of a table compare with constants, such as a tenant, so that rows
+ * can be sorted by it. See journal/heap-scans.md. Thread-safe.
+ */
+final class LookupColumns {
+  private static final int MAX_TABLES = 100_000;
+  private static final int MIN_LEAD = 8;
+  private static final int MAX_LEAD = 64;
+
+  /** The state of a Boyer-Moore majority vote. An empty column stands for scans with no lookup. */
+  private record Vote(Optional<Integer> columnId, int lead) {
+    Vote add(Vote scan) {
+      if (columnId.equals(scan.columnId)) {
+        return new Vote(columnId, Math.min(MAX_LEAD, lead + 1));
+      }
+      return lead > 1 ? new Vote(columnId, lead - 1) : scan;
+    }
+  }
+
+  private final Cache<Long, Vote> votesByTableId =
+      Caffeine.newBuilder().maximumSize(MAX_TABLES).build();
+
+  void recordScan(Table table, Filter filter) {
+    votesByTableId.asMap().merge(table.getId(), new Vote(findLookup(filter), 1), Vote::add);
+  }
+
+  /** Returns the order for rewritten rows. A declared clustering or primary key always decides. */
+  List<Column> getSortColumns(Table table) {
+    TableSchema schema = table.getSchema();
+    Vote vote = votesByTableId.getIfPresent(table.getId());
+    if (vote == null
+        || vote.lead() < MIN_LEAD
+        || !schema.clustering().isEmpty()
+        || schema.hasPrimaryKey()) {
+      return schema.getSortColumns();
+    }
+    return Stream.concat(
+            vote.columnId().flatMap(schema::findColumn).stream(), schema.getSortColumns().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the id of a column that {@code filter} restricts to single values. */
+  static Optional<Integer> findLookup(Filter filter) {
+    return switch (filter) {
+      case Filter.And(var operands) ->
+          operands.stream().flatMap(operand -> findLookup(operand).stream()).findFirst();
+      case Filter.Or(var operands) -> {
+        List<Optional<Integer>> columnIds =
+            operands.stream().map(LookupColumns::findLookup).distinct().toList();
+        yield columnIds.size() == 1 ? columnIds.getFirst() : Optional.empty();
+      }
+      case Filter.Range range when range.lower() != null && range.lower().equals(range.upper()) ->
+          Optional.of(range.columnId());
+      default -> Optional.empty();
+    };
+  }
+}

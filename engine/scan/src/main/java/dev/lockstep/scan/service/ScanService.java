@@ -1,0 +1,216 @@
+package dev.lockstep.scan.service;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.TableScanner;
+import dev.lockstep.scan.cache.CacheBudget;
+import dev.lockstep.scan.cache.DiskCache;
+import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.table.IndexCache;
+import dev.lockstep.scan.table.LiveRowScan;
+import dev.lockstep.scan.table.RawFileReader;
+import dev.lockstep.scan.table.TableView;
+import dev.lockstep.scan.vector.BatchSource;
+import dev.lockstep.storage.ObjectStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The scanner of one node, with its memory and disk caches. Thread-safe. */
+public final class ScanService implements TableScanner, AutoCloseable {
+  private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
+
+  /** Bounds how long deleted rows stay on a node. */
+  private static final Duration MAX_UNUSED_TIME = Duration.ofHours(12);
+
+  private final MonotonicClock clock;
+  private final CacheBudget memory;
+  private final DiskCache disk;
+  private final FileStore store;
+  private final IndexCache index;
+  private final LookupColumns lookupColumns = new LookupColumns();
+  private final Map<String, CommitFollower> followers = new ConcurrentHashMap<>();
+  private final AtomicInteger backgroundTaskCount = new AtomicInteger();
+  private final ScheduledExecutorService sweeper =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("scan-cache").daemon().factory());
+
+  /** {@code directory} holds the disk cache, whose files are reused after a restart. */
+  public ScanService(
+      ObjectStore objectStore,
+      Path directory,
+      long memoryBytes,
+      long diskBytes,
+      MonotonicClock clock) {
+    this.clock = clock;
+    this.memory = new CacheBudget(memoryBytes);
+    this.disk = new DiskCache(directory, diskBytes);
+    this.store = new FileStore(objectStore, memory, disk);
+    this.index = new IndexCache(store);
+    disk.recoverFiles(Instant.now().minus(MAX_UNUSED_TIME));
+    long seconds = SWEEP_INTERVAL.toSeconds();
+    var _ = sweeper.scheduleAtFixedRate(this::evictIdleState, seconds, seconds, TimeUnit.SECONDS);
+  }
+
+  private void evictIdleState() {
+    followers
+        .values()
+        .forEach(follower -> follower.getWatches().values().removeIf(TableWatch::isIdle));
+    followers.values().removeIf(follower -> follower.getWatches().isEmpty());
+    int sweepCount = (int) MAX_UNUSED_TIME.dividedBy(SWEEP_INTERVAL);
+    memory.evictIdleValues(sweepCount);
+    disk.getBudget().evictIdleValues(sweepCount);
+  }
+
+  @Override
+  public Scan openScan(ScanContext context, ScanRequest request) {
+    Table table = request.table();
+    if (table.isProvisional() || request.entries() != null) {
+      return new LiveRowScan(context, index.openView(table), request);
+    }
+    TableWatch watch = watchTable(table);
+    watch.recordScan(request);
+    lookupColumns.recordScan(table, request.filter());
+    TableView view = watch.openView(index, table);
+    TableView substitute = watch.findSubstitute(view);
+    return new LiveRowScan(
+        context, substitute != null && substitute.isWarm(request) ? substitute : view, request);
+  }
+
+  private TableWatch watchTable(Table table) {
+    Map<TableName, TableWatch> watches =
+        followers
+            .computeIfAbsent(
+                Identifiers.normalize(table.getName().dataset()),
+                _ ->
+                    new CommitFollower(
+                        store, index, this::createBackgroundContext, this::runInBackground))
+            .getWatches();
+    TableWatch watch = watches.get(table.getName());
+    if (watch == null || watch.getTableId() != table.getId()) {
+      watch = new TableWatch(clock, index.openView(table));
+      watches.put(table.getName(), watch);
+    }
+    return watch;
+  }
+
+  private ScanContext createBackgroundContext() {
+    return new BackgroundContext(clock, sweeper::isShutdown);
+  }
+
+  private void runInBackground(Runnable task) {
+    backgroundTaskCount.incrementAndGet();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            task.run();
+          } finally {
+            backgroundTaskCount.decrementAndGet();
+          }
+        });
+  }
+
+  @Override
+  public BatchSource openFiles(
+      ScanContext context, List<Column> columns, Collection<FileEntry> entries) {
+    return new RawFileReader(context, store, columns, entries);
+  }
+
+  /** Keeps a small file in memory, unless {@code content} does not match its checksum. */
+  public void offerFile(FileLocation location, byte[] content) {
+    store.offerFile(location, content);
+  }
+
+  /** Returns whether {@code file} is small and on this node. */
+  public boolean isCached(DataFile file) {
+    return store.containsWholeFile(file.location());
+  }
+
+  /**
+   * Decodes the recently read columns of {@code files}, which are about to be added to {@code
+   * table}.
+   */
+  public void preloadFiles(TableName table, List<DataFile> files) {
+    CommitFollower follower = followers.get(Identifiers.normalize(table.dataset()));
+    TableWatch watch = follower == null ? null : follower.getWatches().get(table);
+    if (watch != null) {
+      new TablePreparer(createBackgroundContext(), store, watch, watch.getPrepared().view())
+          .decodeFiles(
+              Lists.transform(files, file -> store.getSharedHandle(watch.getTableId(), file)));
+    }
+  }
+
+  /**
+   * Prepares the recently queried ones of {@code tables} for reads at {@code snapshot}. Returns at
+   * once.
+   */
+  public void followTables(Snapshot snapshot, Collection<TableName> tables) {
+    Multimaps.index(tables, TableName::dataset)
+        .asMap()
+        .forEach(
+            (dataset, names) ->
+                findFollower(snapshot, dataset)
+                    .ifPresent(follower -> follower.followTables(snapshot, names)));
+  }
+
+  /** Like {@link #followTables}, for every table of {@code dataset}. */
+  public void followDataset(Snapshot snapshot, String dataset) {
+    findFollower(snapshot, dataset)
+        .ifPresent(follower -> follower.followTables(snapshot, follower.getWatches().keySet()));
+  }
+
+  private Optional<CommitFollower> findFollower(Snapshot snapshot, String dataset) {
+    return snapshot.isProvisional()
+        ? Optional.empty()
+        : Optional.ofNullable(followers.get(Identifiers.normalize(dataset)));
+  }
+
+  /** Returns the order of rows that suits the schema of {@code table} and its recent scans. */
+  public List<Column> getSortColumns(Table table) {
+    return lookupColumns.getSortColumns(table);
+  }
+
+  public boolean hasBackgroundWork() {
+    return backgroundTaskCount.get() > 0;
+  }
+
+  public ScanCounters getTotals() {
+    return store.getTotals();
+  }
+
+  public long getMemoryCacheBytes() {
+    return memory.getUsedBytes();
+  }
+
+  public long getDiskCacheBytes() {
+    return disk.getBudget().getUsedBytes();
+  }
+
+  @Override
+  public void close() {
+    sweeper.shutdownNow();
+    disk.close();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.lockstep.scan.service;
+
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.FileHandle;
+import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.table.DeletionVectors;
+import dev.lockstep.scan.table.ScanEntry;
+import dev.lockstep.scan.table.TableView;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Does the work that the next scan of a watched table would otherwise do. Not thread-safe. */
+final class TablePreparer {
+  /** The new files of one commit may take this fraction of the memory budget. */
+  private static final int BUDGET_DIVISOR = 4;
+
+  private static final int TYPICAL_VALUE_BYTES = 4;
+
+  private final ScanContext context;
+  private final FileStore store;
+  private final TableWatch watch;
+  private final TableView view;
+
+  TablePreparer(ScanContext context, FileStore store, TableWatch watch, TableView view) {
+    this.context = context;
+    this.store = store;
+    this.watch = watch;
+    this.view = view;
+  }
+
+  /** Decodes the data files among {@code newEntries}, and extends all cached deletion vectors. */
+  void prepareEntries(List<ScanEntry> newEntries) {
+    List<FileHandle> files = new ArrayList<>();
+    for (ScanEntry entry : newEntries) {
+      if (!entry.getEntry().isDelete()) {
+        files.add(entry.getHandle());
+      }
+    }
+    decodeFiles(files);
+    if (view.mayHaveDeletedRows()) {
+      DeletionVectors deletions = new DeletionVectors(context, view);
+      view.visitCachedEntries(entry -> extendDeletionVectors(deletions, entry));
+    }
+    // Compaction replaces a commit's files before they leave memory, so they need not reach the
+    // disk.
+    for (ScanEntry entry : newEntries) {
+      if (entry.hasFile() && !entry.getEntry().isBacklog()) {
+        store.persistFile(entry.getHandle().getFile().location());
+      }
+    }
+  }
+
+  private static void extendDeletionVectors(DeletionVectors deletions, ScanEntry entry) {
+    List<Segment> segments = entry.getEntry().isDelete() ? null : entry.getHandle().peekSegments();
+    for (int i = 0; segments != null && i < segments.size(); i++) {
+      if (segments.get(i).hasDecodedColumn()) {
+        deletions.prepareSegment(entry, segments.get(i));
+      }
+    }
+  }
+
+  /** Decodes the columns that recent scans read, of as many {@code files} as fit the budget. */
+  void decodeFiles(List<FileHandle> files) {
+    List<ColumnRef> columns = watch.listUsedColumns(view.getSchema());
+    long remainingBytes = store.getMemoryBudget().getCapacityBytes() / BUDGET_DIVISOR;
+    for (FileHandle file : files) {
+      long byteCount = file.getFile().rowCount() * columns.size() * TYPICAL_VALUE_BYTES;
+      if (byteCount > 0 && byteCount <= remainingBytes) {
+        remainingBytes -= byteCount;
+        List<Segment> segments = file.loadSegments(context, view.getSchema().columns());
+        if (file.getFile().location().tail() != null) {
+          store.loadRanges(
+              context,
+              segments.stream()
+                  .flatMap(segment -> segment.listRequiredRanges(columns).stream())
+                  .toList());
+        }
+        segments.forEach(segment -> decodeSegment(segment, columns));
+      }
+    }
+  }
+
+  private void decodeSegment(Segment segment, List<ColumnRef> columns) {
+    for (ColumnRef column : columns) {
+      var _ =
+          watch.isFiltered(column)
+              ? segment.loadOrderedColumn(context, column)
+              : segment.loadColumn(context, column, /* retains= */ true);
+    }
+    // A large scan must not evict the columns before their first statement.
+    var _ = segment.touchColumns(columns);
+    if (!view.getPrimaryKey().isEmpty()) {
+      var _ = segment.loadKeyIndex(context, view.getPrimaryKey());
+    }
+  }
+}

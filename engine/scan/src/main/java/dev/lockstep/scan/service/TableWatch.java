@@ -1,0 +1,163 @@
+package dev.lockstep.scan.service;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.table.IndexCache;
+import dev.lockstep.scan.table.TableView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** What a node remembers about a recently queried table. Thread-safe. */
+final class TableWatch {
+  static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
+
+  /** Files that a compaction replaced stay in the store for much longer than this. */
+  private static final Duration MAX_SUBSTITUTION_TIME = Duration.ofSeconds(10);
+
+  private static final int MAX_SUBSTITUTED_COMMITS = 256;
+
+  /** A view whose new files have been decoded, and a version at which it was current. */
+  record Prepared(TableView view, long version) {}
+
+  /** When scans last read a column, and whether one had a filter on it. */
+  private static final class ColumnUse {
+    volatile long lastUseNanos;
+    volatile boolean isFiltered;
+  }
+
+  /** Set while a thread prepares the table. */
+  final AtomicBoolean isBusy = new AtomicBoolean();
+
+  private final MonotonicClock clock;
+  private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
+  private volatile long lastUseNanos;
+  private volatile TableView latest;
+  private volatile Prepared prepared;
+  private volatile @Nullable TableView substitute;
+  private volatile OptionalLong lastCommitNanos = OptionalLong.empty();
+
+  TableWatch(MonotonicClock clock, TableView view) {
+    this.clock = clock;
+    this.lastUseNanos = clock.getNanos();
+    this.latest = view;
+    this.prepared = new Prepared(view, view.getTable().getContentVersion());
+  }
+
+  long getTableId() {
+    return latest.getTable().getId();
+  }
+
+  boolean isIdle() {
+    return clock.hasElapsed(lastUseNanos, MAX_IDLE_TIME);
+  }
+
+  void recordScan(ScanRequest request) {
+    long now = clock.getNanos();
+    lastUseNanos = now;
+    request.columns().forEach(column -> getUse(column.id()).lastUseNanos = now);
+    recordFilter(request.filter(), now);
+  }
+
+  private void recordFilter(Filter filter, long now) {
+    for (int columnId : filter.getColumnIds()) {
+      ColumnUse use = getUse(columnId);
+      use.lastUseNanos = now;
+      use.isFiltered = true;
+    }
+  }
+
+  private ColumnUse getUse(int columnId) {
+    return columnUses.computeIfAbsent(columnId, _ -> new ColumnUse());
+  }
+
+  List<ColumnRef> listUsedColumns(TableSchema schema) {
+    List<ColumnRef> columns = new ArrayList<>();
+    for (Column column : schema.columns()) {
+      ColumnUse use = columnUses.get(column.id());
+      if (use != null && !clock.hasElapsed(use.lastUseNanos, MAX_IDLE_TIME)) {
+        columns.add(ColumnRef.of(column));
+      }
+    }
+    return columns;
+  }
+
+  boolean isFiltered(ColumnRef column) {
+    return getUse(column.id()).isFiltered;
+  }
+
+  /** Returns the view of {@code table}, which is not provisional. */
+  TableView openView(IndexCache index, Table table) {
+    TableView view = latest.reuseFor(table);
+    if (view == null) {
+      view = index.openView(table);
+      if (view.getPackSequence() >= latest.getPackSequence()) {
+        latest = view;
+      }
+    }
+    return view;
+  }
+
+  Prepared getPrepared() {
+    return prepared;
+  }
+
+  void setPrepared(Prepared newPrepared) {
+    prepared = newPrepared;
+    substitute = null;
+  }
+
+  /** Notes that the node was told of a commit to the table. */
+  void recordCommit() {
+    lastCommitNanos = OptionalLong.of(clock.getNanos());
+  }
+
+  /**
+   * If {@code view} has compaction outputs that are still being decoded, returns a view with the
+   * same rows that has their inputs instead.
+   */
+  @Nullable TableView findSubstitute(TableView view) {
+    Prepared base = prepared;
+    Table table = view.getTable();
+    Table baseTable = base.view().getTable();
+    OptionalLong commitNanos = lastCommitNanos;
+    if (view.getPackSequence() <= base.view().getPackSequence()
+        || commitNanos.isEmpty()
+        || clock.hasElapsed(commitNanos.getAsLong(), MAX_SUBSTITUTION_TIME)) {
+      return null;
+    }
+    TableView cached = substitute;
+    TableView reused = cached == null ? null : cached.reuseFor(table);
+    if (reused != null) {
+      return reused;
+    }
+    if (Iterables.all(
+        view.listEntriesAfter(base.view(), base.version()),
+        entry -> entry.getEntry().id() == entry.getEntry().sequence())) {
+      return null;
+    }
+    List<TableChange> changes =
+        table.listChangesSince(baseTable.getContentVersion(), MAX_SUBSTITUTED_COMMITS).orElse(null);
+    if (changes == null || Iterables.any(changes, TableChange::schemaChanged)) {
+      return null;
+    }
+    TableView extended =
+        base.view()
+            .extendTo(
+                table, changes.stream().flatMap(change -> change.entries().stream()).toList());
+    substitute = extended;
+    return extended;
+  }
+}

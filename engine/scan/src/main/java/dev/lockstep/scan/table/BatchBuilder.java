@@ -1,0 +1,111 @@
+package dev.lockstep.scan.table;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.column.DecodedColumn;
+import dev.lockstep.scan.column.PackedCodes;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Layout;
+import dev.lockstep.scan.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Gathers rows of successive segments into one reused batch. Not thread-safe. */
+final class BatchBuilder {
+  /** A batch ends once its values may have this size, so that huge values make small batches. */
+  private static final long MAX_BATCH_BYTES = 16 << 20;
+
+  private static final long MAX_SEGMENT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  private final ScanContext context;
+  private final List<Column> columns;
+  private final List<ColumnRef> refs;
+  private final boolean retains;
+  private final List<Vector> vectors;
+  private final List<DecodedColumn> sources;
+  private int[] rows = new int[PackedCodes.BLOCK_ROWS];
+  private long maxRowBytes;
+  private int rowCount;
+  private long byteCount;
+
+  /** If {@code retains}, the columns that it decodes are cached. */
+  BatchBuilder(ScanContext context, List<Column> columns, boolean retains) {
+    this.context = context;
+    this.columns = columns;
+    this.refs = ColumnRef.of(columns);
+    this.retains = retains;
+    this.vectors = new ArrayList<>(columns.size());
+    this.sources = new ArrayList<>(columns.size());
+    for (Column column : columns) {
+      vectors.add(new Vector(Layout.of(column.type().kind())));
+    }
+  }
+
+  void clearRows() {
+    rowCount = 0;
+    byteCount = 0;
+    for (int i = 0; i < vectors.size(); i++) {
+      vectors.get(i).reset(Layout.of(columns.get(i).type().kind()), 0);
+    }
+  }
+
+  /** Makes {@code segment} the source of {@link #appendRows}. It may block. */
+  void openSegment(Segment segment) {
+    sources.clear();
+    maxRowBytes = 1;
+    long segmentBytes = 0;
+    for (ColumnRef ref : refs) {
+      DecodedColumn source = segment.loadColumn(context, ref, retains);
+      sources.add(source);
+      maxRowBytes += source.getMaxValueBytes();
+      segmentBytes += source.getByteCount();
+      if (segmentBytes > MAX_SEGMENT_BYTES) {
+        throw new LockstepException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "%d columns of one row group take more than this node's limit of %d bytes; select fewer columns"
+                .formatted(sources.size(), MAX_SEGMENT_BYTES));
+      }
+    }
+  }
+
+  /** Appends rows until the cursor ends or the batch is full. */
+  void appendRows(RowCursor cursor) {
+    int maxCount =
+        (int)
+            Math.min(
+                Batch.TARGET_ROW_COUNT - rowCount,
+                Math.ceilDiv(MAX_BATCH_BYTES - byteCount, maxRowBytes));
+    int count = cursor.readRows(rows, 0, Math.min(maxCount, rows.length));
+    while (count < maxCount && cursor.hasRows()) {
+      rows = Arrays.copyOf(rows, Math.min(Batch.TARGET_ROW_COUNT, 8 * rows.length));
+      count = cursor.readRows(rows, count, Math.min(maxCount, rows.length));
+    }
+    for (int i = 0; i < vectors.size(); i++) {
+      sources.get(i).appendRows(rows, count, vectors.get(i));
+    }
+    rowCount += count;
+    byteCount += count * maxRowBytes;
+  }
+
+  /** Returns the row of the segment that the last {@link #appendRows} appended at {@code index}. */
+  int getAppendedRow(int index) {
+    return rows[index];
+  }
+
+  boolean isEmpty() {
+    return rowCount == 0;
+  }
+
+  boolean isFull() {
+    return rowCount == Batch.TARGET_ROW_COUNT || byteCount >= MAX_BATCH_BYTES;
+  }
+
+  Batch toBatch() {
+    return new Batch(vectors, rowCount);
+  }
+}

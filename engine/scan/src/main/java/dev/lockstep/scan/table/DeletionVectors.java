@@ -1,0 +1,296 @@
+package dev.lockstep.scan.table;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.table.Sequences;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.column.KeyIndex;
+import dev.lockstep.scan.column.PackedCodes;
+import dev.lockstep.scan.column.RowSet;
+import dev.lockstep.scan.file.BoundsSource;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.DeletionMemos.Memo;
+import dev.lockstep.scan.file.FileRange;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.filter.CompiledFilter;
+import dev.lockstep.scan.filter.RowMatcher;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merge-on-read. A row is deleted if a newer entry has its key, equals it on the columns of an
+ * equality delete, or has a predicate that is true for it. Each test looks only at the row itself,
+ * so their order does not matter, and deleting the newest row of a key cannot expose an older one.
+ * Thread-safe.
+ */
+public final class DeletionVectors {
+  /**
+   * With more rows than this in newer files, a selective scan tests only the rows that it selects.
+   */
+  private static final long MAX_EAGER_CHANGE_ROWS = 500_000;
+
+  private static final int MIN_ROWS_PER_SELECTED_ROW = 16;
+  private static final int MAX_CONCURRENT_LOADS = 32;
+
+  private final ScanContext context;
+  private final TableView view;
+
+  public DeletionVectors(ScanContext context, TableView view) {
+    this.context = context;
+    this.view = view;
+  }
+
+  /**
+   * Returns a set that, among the rows that match {@code filter}, has exactly the deleted ones. If
+   * {@code filter} is null, that holds for all rows.
+   */
+  RowSet findDeletedRows(ScanEntry entry, Segment segment, @Nullable CompiledFilter filter) {
+    if (!view.mayHaveDeletedRows()) {
+      return RowSet.EMPTY;
+    }
+    Memo memo = findMemo(entry, segment);
+    if (memo != null && isCurrent(memo)) {
+      return memo.deletedRows();
+    }
+    List<ScanEntry> changes = listChanges(entry, segment, memo);
+    if (filter != null && isExpensive(changes)) {
+      RowSet.Builder excluded = createBuilder(segment, memo);
+      RowMatcher matcher = filter.bindSegment(context, segment);
+      for (int block = 0; block * PackedCodes.BLOCK_ROWS < segment.getRowCount(); block++) {
+        long rows = RowSet.getFullMask(block, segment.getRowCount());
+        excluded.addRows(block, rows & ~matcher.matchBlock(block, rows));
+      }
+      if (segment.getRowCount() - excluded.getRowCount()
+          <= segment.getRowCount() / MIN_ROWS_PER_SELECTED_ROW) {
+        return applyChanges(segment, changes, filter, excluded);
+      }
+    }
+    return extendMemo(entry, segment, memo, changes);
+  }
+
+  /** Computes the deletion vector before a scan needs it, unless that is expensive. */
+  public void prepareSegment(ScanEntry entry, Segment segment) {
+    Memo memo = findMemo(entry, segment);
+    if (memo == null || !isCurrent(memo)) {
+      List<ScanEntry> changes = listChanges(entry, segment, memo);
+      if (memo != null || !isExpensive(changes)) {
+        var _ = extendMemo(entry, segment, memo, changes);
+      }
+    }
+  }
+
+  /** Returns whether bounds prove that a predicate deletes all {@code rows} of {@code entry}. */
+  boolean areAllDeleted(ScanEntry entry, BoundsSource rows) {
+    if (!view.mayHaveDeletedRows()) {
+      return false;
+    }
+    AtomicBoolean isDeleted = new AtomicBoolean();
+    view.visitEntries(
+        subtree -> subtree.summary().deleteCount() > 0,
+        change -> {
+          if (!change.hasFile()
+              && change.getEntry().sequence() > entry.getEntry().sequence()
+              && change.getPredicate().hasExactFilter()
+              && change.getDeleteFilter().mustMatch(rows)) {
+            isDeleted.set(true);
+          }
+        });
+    return isDeleted.get();
+  }
+
+  /** Returns whether bounds prove that all rows of {@code split} are live. */
+  boolean areAllLive(Split split) {
+    return !view.mayHaveDeletedRows()
+        || (split instanceof ScanEntry entry && listChanges(entry, entry, null).isEmpty());
+  }
+
+  private @Nullable Memo findMemo(ScanEntry entry, Segment segment) {
+    return segment
+        .getDeletionMemos()
+        .findMemo(entry.getEntry().id(), view.getTable().findCommittedVersion());
+  }
+
+  private boolean isCurrent(Memo memo) {
+    return memo.contentVersion() == view.getTable().getContentVersion();
+  }
+
+  private static boolean isExpensive(List<ScanEntry> changes) {
+    long rowCount = 0;
+    for (ScanEntry change : changes) {
+      rowCount += change.getRowCount();
+    }
+    return rowCount > MAX_EAGER_CHANGE_ROWS;
+  }
+
+  private static RowSet.Builder createBuilder(Segment segment, @Nullable Memo memo) {
+    return new RowSet.Builder(
+        memo == null ? RowSet.EMPTY : memo.deletedRows(), segment.getRowCount());
+  }
+
+  private RowSet extendMemo(
+      ScanEntry entry, Segment segment, @Nullable Memo memo, List<ScanEntry> changes) {
+    RowSet deleted = applyChanges(segment, changes, null, createBuilder(segment, memo));
+    Table table = view.getTable();
+    if (!table.isProvisional()) {
+      segment
+          .getDeletionMemos()
+          .addMemo(
+              new Memo(
+                  entry.getEntry().id(),
+                  table.getContentVersion(),
+                  view.getPackSequence(),
+                  deleted));
+    }
+    return deleted;
+  }
+
+  /**
+   * Returns the entries that may delete one of {@code rows} and that {@code memo} lacks. A
+   * compaction's output has at least the sequence of its inputs, so it takes their place here.
+   */
+  private List<ScanEntry> listChanges(ScanEntry entry, BoundsSource rows, @Nullable Memo memo) {
+    long appliedSequence =
+        Math.max(
+            entry.getEntry().sequence(),
+            memo == null ? 0 : Sequences.getEndOfVersion(memo.contentVersion()));
+    long minPackSequence = memo == null ? 0 : memo.packSequence();
+    List<ColumnRef> primaryKey = view.getPrimaryKey();
+    List<ScanEntry> changes = new ArrayList<>();
+    view.visitEntries(
+        subtree ->
+            subtree.ref().pack().sequence() >= minPackSequence
+                && (primaryKey.isEmpty()
+                    ? subtree.summary().deleteCount() > 0
+                    : mayShareKey(primaryKey, rows, subtree)),
+        change -> {
+          if (change.getEntry().sequence() > appliedSequence && mayDelete(change, rows)) {
+            changes.add(change);
+          }
+        });
+    return changes;
+  }
+
+  private boolean mayDelete(ScanEntry change, BoundsSource rows) {
+    if (!change.hasFile()) {
+      return change.getDeleteFilter().mayMatch(rows);
+    }
+    if (!view.getPrimaryKey().isEmpty()) {
+      return mayShareKey(view.getPrimaryKey(), rows, change);
+    }
+    return change.getEntry().isDelete()
+        && Iterables.all(
+            change.getHandle().getFile().columnIds(),
+            id -> mayShareValue(rows.findBounds(id), change.findBounds(id)));
+  }
+
+  private static boolean mayShareKey(List<ColumnRef> key, BoundsSource left, BoundsSource right) {
+    for (ColumnRef column : key) {
+      if (!mayShareValue(left.findBounds(column.id()), right.findBounds(column.id()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean mayShareValue(@Nullable ColumnBounds left, @Nullable ColumnBounds right) {
+    return left == null || right == null || left.mayShareValue(right);
+  }
+
+  private RowSet applyChanges(
+      Segment segment,
+      List<ScanEntry> changes,
+      @Nullable CompiledFilter filter,
+      RowSet.Builder deleted) {
+    for (int start = 0;
+        start < changes.size() && deleted.getRowCount() < segment.getRowCount();
+        start += MAX_CONCURRENT_LOADS) {
+      List<ScanEntry> files = new ArrayList<>();
+      List<FileRange> footers = new ArrayList<>();
+      for (ScanEntry change :
+          changes.subList(start, Math.min(changes.size(), start + MAX_CONCURRENT_LOADS))) {
+        if (change.hasFile()) {
+          files.add(change);
+          footers.addAll(change.getHandle().listRequiredRanges());
+        } else {
+          applyPredicate(segment, change, deleted);
+        }
+      }
+      view.getStore().loadRanges(context, footers);
+      for (List<KeySegment> batch :
+          Lists.partition(listKeySegments(segment, files, filter), MAX_CONCURRENT_LOADS)) {
+        applyKeys(segment, batch, deleted);
+      }
+      context.checkActive();
+    }
+    return deleted.build();
+  }
+
+  /** A segment whose rows delete older ones that are equal on {@code key}. */
+  private record KeySegment(Segment segment, List<ColumnRef> key) {}
+
+  private List<KeySegment> listKeySegments(
+      Segment target, List<ScanEntry> files, @Nullable CompiledFilter filter) {
+    List<KeySegment> selected = new ArrayList<>();
+    for (ScanEntry file : files) {
+      for (Segment segment : file.getHandle().loadSegments(context, view.getSchema().columns())) {
+        // An equality delete has the types of its columns, even if they have been dropped since.
+        List<ColumnRef> key =
+            view.getPrimaryKey().isEmpty() ? segment.listStoredColumns() : view.getPrimaryKey();
+        BoundsSource keyBounds =
+            id -> Iterables.any(key, column -> column.id() == id) ? segment.findBounds(id) : null;
+        if (mayShareKey(key, target, segment) && (filter == null || filter.mayMatch(keyBounds))) {
+          selected.add(new KeySegment(segment, key));
+        }
+      }
+    }
+    return selected;
+  }
+
+  private void applyKeys(Segment target, List<KeySegment> changes, RowSet.Builder deleted) {
+    List<FileRange> ranges = new ArrayList<>();
+    for (KeySegment change : changes) {
+      ranges.addAll(target.listKeyRanges(change.key()));
+      ranges.addAll(change.segment().listKeyRanges(change.key()));
+    }
+    view.getStore().loadRanges(context, ranges);
+    Map<List<ColumnRef>, KeyIndex> targetIndexes = HashMap.newHashMap(1);
+    for (KeySegment change : changes) {
+      if (deleted.getRowCount() < target.getRowCount()) {
+        targetIndexes
+            .computeIfAbsent(change.key(), key -> target.loadKeyIndex(context, key))
+            .addMatchingRows(change.segment().loadKeyIndex(context, change.key()), deleted);
+        context.checkActive();
+      }
+    }
+  }
+
+  private void applyPredicate(Segment segment, ScanEntry change, RowSet.Builder deleted) {
+    RowPredicate predicate = change.getPredicate();
+    RowMatcher matcher = change.getDeleteFilter().bindSegment(context, segment);
+    RowCursor cursor = new RowCursor(segment.getRowCount(), matcher);
+    if (predicate.hasExactFilter()) {
+      cursor.addRemainingRows(deleted);
+      return;
+    }
+    List<Column> columns = new ArrayList<>();
+    predicate
+        .columnTypes()
+        .forEach((id, type) -> columns.add(new Column(id, Column.getPhysicalName(id), type, true)));
+    BatchBuilder candidates = new BatchBuilder(context, columns, /* retains= */ true);
+    candidates.openSegment(segment);
+    while (cursor.hasRows()) {
+      candidates.clearRows();
+      candidates.appendRows(cursor);
+      context.matchLegacySql(predicate, candidates.toBatch()).stream()
+          .forEach(index -> deleted.addRow(candidates.getAppendedRow(index)));
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.lockstep.scan.table;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.format.pack.Node;
+import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableManifest;
+import dev.lockstep.scan.cache.CacheSlot;
+import dev.lockstep.scan.cache.SlotMap;
+import dev.lockstep.scan.file.FileStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of file indexes by reference, shared by all versions that contain them. Thread-safe.
+ */
+public final class IndexCache {
+  /** With decoded bounds, a node takes about this many times the size of its encoding. */
+  private static final long EXPANSION_FACTOR = 12;
+
+  private final FileStore store;
+  private final SlotMap<NodeRef, IndexNode> nodes;
+
+  public IndexCache(FileStore store) {
+    this.store = store;
+    this.nodes = new SlotMap<>(store.getMemoryBudget());
+  }
+
+  FileStore getStore() {
+    return store;
+  }
+
+  /** Reads the schema, the recent entries and the index root of {@code table} in one round. */
+  public TableView openView(Table table) {
+    TableManifest manifest = table.getManifest();
+    NodeRef indexRef = manifest.index();
+    CacheSlot<IndexNode> slot = indexRef == null ? null : getSlot(indexRef);
+    IndexNode index = slot == null ? new IndexNode(List.of(), List.of()) : slot.get();
+    List<NodeRef> refs = new ArrayList<>(manifest.recentEntries());
+    refs.add(manifest.schema());
+    if (index == null) {
+      refs.add(requireNonNull(indexRef));
+    }
+    List<Node> encoded = table.getReader().readNodes(refs);
+    if (index == null) {
+      index = decodeNode(table, encoded.getLast(), requireNonNull(slot));
+    }
+    int recentCount = manifest.recentEntries().size();
+    List<ScanEntry> entries = new ArrayList<>(index.entries().size() + recentCount);
+    entries.addAll(index.entries());
+    for (Node node : encoded.subList(0, recentCount)) {
+      entries.add(new ScanEntry(store, table.getId(), node.decode(TableManifest.ENTRY_CODEC)));
+    }
+    return new TableView(this, table, table.getSchema(), new IndexNode(index.subtrees(), entries));
+  }
+
+  /** Returns the nodes of {@code subtrees}, and reads those that are not cached in one round. */
+  List<IndexNode> loadNodes(Table table, List<Subtree> subtrees) {
+    List<@Nullable IndexNode> cached = new ArrayList<>(subtrees.size());
+    List<NodeRef> missing = new ArrayList<>();
+    for (Subtree subtree : subtrees) {
+      IndexNode node = subtree.slot().get();
+      cached.add(node);
+      if (node == null) {
+        missing.add(subtree.ref());
+      }
+    }
+    Iterator<Node> encoded =
+        missing.isEmpty()
+            ? Collections.emptyIterator()
+            : table.getReader().readNodes(missing).iterator();
+    List<IndexNode> loaded = new ArrayList<>(subtrees.size());
+    for (int i = 0; i < subtrees.size(); i++) {
+      IndexNode node = cached.get(i);
+      loaded.add(node == null ? decodeNode(table, encoded.next(), subtrees.get(i).slot()) : node);
+    }
+    return loaded;
+  }
+
+  private IndexNode decodeNode(Table table, Node encoded, CacheSlot<IndexNode> slot) {
+    List<Subtree> subtrees = new ArrayList<>();
+    TableManifest.FILE_INDEX
+        .getSubtrees(encoded)
+        .forEach((ref, summary) -> subtrees.add(new Subtree(ref, summary, getSlot(ref))));
+    List<ScanEntry> entries = new ArrayList<>();
+    TableManifest.FILE_INDEX
+        .getValues(encoded)
+        .forEach(entry -> entries.add(new ScanEntry(store, table.getId(), entry)));
+    IndexNode node = new IndexNode(subtrees, entries);
+    slot.set(node, EXPANSION_FACTOR * encoded.toBytes().size());
+    return node;
+  }
+
+  private CacheSlot<IndexNode> getSlot(NodeRef ref) {
+    return ref.pack().epoch() == PackId.PROVISIONAL_EPOCH
+        ? new CacheSlot<>(store.getMemoryBudget())
+        : nodes.getSlot(ref);
+  }
+}

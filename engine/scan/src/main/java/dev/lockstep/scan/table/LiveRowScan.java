@@ -1,0 +1,235 @@
+package dev.lockstep.scan.table;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.scan.ParquetSplit;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.column.PackedCodes;
+import dev.lockstep.scan.column.RowSet;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.file.RowGroupWriter;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.filter.RowMatcher;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.BatchSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The scan of a {@link TableView}. */
+public final class LiveRowScan implements Scan {
+  /** Decoding this many values takes about a millisecond. */
+  private static final long MIN_COLD_DECODED_VALUES = 50_000;
+
+  private static final ColumnBounds UNKNOWN_BOUNDS = ColumnBounds.of(null, null, true);
+
+  private final ScanContext context;
+  private final TableView view;
+  private final ScanRequest request;
+  private final IndexNode root;
+  private final DeletionVectors deletions;
+  private final SplitQueue queue;
+  private final SegmentReader reader;
+  private final long initialMissCount;
+  private final long initialDecodedCount;
+  private final long tableFileCount;
+  private final Set<RowGroupKey> extractedRowGroups = new HashSet<>();
+
+  /** Shared by all passes. */
+  private final AtomicBoolean isCounted;
+
+  private boolean isStarted;
+  private boolean hasForks;
+
+  private record RowGroupKey(long entryId, int rowGroupIndex) {
+    static RowGroupKey of(SegmentSplit split) {
+      return new RowGroupKey(split.entry().getEntry().id(), split.segment().getRowGroupIndex());
+    }
+  }
+
+  public LiveRowScan(ScanContext context, TableView view, ScanRequest request) {
+    this(context, view, request, new AtomicBoolean());
+  }
+
+  private LiveRowScan(
+      ScanContext context, TableView view, ScanRequest request, AtomicBoolean isCounted) {
+    this.isCounted = isCounted;
+    List<FileEntry> entries = request.entries();
+    this.context = context;
+    this.view = view;
+    this.request = request;
+    this.root =
+        entries == null
+            ? view.getRoot()
+            : new IndexNode(
+                List.of(),
+                entries.stream()
+                    .sorted(Comparator.comparingLong(FileEntry::sequence))
+                    .map(entry -> new ScanEntry(view.getStore(), request.table().getId(), entry))
+                    .toList());
+    this.deletions = new DeletionVectors(context, view);
+    this.queue = new SplitQueue(context, view, deletions, request);
+    this.reader = new SegmentReader(context, queue, deletions, request);
+    this.initialMissCount = context.getCounters().get(Counter.CACHE_MISSES);
+    this.initialDecodedCount = context.getCounters().get(Counter.DECODED_VALUES);
+    this.tableFileCount = view.countFiles();
+    queue.addNode(root);
+  }
+
+  @Override
+  public long estimateRowCount() {
+    AtomicLong rowCount = new AtomicLong();
+    TableView.visitKnownSplits(
+        root, queue.getFilter(), split -> rowCount.addAndGet(estimateMatches(split)));
+    return rowCount.get();
+  }
+
+  /** Uses the bounds of block groups where the filter's columns are decoded. */
+  private long estimateMatches(Split split) {
+    int groupRows = PackedCodes.BLOCK_ROWS * PackedCodes.GROUP_BLOCKS;
+    if (!(split instanceof SegmentSplit(_, Segment segment))
+        || segment.getRowCount() <= groupRows) {
+      return split.getRowCount();
+    }
+    List<ColumnRef> columns = new ArrayList<>();
+    queue.getFilter().collectColumns(segment, columns);
+    if (Iterables.any(columns, column -> segment.peekColumn(column.id()) == null)) {
+      return split.getRowCount();
+    }
+    RowMatcher matcher = queue.getFilter().bindSegment(context, segment);
+    long rowCount = 0;
+    for (int firstRow = 0; firstRow < segment.getRowCount(); firstRow += groupRows) {
+      rowCount +=
+          matcher.mayMatchGroup(firstRow / groupRows)
+              ? Math.min(groupRows, segment.getRowCount() - firstRow)
+              : 0;
+    }
+    return rowCount;
+  }
+
+  @Override
+  public ColumnBounds computeBounds(int columnId) {
+    List<ColumnBounds> members = new ArrayList<>();
+    TableView.visitKnownSplits(
+        root,
+        queue.getFilter(),
+        split ->
+            members.add(Objects.requireNonNullElse(split.findBounds(columnId), UNKNOWN_BOUNDS)));
+    return members.stream().reduce(ColumnBounds::union).orElse(ColumnBounds.ONLY_NULLS);
+  }
+
+  @Override
+  public void narrow(Filter filter) {
+    queue.narrowFilter(view.compileFilter(filter));
+  }
+
+  @Override
+  public BatchSource fork() {
+    isStarted = true;
+    hasForks = true;
+    return new SegmentReader(context, queue, deletions, request);
+  }
+
+  @Override
+  public BatchSource reopen(List<Column> columns) {
+    ScanRequest passRequest =
+        new ScanRequest(
+            request.table(), columns, Filter.all(), request.orderHint(), request.entries());
+    LiveRowScan pass = new LiveRowScan(context, view, passRequest, isCounted);
+    pass.queue.narrowFilter(queue.getFilter());
+    pass.queue.setInterceptor(
+        split ->
+            split instanceof SegmentSplit segment
+                && extractedRowGroups.contains(RowGroupKey.of(segment)));
+    return pass;
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    isStarted = true;
+    Batch batch = reader.readBatch();
+    if (batch == null && !hasForks) {
+      close();
+    }
+    return batch;
+  }
+
+  @Override
+  public long countRows() {
+    isStarted = true;
+    AtomicLong provenCount = new AtomicLong();
+    queue.setInterceptor(
+        split -> {
+          boolean isProven = queue.getFilter().mustMatch(split) && deletions.areAllLive(split);
+          provenCount.addAndGet(isProven ? split.getRowCount() : 0);
+          return isProven;
+        });
+    return reader.countRemainingRows() + provenCount.get();
+  }
+
+  @Override
+  public List<ParquetSplit> extractParquetSplits(Supplier<Path> paths, long maxBytes) {
+    RowGroupWriter writer = new RowGroupWriter(context, queue.listUsedColumns());
+    List<ParquetSplit> extracted = new ArrayList<>();
+    List<SegmentSplit> remaining = new ArrayList<>();
+    for (SegmentSplit split = queue.pollSegment(true);
+        split != null;
+        split = queue.pollSegment(true)) {
+      context.checkActive();
+      remaining.add(split);
+      long byteCount = writer.measureSegment(split.segment());
+      if (writer.getWrittenBytes() + byteCount > maxBytes) {
+        break;
+      }
+      if (byteCount > 0) {
+        RowSet deletedRows = deletions.findDeletedRows(split.entry(), split.segment(), null);
+        try {
+          extracted.add(writer.writeSplit(split.segment(), deletedRows, paths.get()));
+        } catch (IOException _) {
+          break; // The disk is full or faulty, and readBatch needs none.
+        }
+        extractedRowGroups.add(RowGroupKey.of(remaining.removeLast()));
+      }
+    }
+    queue.returnSegments(remaining);
+    queue.reportHits();
+    return extracted;
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+    queue.discardSplits();
+    queue.reportHits();
+    if (isStarted && request.entries() == null && !isCounted.getAndSet(true)) {
+      ScanCounters counters = context.getCounters();
+      boolean isCold =
+          queue.hasFetched()
+              || counters.get(Counter.CACHE_MISSES) > initialMissCount
+              || counters.get(Counter.DECODED_VALUES) - initialDecodedCount
+                  >= MIN_COLD_DECODED_VALUES;
+      FileStore store = view.getStore();
+      store.addCount(context, Counter.FILES, queue.getFileCount());
+      store.addCount(context, Counter.PRUNED_FILES, tableFileCount - queue.getFileCount());
+      store.addCount(context, Counter.SCANS, 1);
+      store.addCount(context, Counter.COLD_SCANS, isCold ? 1 : 0);
+    }
+  }
+}

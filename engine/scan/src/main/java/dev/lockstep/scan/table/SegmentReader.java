@@ -1,0 +1,92 @@
+package dev.lockstep.scan.table;
+
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.filter.CompiledFilter;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.BatchSource;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the segments that it takes from a queue into batches of live rows. Not thread-safe. */
+final class SegmentReader implements BatchSource {
+  private final ScanContext context;
+  private final SplitQueue queue;
+  private final DeletionVectors deletions;
+  private final BatchBuilder builder;
+
+  /** With an order hint, the consumer narrows the filter before the next segment is opened. */
+  private final boolean coalescesSegments;
+
+  private @Nullable OpenSegment current;
+
+  private record OpenSegment(Segment segment, CompiledFilter filter, RowCursor cursor) {}
+
+  SegmentReader(
+      ScanContext context, SplitQueue queue, DeletionVectors deletions, ScanRequest request) {
+    this.context = context;
+    this.queue = queue;
+    this.deletions = deletions;
+    this.builder =
+        new BatchBuilder(context, request.columns(), /* retains= */ request.entries() == null);
+    this.coalescesSegments = request.orderHint() == null;
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    builder.clearRows();
+    applyNarrowedFilter();
+    while (!builder.isFull()) {
+      if (current == null || !current.cursor().hasRows()) {
+        current =
+            builder.isEmpty() || coalescesSegments ? openNextSegment(builder.isEmpty()) : null;
+        if (current == null) {
+          break;
+        }
+        builder.openSegment(current.segment());
+      }
+      builder.appendRows(current.cursor());
+    }
+    return builder.isEmpty() ? null : builder.toBatch();
+  }
+
+  private void applyNarrowedFilter() {
+    CompiledFilter filter = queue.getFilter();
+    if (current != null && !filter.equals(current.filter()) && current.cursor().hasRows()) {
+      current.cursor().setMatcher(filter.bindSegment(context, current.segment()));
+      current = new OpenSegment(current.segment(), filter, current.cursor());
+    }
+  }
+
+  /** Returns the next segment with a live row. One without a match needs no deletion vector. */
+  private @Nullable OpenSegment openNextSegment(boolean mayBlock) {
+    for (SegmentSplit split = queue.pollSegment(mayBlock);
+        split != null;
+        split = queue.pollSegment(mayBlock)) {
+      context.checkActive();
+      Segment segment = split.segment();
+      CompiledFilter filter = queue.getFilter();
+      RowCursor cursor = new RowCursor(segment.getRowCount(), filter.bindSegment(context, segment));
+      if (cursor.hasRows()) {
+        cursor.excludeRows(deletions.findDeletedRows(split.entry(), segment, filter));
+        if (cursor.hasRows()) {
+          return new OpenSegment(segment, filter, cursor);
+        }
+      }
+    }
+    return null;
+  }
+
+  long countRemainingRows() {
+    long count = current == null ? 0 : current.cursor().countRemainingRows();
+    for (current = openNextSegment(true); current != null; current = openNextSegment(true)) {
+      count += current.cursor().countRemainingRows();
+    }
+    return count;
+  }
+
+  @Override
+  public void close() {
+    current = null;
+  }
+}

@@ -1,0 +1,20 @@
+package dev.lockstep.scan.table;
+
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.table.EntrySummary;
+import dev.lockstep.scan.cache.CacheSlot;
+import org.jspecify.annotations.Nullable;
+
+/** A reference to a node of a file index, which is read on first use. */
+record Subtree(NodeRef ref, EntrySummary summary, CacheSlot<IndexNode> slot) implements Split {
+  @Override
+  public @Nullable ColumnBounds findBounds(int columnId) {
+    return summary.bounds().columns().get(columnId);
+  }
+
+  @Override
+  public long getRowCount() {
+    return summary.rowCount();
+  }
+}

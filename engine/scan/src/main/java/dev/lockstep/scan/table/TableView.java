@@ -1,0 +1,246 @@
+package dev.lockstep.scan.table;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.filter.CompiledFilter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Entries whose live rows are those of a table at one version. Immutable. */
+public final class TableView {
+  private final IndexCache index;
+  private final Table table;
+  private final TableSchema schema;
+  private final IndexNode root;
+  private final List<ColumnRef> primaryKey;
+  private final boolean hasDeletes;
+
+  /** Shared with the copies of this view; negative until it is computed. */
+  private final AtomicLong fileCount;
+
+  TableView(IndexCache index, Table table, TableSchema schema, IndexNode root) {
+    this.index = index;
+    this.table = table;
+    this.schema = schema;
+    this.root = root;
+    this.primaryKey =
+        schema.hasPrimaryKey() ? List.copyOf(ColumnRef.of(schema.getKeyColumns())) : List.of();
+    this.hasDeletes = root.countDeletes() > 0;
+    this.fileCount = new AtomicLong(-1);
+  }
+
+  private TableView(TableView original, Table table) {
+    this.index = original.index;
+    this.table = table;
+    this.schema = original.schema;
+    this.root = original.root;
+    this.primaryKey = original.primaryKey;
+    this.hasDeletes = original.hasDeletes;
+    this.fileCount = original.fileCount;
+  }
+
+  /** Returns this view with the reader of {@code other}, or null if that has another manifest. */
+  public @Nullable TableView reuseFor(Table other) {
+    return other.getManifestRef().equals(table.getManifestRef())
+        ? new TableView(this, other)
+        : null;
+  }
+
+  /**
+   * Returns a view of {@code newer} as if no maintenance had run since this view.
+   *
+   * @param userEntries all entries that users' commits have added since, under the same schema
+   */
+  public TableView extendTo(Table newer, List<FileEntry> userEntries) {
+    List<ScanEntry> entries = new ArrayList<>(root.entries());
+    userEntries.forEach(entry -> entries.add(new ScanEntry(getStore(), table.getId(), entry)));
+    return new TableView(index, newer, schema, new IndexNode(root.subtrees(), entries));
+  }
+
+  public Table getTable() {
+    return table;
+  }
+
+  public TableSchema getSchema() {
+    return schema;
+  }
+
+  /** Returns the sequence of the pack that holds the manifest. */
+  public long getPackSequence() {
+    return table.getManifestRef().pack().sequence();
+  }
+
+  public List<ColumnRef> getPrimaryKey() {
+    return primaryKey;
+  }
+
+  /** Returns false only if every row of every data file is live. */
+  public boolean mayHaveDeletedRows() {
+    return hasDeletes || !primaryKey.isEmpty();
+  }
+
+  FileStore getStore() {
+    return index.getStore();
+  }
+
+  IndexNode getRoot() {
+    return root;
+  }
+
+  List<IndexNode> loadNodes(List<Subtree> subtrees) {
+    return index.loadNodes(table, subtrees);
+  }
+
+  public CompiledFilter compileFilter(Filter filter) {
+    return CompiledFilter.compile(filter, columnId -> schema.getColumn(columnId).type());
+  }
+
+  /** Visits the entries outside the subtrees that fail {@code subtreeFilter}. It may block. */
+  void visitEntries(Predicate<Subtree> subtreeFilter, Consumer<ScanEntry> visitor) {
+    for (List<IndexNode> level = List.of(root); !level.isEmpty(); ) {
+      List<Subtree> selected = new ArrayList<>();
+      for (IndexNode node : level) {
+        node.entries().forEach(visitor);
+        for (Subtree subtree : node.subtrees()) {
+          if (subtreeFilter.test(subtree)) {
+            selected.add(subtree);
+          }
+        }
+      }
+      level = selected.isEmpty() ? List.of() : loadNodes(selected);
+    }
+  }
+
+  /** Visits the entries of the index nodes that are in memory. */
+  public void visitCachedEntries(Consumer<ScanEntry> visitor) {
+    visitEntries(subtree -> subtree.slot().peek() != null, visitor);
+  }
+
+  /**
+   * Returns the entries that were added after {@code version}, at which {@code older} was current.
+   */
+  public List<ScanEntry> listEntriesAfter(TableView older, long version) {
+    List<ScanEntry> entries = new ArrayList<>();
+    visitEntries(
+        subtree -> subtree.ref().pack().sequence() >= older.getPackSequence(),
+        entry -> {
+          if (entry.getEntry().getAddedVersion() > version) {
+            entries.add(entry);
+          }
+        });
+    return entries;
+  }
+
+  /** Returns a task that evicts the files and index nodes of this view that {@code newer} lacks. */
+  public Runnable prepareEviction(TableView newer) {
+    Map<Object, Runnable> evictions = new HashMap<>();
+    visitCachedState(evictions::put);
+    newer.visitCachedState((key, _) -> evictions.remove(key));
+    List<Runnable> tasks = List.copyOf(evictions.values());
+    return () -> tasks.forEach(Runnable::run);
+  }
+
+  private void visitCachedState(BiConsumer<Object, Runnable> visitor) {
+    visitEntries(
+        subtree -> {
+          visitor.accept(subtree.ref(), subtree.slot()::clear);
+          return subtree.slot().peek() != null;
+        },
+        entry -> {
+          if (entry.hasFile()) {
+            visitor.accept(
+                entry.getHandle().getFile().location(), entry.getHandle()::releaseMemory);
+          }
+        });
+  }
+
+  /** Returns the number of data and delta files. */
+  long countFiles() {
+    if (fileCount.get() < 0) {
+      AtomicLong count = new AtomicLong();
+      visitEntries(
+          subtree -> {
+            boolean mayHavePredicates = subtree.summary().deleteCount() > 0;
+            count.addAndGet(mayHavePredicates ? 0 : subtree.summary().entryCount());
+            return mayHavePredicates;
+          },
+          entry -> count.addAndGet(entry.hasFile() ? 1 : 0));
+      fileCount.set(count.get());
+    }
+    return fileCount.get();
+  }
+
+  /**
+   * Visits the smallest splits with rows that may match {@code filter} that are known without I/O.
+   */
+  static void visitKnownSplits(IndexNode node, CompiledFilter filter, Consumer<Split> visitor) {
+    for (Subtree subtree : node.subtrees()) {
+      if (subtree.getRowCount() > 0 && filter.mayMatch(subtree)) {
+        IndexNode child = subtree.slot().peek();
+        if (child == null) {
+          visitor.accept(subtree);
+        } else {
+          visitKnownSplits(child, filter, visitor);
+        }
+      }
+    }
+    for (ScanEntry entry : node.entries()) {
+      if (!entry.getEntry().isDelete() && filter.mayMatch(entry)) {
+        visitKnownSegments(entry, filter, visitor);
+      }
+    }
+  }
+
+  private static void visitKnownSegments(
+      ScanEntry entry, CompiledFilter filter, Consumer<Split> visitor) {
+    List<Segment> segments = entry.getHandle().peekSegments();
+    if (segments == null) {
+      visitor.accept(entry);
+      return;
+    }
+    for (Segment segment : segments) {
+      if (segments.size() == 1 || filter.mayMatch(segment)) {
+        visitor.accept(new SegmentSplit(entry, segment));
+      }
+    }
+  }
+
+  /**
+   * Returns whether a scan would read only decoded columns, and small files that are on the node.
+   */
+  public boolean isWarm(ScanRequest request) {
+    CompiledFilter filter = compileFilter(request.filter());
+    List<Split> splits = new ArrayList<>();
+    visitKnownSplits(root, filter, splits::add);
+    return Iterables.all(
+        splits,
+        split ->
+            switch (split) {
+              case Subtree _ -> false;
+              case ScanEntry entry -> isCachedWhole(entry);
+              case SegmentSplit(ScanEntry entry, Segment segment) -> {
+                List<ColumnRef> columns = ColumnRef.of(request.columns());
+                filter.collectColumns(segment, columns);
+                yield segment.touchColumns(columns) || isCachedWhole(entry);
+              }
+            });
+  }
+
+  private boolean isCachedWhole(ScanEntry entry) {
+    return getStore().containsWholeFile(entry.getHandle().getFile().location());
+  }
+}
