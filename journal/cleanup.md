@@ -33,3 +33,9 @@ refused.
 **Wrong guess: an idle warehouse comes to rest by itself.** It went from version 33 to 46 in three idle hours of a
 test. Expiring versions is a commit, which supersedes a version, which expires an hour later. The index is now trimmed
 only when there are objects to delete, and a checkpoint waits for eight old packs.
+
+**Wrong guess: one ledger walk per million listed keys is cheap enough.** At 60 million objects that is 3.6 billion records per
+pass, and any error started it again. The listing is in key order and the ledger in version order, so they cannot be merged.
+A second index by key would add a random tree path to every commit, and exact 64-bit hashes would take 480 MB. The scan now
+fills one Bloom filter, 90 MB at that size, and adds only newer records for each chunk. A false positive keeps an orphan, which is safe,
+and each pass has a new salt. The cursor is in memory: with a random start, a failover needs no record in the catalog.

@@ -71,10 +71,14 @@ public final class Maintenance implements AutoCloseable {
         "cleanup", cleanupInterval, duties::isCollector, maintenance.collector::runStep);
     maintenance.startLoop(
         "orphan scan",
-        () -> context.getRetentionPeriod().dividedBy(2),
+        maintenance::getOrphanScanInterval,
         duties::isCollector,
         () -> maintenance.orphanScanner.scan(false));
     return maintenance;
+  }
+
+  private Duration getOrphanScanInterval() {
+    return context.getRetentionPeriod().dividedBy(orphanScanner.isInterrupted() ? 60 : 2);
   }
 
   private void startLoop(

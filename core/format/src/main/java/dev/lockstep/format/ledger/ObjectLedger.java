@@ -63,8 +63,13 @@ public final class ObjectLedger {
 
   /** Returns all records whose first version is {@code version} or later. */
   public List<ObjectRecord> listSince(long version) {
+    return listSince(version, Integer.MAX_VALUE);
+  }
+
+  /** Returns the first {@code limit} records of {@link #listSince(long)}. */
+  public List<ObjectRecord> listSince(long version, int limit) {
     return TREE
-        .list(reader, root, Value.ofLong(version).bytes(), _ -> true, _ -> true, Integer.MAX_VALUE)
+        .list(reader, root, Value.ofLong(version).bytes(), _ -> true, _ -> true, limit)
         .stream()
         .map(Map.Entry::getValue)
         .toList();

@@ -4,27 +4,28 @@ import com.google.common.collect.Iterators;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.retention.SettingsBackups;
-import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.data.StagingPrefix;
-import dev.lockstep.format.ledger.ObjectLedger;
-import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.PackId;
-import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.MultipartUpload;
-import dev.lockstep.storage.ObjectPage;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds objects that no commit references: late uploads, packs of fenced sequencers, and the files
@@ -36,64 +37,98 @@ import java.util.stream.Collectors;
  * put the object in the ledger or made sure that it never will be.
  */
 public final class OrphanScanner {
-  /** Bounds memory to about 200 MB. Each chunk of the listing costs one walk of the ledger. */
-  private static final int MAX_KEYS_PER_CHUNK = 1_000_000;
+  private static final Logger LOG = LoggerFactory.getLogger(OrphanScanner.class);
+
+  /** Each chunk of the listing costs one read of the intents and of the ledger's newest records. */
+  private static final int KEYS_PER_CHUNK = 100_000;
 
   private static final int EXPORT_KEYS_PER_CHUNK = 10_000;
-  private static final int LEDGER_PAGE_SIZE = 10_000;
+
+  private record Pass(StoreListing listing, LedgerKeys ledgerKeys) {}
 
   private final MaintenanceContext context;
   private final MaintenanceMetrics metrics;
+  private final int keysPerChunk;
+  private final AtomicReference<@Nullable Pass> interruptedPass = new AtomicReference<>();
 
   public OrphanScanner(MaintenanceContext context, MaintenanceMetrics metrics) {
+    this(context, metrics, KEYS_PER_CHUNK);
+  }
+
+  OrphanScanner(MaintenanceContext context, MaintenanceMetrics metrics, int keysPerChunk) {
     this.context = context;
     this.metrics = metrics;
+    this.keysPerChunk = keysPerChunk;
   }
 
   /**
-   * Deletes the orphans or, with {@code dryRun}, only reports them. Any read error ends the scan.
+   * Deletes the orphans or, with {@code dryRun}, only reports them. If a step fails, the others run
+   * before its error is thrown, and the next scan continues the listing where it stopped.
    */
   public CleanupReport scan(boolean dryRun) {
-    ObjectStore store = context.store();
-    CleanupReport report =
-        abortUploads(dryRun)
-            .merge(deleteOrphans(SettingsBackups.listObsoleteKeys(store), dryRun))
-            .merge(deleteExpiredExports(dryRun));
-    Set<String> chunk = new LinkedHashSet<>();
-    for (String prefix : List.of(StagingPrefix.ROOT, PackId.ROOT)) {
-      for (ObjectPage page = store.listObjects(prefix, null);
-          ;
-          page = store.listObjects(prefix, page.objects().getLast().key())) {
-        page.objects().forEach(object -> chunk.add(object.key()));
-        if (chunk.size() >= MAX_KEYS_PER_CHUNK) {
-          report = report.merge(deleteOrphans(findOrphans(chunk), dryRun));
-          chunk.clear();
+    List<Supplier<CleanupReport>> steps =
+        List.of(
+            () -> abortUploads(dryRun),
+            () -> deleteOrphans(SettingsBackups.listObsoleteKeys(context.store()), dryRun),
+            () -> deleteExpiredExports(dryRun),
+            () -> dryRun ? runPass(createPass(), /* dryRun= */ true) : resumePass());
+    CleanupReport report = CleanupReport.EMPTY;
+    RuntimeException failure = null;
+    for (Supplier<CleanupReport> step : steps) {
+      try {
+        report = report.merge(step.get());
+      } catch (RuntimeException e) {
+        if (failure != null) {
+          LOG.warn("a step of the orphan scan failed", failure);
         }
-        if (!page.truncated()) {
-          break;
-        }
+        failure = e;
       }
     }
-    return report.merge(deleteOrphans(findOrphans(chunk), dryRun));
+    if (failure != null) {
+      throw failure;
+    }
+    return report;
   }
 
-  private List<String> findOrphans(Set<String> listedKeys) {
-    Set<StagingPrefix> openPrefixes = readOpenPrefixes();
-    RootPointer pointer = context.heads().readLatest();
-    // The lease keeps this head's packs for the whole walk. The walk bypasses the cache, which it
-    // would flush.
-    try (SnapshotLease _ = context.snapshots().openConfirmed(pointer)) {
-      ObjectLedger ledger =
-          new ObjectLedger(
-              new NodeFetcher(context.createRangeReader()),
-              Head.read(context.nodes(), pointer).ledger());
-      for (var page = ledger.listAfter(null, LEDGER_PAGE_SIZE);
-          !page.isEmpty();
-          page = ledger.listAfter(page.getLast(), LEDGER_PAGE_SIZE)) {
-        page.forEach(object -> listedKeys.remove(object.objectKey()));
-      }
+  /** Returns whether an error stopped the last listing of the store before its end. */
+  public boolean isInterrupted() {
+    return interruptedPass.get() != null;
+  }
+
+  private Pass createPass() {
+    return new Pass(
+        new StoreListing(context.store(), context.scheduler().getRandom()),
+        new LedgerKeys(context));
+  }
+
+  private CleanupReport resumePass() {
+    Pass pass = Objects.requireNonNullElseGet(interruptedPass.getAndSet(null), this::createPass);
+    try {
+      return runPass(pass, /* dryRun= */ false);
+    } catch (RuntimeException e) {
+      interruptedPass.set(pass);
+      throw e;
     }
-    return listedKeys.stream().filter(key -> isAbandoned(key, openPrefixes, pointer)).toList();
+  }
+
+  private CleanupReport runPass(Pass pass, boolean dryRun) {
+    CleanupReport report = CleanupReport.EMPTY;
+    for (List<String> keys = pass.listing.readChunk(keysPerChunk);
+        !keys.isEmpty();
+        keys = pass.listing.readChunk(keysPerChunk)) {
+      Set<StagingPrefix> openPrefixes = readOpenPrefixes();
+      RootPointer pointer = pass.ledgerKeys.updateKeys();
+      List<String> orphans =
+          keys.stream()
+              .filter(
+                  key ->
+                      !pass.ledgerKeys.mayContain(key) && isAbandoned(key, openPrefixes, pointer))
+              .sorted()
+              .toList();
+      report = report.merge(deleteOrphans(orphans, dryRun));
+      pass.listing.finishChunk();
+    }
+    return report;
   }
 
   // A key of any other form was not written by Lockstep, and is left alone.
@@ -140,12 +175,7 @@ public final class OrphanScanner {
             ExportPrefix.findOwner(key)
                 .filter(owner -> !retained.contains(owner.version()))
                 .isPresent();
-    CleanupReport report =
-        abortUploads(
-            store.listMultipartUploads(ExportPrefix.ROOT).stream()
-                .filter(upload -> isExpired.test(upload.key()))
-                .toList(),
-            dryRun);
+    CleanupReport report = CleanupReport.EMPTY;
     Iterator<List<String>> chunks =
         Iterators.partition(
             store
@@ -157,12 +187,22 @@ public final class OrphanScanner {
     while (chunks.hasNext()) {
       report = report.merge(deleteOrphans(chunks.next(), dryRun));
     }
-    return report;
+    return report.merge(
+        abortUploads(
+            store.listMultipartUploads(ExportPrefix.ROOT).stream()
+                .filter(upload -> isExpired.test(upload.key()))
+                .toList(),
+            dryRun));
   }
 
   private CleanupReport deleteOrphans(List<String> keys, boolean dryRun) {
     if (!dryRun && !keys.isEmpty()) {
-      metrics.deletedOrphanCount.add(keys.size() - context.store().deleteObjects(keys).size());
+      List<DeleteFailure> failures = context.store().deleteObjects(keys);
+      metrics.deletedOrphanCount.add(keys.size() - failures.size());
+      if (!failures.isEmpty()) {
+        metrics.failureCount.increment();
+        LOG.warn("{} orphans were not deleted, such as {}", failures.size(), failures.getFirst());
+      }
     }
     return new CleanupReport(0, keys.size(), 0, keys);
   }
