@@ -81,3 +81,49 @@ Measured on a dedicated 32-core machine at 1x, one run each.
 - **Full load on a new JVM never drained.** `retail` on the code of `d8cf62a` had a p50 above 10 s. With a rising load in the warm-up,
   it had 21 / 72 ms at `b61f032`. The ramp applies to every system.
 - **Two clusters on 16 cores each** both collapsed at 1x, on a contended host, so full-size runs do not share the machine.
+
+## A generator that resolves 0.1 ms
+
+The target p99 is 4 ms, and the generator itself added more than 1 ms. Reading it showed a second fault: a query's latency
+included the replay of the model, which ran on the request's thread under the lock that the next request needed.
+
+The client is now HttpCore's blocking connection, on one platform thread per request. That thread starts 5 ms early, and spins
+for the last 0.15 ms. The replay runs on other threads, and the generator uses ZGC. These changes were not timed one by one.
+Loopback round trips in µs, p50 / p99, after 20,000 requests:
+
+| Pause between requests | One byte on a plain socket | A query to the stub |
+|---|--:|--:|
+| None | 99 / 158 | 145 / 225 |
+| 1.5 ms, as at 1x | 124 / 216 | 196 / 361 |
+| 20 ms, as `stub_query` | 158 / 1,402 | 329 / 569 |
+
+A hand-written HTTP client could therefore gain at most 0.07 ms at 1x. In the first short runs, `stub_query` had a p50 of 1.5 ms. With
+thousands of stub requests before the warm-up, so that the client is compiled, and with less foreign load, it had 0.4 to 0.55 ms.
+
+## A model for 77 statement shapes
+
+| Option | Assessment |
+|---|---|
+| The same SQL on a second DuckDB | Not independent of the engine's fallback, and as expensive as the system under test. Used only to test the oracles. |
+| Raw rows in the model | A query selects 55,000 rows on average, which is 37 million rows/s at 1x. Not built. |
+| Cells by store, minute and product, with a few relational operators | 0.9 to 1.4 ms per query. Chosen. |
+
+The cost is that text and NULL columns are functions of the store or the product, so they are more correlated than real ones.
+A join across datasets reads only columns of the other dataset that upserts never change, because each dataset is replayed alone.
+
+Fixed time ranges cannot give a stable row count, since the hottest dataset has 31 times the rows of the smallest. Each query draws a
+log-normal row count instead, and selects stores and a time range to match. Over 36,000 queries on the model at 1x, a deviation of 1.6 gave
+a p50 / p99 of 20,700 / 605,000 rows, and 1.5 gave 20,800 / 517,000. Of those queries, 36% cover a whole dataset.
+
+## Tuning PostgreSQL for the dashboards
+
+PostgreSQL 18, `--workload dashboards --scale 0.1`, 20 s, two alternating runs of each variant:
+
+| Variant | Query p50, ms | Query p99, ms | Cores |
+|---|--:|--:|--:|
+| Indexes by store and time, and by time; four parallel workers | 18.0, 18.8 | 282, 249 | 3.6, 3.6 |
+| Also an index by product, and statistics on time buckets (chosen) | 18.0, 17.7 | 213, 182 | 3.3, 3.4 |
+| The same without parallel workers | 18.4, 19.4 | 299, 253 | 2.7, 2.8 |
+
+The index took the worst anti-join from 2 s to 0.11 s. BRIN, partitioning and materialized views were not tried. By extrapolation,
+1x needs about 33 cores, so a comparison on 32 needs a lower scale as well.
