@@ -8,6 +8,7 @@ import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.ValueType.Kind;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.function.Function;
@@ -123,16 +124,10 @@ final class Casts {
     };
   }
 
-  /** Rounds as DuckDB does: the integer and the fraction apart, and each by its 64-bit halves. */
-  private static double convertLargeValue(BigInteger unscaled, ValueType source) {
-    BigInteger[] parts = unscaled.divideAndRemainder(BigInteger.TEN.pow(source.scale()));
-    return convertInteger(parts[0], source)
-        + convertInteger(parts[1], source) / Math.pow(10, source.scale());
-  }
-
-  private static double convertInteger(BigInteger value, ValueType source) {
-    if (!source.isWide()) {
-      return value.doubleValue();
+  /** DuckDB rounds a fraction correctly, and a 128-bit integer by its halves. */
+  private static double convertLargeValue(BigInteger value, ValueType source) {
+    if (source.scale() > 0 || !source.isWide()) {
+      return new BigDecimal(value, source.scale()).doubleValue();
     }
     BigInteger upper = value.shiftRight(Long.SIZE);
     return upper.longValue() == -1

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.expression;
 
+import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 
@@ -24,8 +25,8 @@ final class Comparisons {
     functions.add("is_null", _ -> testNull(1));
     functions.add("is_not_null", _ -> testNull(0));
     functions.add("not", _ -> Kernel.mapLongs(value -> value ^ 1));
-    functions.add("greatest", _ -> selectExtreme(1));
-    functions.add("least", _ -> selectExtreme(-1));
+    functions.add("greatest", call -> selectExtreme(call, 1));
+    functions.add("least", call -> selectExtreme(call, -1));
   }
 
   private static Kernel compareValues(int acceptedOrders) {
@@ -88,7 +89,9 @@ final class Comparisons {
   }
 
   /** Ignores NULL arguments, and keeps the first of equal values. */
-  private static Kernel selectExtreme(int direction) {
+  private static Kernel selectExtreme(Call call, int direction) {
+    // Whether DuckDB keeps the sign of a FLOAT zero depends on its optimizer.
+    boolean isFloat = call.type().kind() == ValueType.Kind.FLOAT;
     return (inputs, result, rowCount) -> {
       for (int i = 0; i < rowCount; i++) {
         Vector best = inputs[0];
@@ -99,6 +102,8 @@ final class Comparisons {
           }
         }
         result.setValue(i, best.getValue(i));
+        UnsupportedPlanException.checkSupported(
+            !isFloat || !Double.valueOf(-0.0).equals(result.getValue(i)), "negative zero");
       }
     };
   }

@@ -67,12 +67,18 @@ final class DateParts {
           });
     }
     LongUnaryOperator converter = EpochTimes.getConverter(call, 0);
+    // With a zone, DuckDB rounds the milliseconds and the rest apart.
+    boolean hasZone = call.getArgumentType(0).kind() == Kind.TIMESTAMPTZ;
     return (inputs, result, rowCount) -> {
       long[] values = inputs[0].getLongs();
       double[] output = result.getDoubles();
       for (int i = 0; i < rowCount; i++) {
         if (!result.isNull(i)) {
-          output[i] = (double) converter.applyAsLong(values[i]) / EpochTimes.SECOND_MICROS;
+          long micros = converter.applyAsLong(values[i]);
+          output[i] =
+              hasZone
+                  ? Math.floorDiv(micros, 1_000) / 1e3 + Math.floorMod(micros, 1_000) / 1e6
+                  : micros / 1e6;
         }
       }
     };

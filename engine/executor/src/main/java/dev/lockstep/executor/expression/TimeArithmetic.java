@@ -23,7 +23,7 @@ final class TimeArithmetic {
     call.checkSignature(call.name().equals("+") || call.name().equals("-"));
     int sign = call.name().equals("+") ? 1 : -1;
     if (left.isTimestamp() && right.isTimestamp()) {
-      return Kernel.mapRows(values -> subtractTimestamps((Long) values[0], (Long) values[1]));
+      return Kernel.mapRows(values -> subtractTimestamps((Long) values[0], (Long) values[1], left));
     }
     if (left.kind() == Kind.INTERVAL && right.kind() == Kind.INTERVAL) {
       return Kernel.mapRows(
@@ -54,8 +54,13 @@ final class TimeArithmetic {
     return EpochTimes.toEpochDay(EpochTimes.toMicros(dayCount));
   }
 
-  private static Interval subtractTimestamps(long end, long start) {
+  private static Interval subtractTimestamps(long end, long start, ValueType type) {
     long micros = EpochTimes.checkMicros(end) - EpochTimes.checkMicros(start);
+    // With a zone, DuckDB counts the days in whole milliseconds.
+    checkSupported(
+        type.kind() == Kind.TIMESTAMP
+            || Math.abs(micros % EpochTimes.DAY_MICROS) <= EpochTimes.DAY_MICROS - 1_000,
+        "difference of nearly whole days");
     return new Interval(0, (int) (micros / EpochTimes.DAY_MICROS), micros % EpochTimes.DAY_MICROS);
   }
 }
