@@ -19,6 +19,7 @@ final class SegmentReader implements BatchSource {
   private final boolean coalescesSegments;
 
   private @Nullable OpenSegment current;
+  private boolean isFirstBatch = true;
 
   private record OpenSegment(Segment segment, CompiledFilter filter, RowCursor cursor) {}
 
@@ -38,8 +39,7 @@ final class SegmentReader implements BatchSource {
     applyNarrowedFilter();
     while (!builder.isFull()) {
       if (current == null || !current.cursor().hasRows()) {
-        current =
-            builder.isEmpty() || coalescesSegments ? openNextSegment(builder.isEmpty()) : null;
+        current = (builder.isEmpty() || mayCoalesce()) ? openNextSegment(builder.isEmpty()) : null;
         if (current == null) {
           break;
         }
@@ -47,7 +47,13 @@ final class SegmentReader implements BatchSource {
       }
       builder.appendRows(current.cursor());
     }
+    isFirstBatch = false;
     return builder.isEmpty() ? null : builder.toBatch();
+  }
+
+  /** The first rows may satisfy a LIMIT, so nothing more is fetched to fill their batch. */
+  private boolean mayCoalesce() {
+    return coalescesSegments && !(isFirstBatch && queue.hasFetched());
   }
 
   private void applyNarrowedFilter() {

@@ -1,0 +1,99 @@
+package dev.lockstep.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CommitFollowerTest extends ScanTestBase {
+  @BeforeEach
+  void createKeyedTable() {
+    history.createTable(1, Collections.nCopies(4, BIGINT));
+    history.writeEntries(history.stageRows(createRows(0, 60_000), 20_000));
+  }
+
+  private void assertWarmScan(int expectedRowCount) {
+    long decodedCount = getCounters().get(Counter.DECODED_VALUES);
+    long fetchedBytes = getCounters().get(Counter.FETCHED_BYTES);
+    assertThat(scanRows(Filter.all(), 2)).hasSize(expectedRowCount);
+    assertThat(getCounters().get(Counter.DECODED_VALUES)).isEqualTo(decodedCount);
+    assertThat(getCounters().get(Counter.FETCHED_BYTES)).isEqualTo(fetchedBytes);
+  }
+
+  @Test
+  void appliesUpsertsAndDeletesBeforeNextScan() {
+    assertThat(scanRows(Filter.all(), 2)).hasSize(60_000);
+    history.writeEntries(history.stageRows(createRows(59_990, 20), 20));
+    history.writeEntries(
+        history.createDelete(
+            Filter.equalTo(4, Value.ofLong((Long) createRows(0, 1).getFirst()[3]))));
+    followCommits();
+    assertWarmScan(60_009);
+
+    long decodedCount = scanner.getTotals().get(Counter.DECODED_VALUES);
+    store.resetCounts();
+    history.writeEntries(
+        history.stageRows(createRows(59_000, 5), 5), history.stageRows(createRows(70_000, 5), 5));
+    followCommits();
+    assertWarmScan(60_014);
+    assertThat(store.getRequestCount()).as("both files are in one pack").isOne();
+    assertThat(scanner.getTotals().get(Counter.DECODED_VALUES) - decodedCount)
+        .as("the key and the scanned column of ten rows")
+        .isEqualTo(20);
+  }
+
+  @Test
+  void servesCompactionInputsUntilOutputIsDecoded() {
+    EntryContent output = history.stageRows(createRows(0, 60_000), 30_000);
+    CompletableFuture<Boolean> outputIsReadable = new CompletableFuture<>();
+    ObjectStore blockingStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public byte[] getRange(String key, long offset, int length) {
+            if (key.equals(output.findFile().orElseThrow().location().objectKey())) {
+              outputIsReadable.orTimeout(1, TimeUnit.MINUTES).join();
+            }
+            return super.getRange(key, offset, length);
+          }
+        };
+    scanner = openScanner(blockingStore, "blocking", LARGE_CACHE_BYTES, LARGE_CACHE_BYTES);
+    assertThat(scanRows(Filter.all(), 1, 2)).hasSize(60_000);
+    history.commit(
+        history.createCompaction(history.getTable().listEntries(Filter.all()), List.of(output)));
+    scanner.followTables(history.getSnapshot(), List.of(TableHistory.NAME));
+    assertWarmScan(60_000);
+    history.writeEntries(history.createDelete(selectIds(0, 9)));
+    assertWarmScan(59_990);
+
+    outputIsReadable.complete(true);
+    followCommits();
+    assertWarmScan(59_990);
+    assertThat(scanner.getTotals().get(Counter.COLD_SCANS)).isOne();
+  }
+
+  @Test
+  void preloadsOnlyScannedColumnsOfQueriedTable() {
+    EntryContent rows = history.stageRows(createRows(60_000, 60_000), 20_000);
+    scanner.preloadFiles(TableHistory.NAME, rows.findFile().stream().toList());
+    followCommits();
+    assertThat(store.getRequestCount()).isZero();
+
+    assertThat(scanRows(Filter.all(), 2)).hasSize(60_000);
+    scanner.preloadFiles(TableHistory.NAME, rows.findFile().stream().toList());
+    history.writeEntries(rows);
+    assertWarmScan(120_000);
+    store.resetCounts();
+    assertThat(scanRows(selectIds(60_000, 79_999), 4)).hasSize(20_000);
+    assertThat(store.getRequestCount()).isOne();
+  }
+}

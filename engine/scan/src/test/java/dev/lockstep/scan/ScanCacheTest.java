@@ -1,0 +1,157 @@
+package dev.lockstep.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ScanCacheTest extends ScanTestBase {
+  private static final int LARGE_ROW_COUNT = 60_000;
+
+  private void createFile(int rowCount) {
+    history.createTable(0, Collections.nCopies(4, BIGINT));
+    history.writeEntries(history.stageRows(createRows(0, rowCount), 5_000));
+  }
+
+  private List<Path> listCacheFiles(String cacheName) throws IOException {
+    return MoreFiles.listFiles(directory.resolve(cacheName));
+  }
+
+  @Test
+  void sharesOneRequestAmongConcurrentScans() {
+    createFile(1);
+    assertThat(
+            Futures.mapConcurrently(
+                Collections.nCopies(20, Filter.all()),
+                filter -> scanRows(filter, 1),
+                Futures.VIRTUAL_THREADS))
+        .containsOnly(List.of(List.of(0L)));
+    assertThat(store.getRequestCount()).isOne();
+  }
+
+  @Test
+  void usesOfferedFileOnlyIfChecksumMatches() {
+    createFile(1);
+    history.smallFiles.forEach(scanner::offerFile);
+    history.smallFiles.forEach(
+        (location, content) -> scanner.offerFile(location, new byte[content.length]));
+    assertThat(scanRows(Filter.all(), 1)).containsExactly(List.of(0L));
+    assertThat(store.getRequestCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, LARGE_ROW_COUNT})
+  void reusesDiskCacheAfterRestart(int rowCount) {
+    createFile(rowCount);
+    List<List<Object>> expected = scanRows(selectIds(0, 9), 1, 2);
+    scanner.close();
+    store.resetCounts();
+    scanner = openScanner(store, "default", 0, LARGE_CACHE_BYTES);
+    assertThat(scanRows(selectIds(0, 9), 1, 2)).isEqualTo(expected);
+    assertThat(store.getRequestCount()).isZero();
+  }
+
+  @Test
+  void deletesOldCacheFilesOnRestart() throws IOException {
+    createFile(1);
+    assertThat(scanRows(Filter.all(), 1)).hasSize(1);
+    Files.setLastModifiedTime(
+        listCacheFiles("default").getFirst(),
+        FileTime.from(Instant.now().minus(Duration.ofHours(13))));
+    scanner = openScanner(store, "default", 0, LARGE_CACHE_BYTES);
+    assertThat(listCacheFiles("default")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"overwrite", "truncate", "delete"})
+  void fetchesAgainAfterCacheFileIsDamaged(String damage) throws IOException {
+    createFile(LARGE_ROW_COUNT);
+    scanner = openScanner(store, "disk", 0, LARGE_CACHE_BYTES);
+    List<List<Object>> expected = scanRows(selectIds(0, 4_000), 1, 2);
+    for (Path file : listCacheFiles("disk")) {
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 2] ^= 1;
+      switch (damage) {
+        case "overwrite" -> Files.write(file, content);
+        case "truncate" -> Files.write(file, new byte[10]);
+        default -> Files.delete(file);
+      }
+    }
+    store.resetCounts();
+    assertThat(scanRows(selectIds(0, 4_000), 1, 2)).isEqualTo(expected);
+    assertThat(store.getRequestCount()).isEqualTo(3);
+  }
+
+  @Test
+  void readsWithoutWritableDisk() throws IOException {
+    createFile(LARGE_ROW_COUNT);
+    Files.createFile(directory.resolve("file"));
+    scanner = openScanner(store, "file", 0, LARGE_CACHE_BYTES);
+    assertThat(scanRows(Filter.all(), 2)).hasSize(LARGE_ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, LARGE_ROW_COUNT})
+  void cachesNothingFromCorruptResponse(int rowCount) {
+    createFile(rowCount);
+    AtomicBoolean isCorrupt = new AtomicBoolean(true);
+    ObjectStore faultyStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public byte[] getRange(String key, long offset, int length) {
+            return (isCorrupt.get() && offset == 0)
+                ? new byte[length]
+                : super.getRange(key, offset, length);
+          }
+        };
+    scanner = openScanner(faultyStore, "faulty", LARGE_CACHE_BYTES, LARGE_CACHE_BYTES);
+    assertThatThrownBy(() -> scanRows(selectIds(1, 1), 1))
+        .isInstanceOfSatisfying(
+            LockstepException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPTED));
+    isCorrupt.set(false);
+    assertThat(scanRows(selectIds(1, 1), 1)).containsExactly(List.of(1L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, 0", "0, 1000000"})
+  void keepsWorkingSetBesideLargeAndStalledScans(long memoryBytes, long diskBytes) {
+    createFile(400_000);
+    scanner = openScanner(store, "small", memoryBytes, diskBytes);
+    List<List<Object>> expected = scanRows(selectIds(0, 9_000), 1, 2);
+    assertThat(scanRows(selectIds(0, 9_000), 1, 2)).isEqualTo(expected);
+    List<Scan> stalledScans = new ArrayList<>();
+    for (long first = 20_000; first < 380_000; first += 40_000) {
+      stalledScans.add(scanner.openScan(this, createRequest(selectIds(first, 400_000), 3)));
+      assertThat(stalledScans.getLast().readBatch()).isNotNull();
+    }
+    assertThat(scanRows(selectIds(10_000, 400_000), 2, 4)).hasSize(390_000);
+    long missCount = getCounters().get(Counter.CACHE_MISSES);
+    assertThat(scanRows(selectIds(0, 9_000), 1, 2)).isEqualTo(expected);
+    assertThat(getCounters().get(Counter.CACHE_MISSES)).isEqualTo(missCount);
+    assertThat(scanner.getMemoryCacheBytes()).isLessThanOrEqualTo(memoryBytes);
+    assertThat(scanner.getDiskCacheBytes()).isLessThanOrEqualTo(diskBytes);
+    stalledScans.forEach(Scan::close);
+  }
+}
