@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,7 @@ public final class ChildProcess {
   private final Path directory;
   private final Process process;
   private final Writer commands;
+  private final AtomicLong cpuNanos = new AtomicLong();
   private final CompletableFuture<@Nullable Void> readiness = new CompletableFuture<>();
   private final CompletableFuture<ExitCause> exitCause = new CompletableFuture<>();
   private final Set<InstanceSettings> instances = ConcurrentHashMap.newKeySet();
@@ -218,6 +220,12 @@ public final class ChildProcess {
 
   Workload getWorkload() {
     return workload;
+  }
+
+  /** After the process has ended, returns the last value that was read. */
+  long readCpuNanos() {
+    return cpuNanos.accumulateAndGet(
+        process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos(), Math::max);
   }
 
   long readResidentBytes() {

@@ -22,6 +22,7 @@ public final class ProcessGroup {
   private @Nullable ChildProcess isolated;
   private long lastIsolatedUseNanos;
   private long startCount;
+  private long replacedCpuNanos;
 
   ProcessGroup(Workload workload) {
     this.workload = workload;
@@ -29,8 +30,7 @@ public final class ProcessGroup {
 
   public synchronized ChildProcess getSharedProcess() {
     if (shared == null || !shared.isRunning()) {
-      shared = new ChildProcess(workload);
-      startCount++;
+      shared = replaceProcess(shared);
     }
     return shared;
   }
@@ -43,18 +43,17 @@ public final class ProcessGroup {
   public synchronized ChildProcess getIsolatedProcess() {
     lastIsolatedUseNanos = MonotonicClock.SYSTEM.getNanos();
     if (isolated == null || !isolated.isRunning()) {
-      isolated = new ChildProcess(workload);
-      startCount++;
+      isolated = replaceProcess(isolated);
     }
     return isolated;
   }
 
   synchronized void stopIdleProcess() {
     if (isolated != null
+        && isolated.isRunning()
         && isolationPermit.availablePermits() > 0
         && MonotonicClock.SYSTEM.hasElapsed(lastIsolatedUseNanos, ISOLATED_IDLE_TIMEOUT)) {
       isolated.kill(ExitCause.STOPPED);
-      isolated = null;
     }
   }
 
@@ -66,5 +65,20 @@ public final class ProcessGroup {
 
   synchronized long getStartCount() {
     return startCount;
+  }
+
+  synchronized long readCpuNanos() {
+    return replacedCpuNanos + readCpuNanos(shared) + readCpuNanos(isolated);
+  }
+
+  private static long readCpuNanos(@Nullable ChildProcess process) {
+    return process == null ? 0 : process.readCpuNanos();
+  }
+
+  private synchronized ChildProcess replaceProcess(@Nullable ChildProcess previous) {
+    ChildProcess process = new ChildProcess(workload);
+    startCount++;
+    replacedCpuNanos += readCpuNanos(previous);
+    return process;
   }
 }

@@ -61,6 +61,10 @@ public final class Supervisor {
     return listProcesses().stream().mapToLong(ChildProcess::readResidentBytes).sum();
   }
 
+  public double readCpuSeconds() {
+    return groups.values().stream().mapToLong(ProcessGroup::readCpuNanos).sum() / 1e9;
+  }
+
   public long getStartCount() {
     return groups.values().stream().mapToLong(ProcessGroup::getStartCount).sum();
   }

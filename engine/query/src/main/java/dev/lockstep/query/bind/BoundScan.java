@@ -7,8 +7,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.query.scan.FileSet;
-import dev.lockstep.query.scan.ReadColumn;
+import dev.lockstep.sql.SqlLiterals;
 import java.util.List;
 
 /** A scan of a base table, and the columns that the statement may read from it. */
@@ -25,6 +24,11 @@ public record BoundScan(Table table, List<Column> columns, Filter filter) {
   }
 
   public String renderEmpty() {
-    return render(FileSet.renderEmpty(ReadColumn.of(columns)));
+    return render(
+        columns.stream()
+            .map(
+                column ->
+                    SqlLiterals.cast("NULL", column.type()) + " AS " + column.getPhysicalName())
+            .collect(joining(", ", "(SELECT ", " LIMIT 0)")));
   }
 }

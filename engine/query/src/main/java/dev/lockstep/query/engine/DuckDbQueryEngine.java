@@ -1,8 +1,6 @@
 package dev.lockstep.query.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -28,9 +26,9 @@ import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.Compiler;
 import dev.lockstep.query.bind.StatementBinder;
-import dev.lockstep.query.cache.FetchCounters;
 import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.ConstantFolder;
+import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.storage.ObjectStore;
@@ -44,7 +42,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +59,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
 
   private final Components components;
-  private final Path temporaryDirectory;
-  private final AtomicLong lastTemporaryNumber = new AtomicLong();
   private final LongAdder statementCount = new LongAdder();
 
   public DuckDbQueryEngine(QueryConfig config, ObjectStore store) {
@@ -74,7 +69,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
   public DuckDbQueryEngine(
       QueryConfig config, ObjectStore store, MonotonicClock clock, InstantSource wallClock) {
     Path directory = prepareDirectory(config.directory());
-    this.temporaryDirectory = directory.resolve("temporary");
     this.components = Components.create(config, directory, store, clock, wallClock);
   }
 
@@ -89,7 +83,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
       if (Files.exists(directory)) {
         discardDirectory(directory);
       }
-      Files.createDirectories(directory.resolve("files"));
       Files.createDirectories(directory.resolve("temporary"));
       return directory;
     } catch (IOException e) {
@@ -229,69 +222,54 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   private InternalSession openSession(QueryContext context, Workload workload) {
-    return new Session(
-        components,
-        context,
-        workload,
-        () -> temporaryDirectory.resolve(lastTemporaryNumber.incrementAndGet() + ".parquet"));
+    return new Session(components, context, workload);
   }
 
   @Override
   public void offerFile(FileLocation location, byte[] content) {
-    components.files().offer(location, content);
     components.scanner().offerFile(location, content);
   }
 
   @Override
   public void preloadFiles(TableName table, List<DataFile> files) {
-    components.prefetcher().preloadFiles(table, files);
     components.scanner().preloadFiles(table, files);
   }
 
   @Override
   public boolean isCached(DataFile file) {
-    return components.files().containsWholeFile(file);
+    return components.scanner().isCached(file);
   }
 
   @Override
   public void prefetch(Snapshot snapshot, Collection<TableName> tables) {
     components.scanner().followTables(snapshot, tables);
-    tables.stream()
-        .collect(groupingBy(TableName::dataset, toSet()))
-        .forEach(
-            (dataset, names) ->
-                components.prefetcher().prefetch(snapshot, dataset, names::contains));
   }
 
   @Override
   public void prefetch(Snapshot snapshot, String dataset) {
-    components.prefetcher().prefetch(snapshot, dataset, _ -> true);
     components.scanner().followDataset(snapshot, dataset);
   }
 
   /** Returns whether a prefetch or a decoding task is running. */
   public boolean hasBackgroundWork() {
-    return components.prefetcher().isBusy()
-        || components.decoder().isBusy()
-        || components.scanner().hasBackgroundWork();
+    return components.scanner().hasBackgroundWork();
   }
 
   @Override
   public QueryMetrics getMetrics() {
-    FetchCounters totals = components.files().getTotals();
+    ScanCounters totals = components.scanner().getTotals();
     return new QueryMetrics(
         statementCount.sum(),
-        components.heapScanCount().sum(),
-        totals.getHitCount(),
-        totals.getMissCount(),
-        totals.getFetchedBytes(),
-        components.files().getUsedBytes());
+        totals.get(ScanCounters.Counter.SCANS),
+        totals.get(ScanCounters.Counter.CACHE_HITS),
+        totals.get(ScanCounters.Counter.CACHE_MISSES),
+        totals.get(ScanCounters.Counter.FETCHED_BYTES),
+        components.scanner().getDiskCacheBytes());
   }
 
   @Override
   public void close() {
     components.database().close();
-    components.decoder().close();
     components.scanner().close();
   }
 }

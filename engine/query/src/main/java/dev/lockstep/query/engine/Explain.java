@@ -4,14 +4,12 @@ import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntrySummary;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.bind.BoundScan;
-import dev.lockstep.query.cache.FileLoader;
-import dev.lockstep.query.cache.Split;
-import dev.lockstep.query.scan.FileScan;
-import dev.lockstep.query.scan.ScanPlan;
-import dev.lockstep.query.scan.TableTotals;
 import dev.lockstep.sql.ResultColumn;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,24 +57,27 @@ record Explain(String statement, boolean analyze) {
     return run.wrapRows(new RowBatch(COLUMNS, rows, true));
   }
 
-  static String describeScan(BoundScan scan, ScanPlan plan, TableTotals totals, FileLoader loader) {
-    List<DataFile> files = plan.listFiles();
-
-    List<Split> splits = new FileScan(plan, scan.columns(), loader).listSplits();
-    String source =
-        "files splits=%d cached_splits=%d bytes=%d"
-            .formatted(
-                splits.size(),
-                splits.stream().filter(loader::isCached).count(),
-                Split.sumBytes(splits));
-    return "scan %s columns=%s file_count=%d pruned_file_count=%d predicate_deletes=%d source=%s"
+  static String describeScan(BoundScan scan) {
+    List<FileEntry> entries = scan.table().listEntries(scan.filter());
+    List<DataFile> files =
+        entries.stream().flatMap(entry -> entry.content().findFile().stream()).toList();
+    return "scan %s columns=%s file_count=%d pruned_file_count=%d predicate_deletes=%d file_bytes=%d"
         .formatted(
             scan.table().getName(),
             Lists.transform(scan.columns(), Column::name),
             files.size(),
-            totals.fileCount() - files.size(),
-            plan.predicateDeletes().size(),
-            source);
+            countFiles(scan.table()) - files.size(),
+            entries.size() - files.size(),
+            files.stream().mapToLong(file -> file.location().length()).sum());
+  }
+
+  private static long countFiles(Table table) {
+    List<FileEntry> predicateDeletes =
+        table.listEntries(
+            summary -> summary.deleteCount() > 0,
+            entry -> entry.content().findFile().isEmpty(),
+            Integer.MAX_VALUE);
+    return table.findSummary().map(EntrySummary::entryCount).orElse(0L) - predicateDeletes.size();
   }
 
   private static List<String> describeCost(long rowCount, QueryStats stats) {

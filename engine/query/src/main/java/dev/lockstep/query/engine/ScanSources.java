@@ -1,188 +1,180 @@
 package dev.lockstep.query.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.duckdb.RowSource;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.bind.BoundScan;
-import dev.lockstep.query.cache.FileLoader;
-import dev.lockstep.query.cache.Split;
-import dev.lockstep.query.heap.HeapScan;
-import dev.lockstep.query.hot.LookupColumns;
-import dev.lockstep.query.scan.FileScan;
-import dev.lockstep.query.scan.ScanPlan;
-import dev.lockstep.query.scan.StreamingReader;
+import dev.lockstep.query.bind.BoundStatement;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.service.LookupColumns;
+import dev.lockstep.scan.service.ScanService;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses where each scan of one execution reads from, and brings that data to the node. */
+/** Lets DuckDB read the scans of one execution. Each source has physical column names. */
 final class ScanSources {
-
-  /** One thread scans this many rows in about 50 ms. */
+  /** Beyond this many rows, DuckDB's Parquet reader and threads outweigh their fixed costs. */
   private static final long MAX_SERIAL_ROWS = 2_000_000;
 
-  /**
-   * Passing this many values from Java to DuckDB takes about as long as it takes to scan a file.
-   */
-  private static final int HEAP_VALUES_PER_FILE = 30_000;
+  private static final Pattern LIMIT = Pattern.compile("\\bLIMIT\\b");
+  private static final Pattern BLOCKING_CLAUSE = Pattern.compile("\\b(GROUP|ORDER) BY\\b");
 
-  private static final int MAX_HEAP_VALUES = 500_000;
+  private static final Column SEQUENCE =
+      new Column(
+          Integer.MAX_VALUE,
+          InternalSession.SEQUENCE_COLUMN,
+          ColumnType.of(TypeKind.BIGINT),
+          false);
 
-  private static final int SMALL_SCANS_PER_CACHE = 8;
-
-  private final Components components;
+  private final ScanService scanner;
   private final Execution execution;
-  private final Snapshot snapshot;
-  private final FileLoader loader;
-  private final List<Split> pinnedSplits = new ArrayList<>();
+  private final ScanContext context;
+  private final ParquetSources parquetSources;
 
-  ScanSources(Components components, Execution execution, QueryContext context) {
-    this.components = components;
+  ScanSources(Components components, Execution execution, QueryContext queryContext) {
+    this.scanner = components.scanner();
     this.execution = execution;
-    this.snapshot = context.snapshot();
-    this.loader = components.files().createLoader(execution, context.localFiles());
+    this.context = components.createScanContext(execution, queryContext);
+    this.parquetSources = new ParquetSources(components.temporaryFiles(), execution);
   }
 
-  /** Prunes each scan. */
-  static Map<BoundScan, ScanPlan> planScans(List<BoundScan> scans) {
-    Map<BoundScan, ScanPlan> plans = new LinkedHashMap<>();
-    scans.forEach(scan -> plans.put(scan, ScanPlan.create(scan.table(), scan.filter())));
-    return plans;
+  /** Returns the SQL of {@code statement}, over the live rows of its tables. */
+  String renderStatement(BoundStatement statement) {
+    // DuckDB reads one source after the other, and each would wait for the store.
+    if (statement.scans().size() > 1) {
+      scanner.loadPackedFiles(
+          context, Lists.transform(statement.scans(), ScanSources::createRequest));
+    }
+    Map<BoundScan, String> subqueries = new HashMap<>();
+    return statement
+        .renderer()
+        .render(
+            bound ->
+                subqueries.computeIfAbsent(bound, _ -> bound.render(openSource(statement, bound))));
   }
 
-  /**
-   * Returns, for each scan, what follows FROM in a query for its live rows. If {@code
-   * mayRunInParallel} and the scans are large, it also moves the execution to the parallel
-   * instance.
-   */
-  Function<BoundScan, String> open(Map<BoundScan, ScanPlan> plans, boolean mayRunInParallel) {
-    Map<BoundScan, Supplier<String>> sources = new HashMap<>();
-    if (!snapshot.isProvisional()) {
-      plans
-          .keySet()
-          .forEach(scan -> components.prefetcher().recordUse(scan.table(), scan.columns()));
-    }
-    if (mayRunInParallel) {
-      openHeapScans(plans, sources);
-    }
-    List<BoundScan> remaining =
-        plans.keySet().stream().filter(scan -> !sources.containsKey(scan)).toList();
-    List<FileScan> fileScans = createFileScans(remaining, plans);
-    if (mayRunInParallel
-        && fileScans.stream().mapToLong(FileScan::getRowCount).sum() > MAX_SERIAL_ROWS) {
-      execution.switchToParallel();
-    }
-    List<FileScan.Reader> readers = openFiles(Lists.transform(fileScans, FileScan::listSplits));
-    for (int i = 0; i < remaining.size(); i++) {
-      FileScan fileScan = fileScans.get(i);
-      FileScan.Reader reader = readers.get(i);
-      sources.put(remaining.get(i), () -> fileScan.render(reader));
-    }
-    return scan -> requireNonNull(sources.get(scan)).get();
+  private static ScanRequest createRequest(BoundScan bound) {
+    return ScanRequest.of(bound.table(), bound.columns(), bound.filter());
   }
 
-  private List<FileScan> createFileScans(List<BoundScan> scans, Map<BoundScan, ScanPlan> plans) {
-    loader.loadFooters(
-        scans.stream()
-            .flatMap(scan -> requireNonNull(plans.get(scan)).listFiles().stream())
-            .toList());
-    return scans.stream()
-        .map(scan -> new FileScan(requireNonNull(plans.get(scan)), scan.columns(), loader))
+  private String openSource(BoundStatement statement, BoundScan bound) {
+    Scan scan = openScan(createRequest(bound));
+    List<String> branches = new ArrayList<>();
+    // Java filters a lookup faster, and reads no more than a LIMIT needs.
+    if (scan.estimateRowCount() > MAX_SERIAL_ROWS
+        && LookupColumns.findLookup(bound.filter()).isEmpty()
+        && !mayEndEarly(statement)) {
+      branches.addAll(parquetSources.extractQueries(scan, bound.columns()));
+    }
+    String otherRows = registerScan(scan, bound.columns());
+    if (branches.isEmpty()) {
+      return otherRows;
+    }
+    // A union with a row source streams on one thread, so an empty one is left out.
+    try (BatchSource probe = scan.reopen(List.of())) {
+      if (probe.readBatch() != null) {
+        branches.add("FROM " + otherRows);
+      }
+    }
+    return "(" + String.join(" UNION ALL ", branches) + ")";
+  }
+
+  /** A guess, which affects only speed. */
+  private static boolean mayEndEarly(BoundStatement statement) {
+    String sql = statement.renderer().render(_ -> "");
+    return LIMIT.matcher(sql).find() && !BLOCKING_CLAUSE.matcher(sql).find();
+  }
+
+  /** Returns whether the sources so far gain from several threads. */
+  boolean isLarge() {
+    return parquetSources.getRowCount() > MAX_SERIAL_ROWS;
+  }
+
+  /** Returns a subquery for the rows of {@code request}. */
+  String renderScan(ScanRequest request) {
+    return "(FROM " + registerScan(openScan(request), request.columns()) + ")";
+  }
+
+  Scan openScan(ScanRequest request) {
+    return scanner.openScan(context, request);
+  }
+
+  private String registerScan(Scan scan, List<Column> columns) {
+    return execution.registerRowSource(
+        new RowSource(toPhysicalColumns(columns), scan.estimateRowCount(), scan::reopen));
+  }
+
+  /** Returns the subquery of {@link InternalSession#bindFiles}. */
+  String renderFiles(List<Column> columns, List<FileEntry> entries) {
+    RowSource source =
+        new RowSource(
+            appendSequence(toPhysicalColumns(columns)),
+            entries.stream()
+                .flatMap(entry -> entry.content().findFile().stream())
+                .mapToLong(DataFile::rowCount)
+                .sum(),
+            selected -> {
+              List<Column> stored =
+                  selected.stream().filter(column -> !column.equals(SEQUENCE)).toList();
+              return new ProjectedSource(
+                  scanner.openFiles(context, stored, entries),
+                  Lists.transform(selected, appendSequence(stored)::indexOf));
+            });
+    return "(FROM " + execution.registerRowSource(source) + ")";
+  }
+
+  private static List<Column> appendSequence(List<Column> columns) {
+    return Stream.concat(columns.stream(), Stream.of(SEQUENCE)).toList();
+  }
+
+  private static List<Column> toPhysicalColumns(List<Column> columns) {
+    return columns.stream()
+        .map(column -> new Column(column.id(), column.getPhysicalName(), column.type(), true))
         .toList();
   }
 
-  private void openHeapScans(
-      Map<BoundScan, ScanPlan> plans, Map<BoundScan, Supplier<String>> sources) {
-    Map<BoundScan, ScanPlan> accepted =
-        new LinkedHashMap<>(Maps.filterValues(plans, components.decodedFiles()::accepts));
-    loader.loadFooters(
-        accepted.values().stream().flatMap(plan -> plan.listFiles().stream()).toList());
-    Map<BoundScan, HeapScan> readyScans = new LinkedHashMap<>();
-    accepted.forEach(
-        (scan, plan) -> {
-          HeapScan heapScan = new HeapScan(plan, scan.columns(), components.decodedFiles(), loader);
-          // Without a lookup, the filter is unlikely to remove most of the rows.
-          if (!heapScan.fitsCache()
-              || (LookupColumns.findLookup(plan.filter()).isEmpty()
-                  && heapScan.countInputValues() > MAX_HEAP_VALUES)) {
-            return;
-          }
-          if (heapScan.prepareSplits(components.decoder())) {
-            readyScans.put(scan, heapScan);
-          }
-        });
-    // One pass for all scans fetches the files of one data pack with one request.
-    loader.loadUncached(
-        readyScans.values().stream().flatMap(scan -> scan.listUndecodedFiles().stream()).toList());
-    readyScans.forEach(
-        (scan, heapScan) ->
-            heapScan
-                .readRows(getMaxHeapValues(requireNonNull(plans.get(scan))))
-                .ifPresent(
-                    rows -> {
-                      String from = rows.register(execution);
-                      sources.put(scan, () -> from);
-                      components.heapScanCount().increment();
-                    }));
+  QueryStats getStats(QueryStats.Timings timings) {
+    ScanCounters counters = context.getCounters();
+    return new QueryStats(
+        counters.get(ScanCounters.Counter.FILES),
+        counters.get(ScanCounters.Counter.PRUNED_FILES),
+        counters.get(ScanCounters.Counter.CACHE_HITS),
+        counters.get(ScanCounters.Counter.CACHE_MISSES),
+        counters.get(ScanCounters.Counter.FETCHED_BYTES),
+        timings);
   }
 
-  private static long getMaxHeapValues(ScanPlan plan) {
-    return Math.min(MAX_HEAP_VALUES, (1L + plan.rows().size()) * HEAP_VALUES_PER_FILE);
-  }
-
-  /**
-   * Returns a reader for each group of splits. The groups that do not fit the cache are streamed.
-   */
-  List<FileScan.Reader> openFiles(List<List<Split>> groups) {
-    List<FileScan.Reader> readers = new ArrayList<>();
-    List<Split> selected = new ArrayList<>();
-    long byteCount = 0;
-    for (List<Split> splits : groups) {
-      if (shouldPin(byteCount + Split.sumBytes(splits))) {
-        byteCount += Split.sumBytes(splits);
-        selected.addAll(splits);
-        readers.add((files, withSequence) -> files.render(loader, withSequence));
-      } else {
-        readers.add(new StreamingReader(execution, loader, components.files().getCapacityBytes()));
-      }
+  private record ProjectedSource(BatchSource input, List<Integer> columnIndexes)
+      implements BatchSource {
+    @Override
+    public @Nullable Batch readBatch() {
+      Batch batch = input.readBatch();
+      return batch == null
+          ? null
+          : new Batch(columnIndexes.stream().map(batch::getVector).toList(), batch.rowCount());
     }
-    loader.load(selected);
-    pinnedSplits.addAll(selected);
-    return readers;
-  }
 
-  /**
-   * Streaming costs many times as much. If small scans did it whenever waiting statements have
-   * pinned the cache, an overloaded node would become slower still, and never recover.
-   */
-  private boolean shouldPin(long byteCount) {
-    return byteCount <= components.files().getCapacityBytes() / SMALL_SCANS_PER_CACHE
-        || components.files().canPin(byteCount);
-  }
-
-  /** Fetches the files again that were damaged on disk, and returns whether there were any. */
-  boolean repairFiles() {
-    boolean damaged = loader.discardCorruptFiles();
-    loader.load(pinnedSplits);
-    return damaged;
-  }
-
-  FileLoader getLoader() {
-    return loader;
-  }
-
-  /**
-   * DuckDB moves no expression past an OFFSET, so none of a user's is evaluated on a deleted row.
-   */
-  String getBarrier(BoundScan scan, ScanPlan plan) {
-    return !plan.hasDeletes() ? "" : " OFFSET 0";
+    @Override
+    public void close() {
+      input.close();
+    }
   }
 }

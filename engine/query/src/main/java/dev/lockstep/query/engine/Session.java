@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.duckdb.Execution;
@@ -19,107 +18,92 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
-import dev.lockstep.query.cache.FetchCounters;
-import dev.lockstep.query.heap.DecodedFiles;
-import dev.lockstep.query.heap.HeapRows;
-import dev.lockstep.query.heap.HeapScan;
-import dev.lockstep.query.hot.LookupColumns;
 import dev.lockstep.query.predicate.PredicateCompiler;
-import dev.lockstep.query.scan.DeleteSql;
-import dev.lockstep.query.scan.FileScan;
-import dev.lockstep.query.scan.FileSet;
-import dev.lockstep.query.scan.ReadColumn;
-import dev.lockstep.query.scan.ScanPlan;
+import dev.lockstep.query.sql.FilterSql;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.CanonicalValues;
 import dev.lockstep.sql.SqlLiterals;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** An {@link InternalSession} on one execution, and so on one connection. */
 final class Session implements InternalSession {
-  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   /** Beyond this many values, DuckDB's speed outweighs its fixed cost for each statement. */
   private static final int MAX_HEAP_VALUES = 100_000;
 
-  private final DecodedFiles decodedFiles;
-  private final LookupColumns lookupColumns;
+  private final Components components;
   private final Execution execution;
   private final StatementBinder binder;
   private final ScanSources sources;
-  private final Supplier<Path> temporaryPaths;
   private final List<TableScan> scans = new ArrayList<>();
   private boolean deterministic = true;
 
-  Session(
-      Components components,
-      QueryContext context,
-      Workload workload,
-      Supplier<Path> temporaryPaths) {
-    this.decodedFiles = components.decodedFiles();
-    this.lookupColumns = components.lookupColumns();
+  Session(Components components, QueryContext context, Workload workload) {
+    this.components = components;
     this.execution = components.openExecution(context);
     execution.setWorkload(workload);
     this.binder = components.compiler().createBinder(execution, context);
     this.sources = new ScanSources(components, execution, context);
-    this.temporaryPaths = temporaryPaths;
   }
 
   @Override
   public String bindTable(Table table, Filter filter) {
-    return bindPlan(ScanPlan.create(table, filter));
+    return sources.renderScan(ScanRequest.of(table, table.getSchema().columns(), filter));
   }
 
   @Override
   public String bindLiveRows(Table table, Collection<FileEntry> entries) {
-    return bindPlan(ScanPlan.create(table, entries));
+    return sources.renderScan(createRequest(table, entries));
   }
 
   @Override
   public Optional<List<@Nullable Object[]>> readLiveRows(
       Table table, Collection<FileEntry> entries) {
-    ScanPlan plan = ScanPlan.create(table, entries);
-    // These files are about to be replaced, so their columns stay out of the shared cache.
-    return decodedFiles.acceptsInline(plan)
-        ? new HeapScan(
-                plan, table.getSchema().columns(), DecodedFiles.UNCACHED, sources.getLoader())
-            .readRows(MAX_HEAP_VALUES)
-            .map(HeapRows::toArrays)
-        : Optional.empty();
+    ScanRequest request = createRequest(table, entries);
+    List<Column> columns = request.columns();
+    try (Scan scan = sources.openScan(request)) {
+      if (scan.estimateRowCount() * columns.size() > MAX_HEAP_VALUES) {
+        return Optional.empty();
+      }
+      List<@Nullable Object[]> rows = new ArrayList<>();
+      for (Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+          @Nullable Object[] row = new Object[columns.size()];
+          for (int i = 0; i < row.length; i++) {
+            row[i] = CanonicalValues.readValue(batch.getVector(i), rowIndex, columns.get(i).type());
+          }
+          rows.add(row);
+        }
+      }
+      return Optional.of(rows);
+    }
   }
 
   @Override
   public List<Column> getSortColumns(Table table) {
-    return lookupColumns.getSortColumns(table);
+    return components.scanner().getSortColumns(table);
   }
 
-  private String bindPlan(ScanPlan plan) {
-    List<Column> columns = plan.schema().columns();
-    FileScan scan = new FileScan(plan, columns, sources.getLoader());
-    String from = scan.render(sources.openFiles(List.of(scan.listSplits())).getFirst());
-    return "(SELECT %s FROM %s)"
-        .formatted(columns.stream().map(Column::getPhysicalName).collect(joining(", ")), from);
+  private static ScanRequest createRequest(Table table, Collection<FileEntry> entries) {
+    return ScanRequest.of(table, table.getSchema().columns(), Filter.all())
+        .withEntries(entries.stream().filter(entry -> !entry.isDelete()).toList());
   }
 
   @Override
   public String bindFiles(List<Column> columns, Collection<FileEntry> entries) {
     List<FileEntry> withFiles =
         entries.stream().filter(entry -> entry.content().findFile().isPresent()).toList();
-    FileSet files = FileSet.create(sources.getLoader(), withFiles, ReadColumn.of(columns));
-    return sources.openFiles(List.of(files.listSplits())).getFirst().render(files, true);
+    return sources.renderFiles(columns, withFiles);
   }
 
   @Override
@@ -127,18 +111,7 @@ final class Session implements InternalSession {
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());
     deterministic &= statement.deterministic();
-    Map<BoundScan, ScanPlan> plans = ScanSources.planScans(statement.scans());
-    Function<BoundScan, String> fromClauses = sources.open(plans, /* mayRunInParallel= */ false);
-
-    return "("
-        + statement
-            .renderer()
-            .render(
-                scan ->
-                    scan.render(
-                        fromClauses.apply(scan)
-                            + sources.getBarrier(scan, requireNonNull(plans.get(scan)))))
-        + ")";
+    return "(" + sources.renderStatement(statement) + ")";
   }
 
   @Override
@@ -164,7 +137,7 @@ final class Session implements InternalSession {
 
   @Override
   public String renderPredicate(RowPredicate predicate) {
-    return "coalesce(" + DeleteSql.renderCondition(predicate) + ", false)";
+    return "coalesce(" + FilterSql.renderCondition(predicate) + ", false)";
   }
 
   @Override
@@ -178,20 +151,8 @@ final class Session implements InternalSession {
             Duration.ZERO,
             Duration.ZERO,
             Duration.ZERO);
-    FetchCounters counters = sources.getLoader().getCounters();
     return new BatchedResult(
-        firstBatch,
-        execution::readBatch,
-        () -> {},
-        getScans(),
-        () ->
-            new QueryStats(
-                0,
-                0,
-                counters.getHitCount(),
-                counters.getMissCount(),
-                counters.getFetchedBytes(),
-                untimed));
+        firstBatch, execution::readBatch, () -> {}, getScans(), () -> sources.getStats(untimed));
   }
 
   @Override
@@ -232,16 +193,7 @@ final class Session implements InternalSession {
 
   @Override
   public Path createTemporaryPath() {
-    Path path = temporaryPaths.get();
-    execution.register(
-        () -> {
-          try {
-            DuckDbQueryEngine.deleteIfExists(path);
-          } catch (IOException e) {
-            LOG.warn("Deleting temporary file {} failed", path, e);
-          }
-        });
-    return path;
+    return components.temporaryFiles().createPath(execution);
   }
 
   @Override

@@ -4,28 +4,22 @@ import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.Futures;
 import dev.lockstep.duckdb.child.Jdbc;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.query.InternalSession;
-import dev.lockstep.storage.ForwardingObjectStore;
-import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RequestType;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.time.LocalDate;
@@ -35,11 +29,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class FileCacheTest extends EngineTestBase {
   private static final int ROW_COUNT = 200_000;
@@ -59,11 +50,6 @@ class FileCacheTest extends EngineTestBase {
     return file;
   }
 
-  private void insertSmallFile() {
-    warehouse.createTable("f.t", "v VARCHAR");
-    warehouse.insert("f.t", row("value"));
-  }
-
   @Test
   void fetchesTheFilesOfOnePackWithOneRequest() {
     warehouse.createTable("f.a", "v INTEGER");
@@ -76,30 +62,6 @@ class FileCacheTest extends EngineTestBase {
     assertThat(getStats("FROM f.a, f.b").cacheMissCount()).isEqualTo(2);
     assertThat(getStats("FROM f.a, f.b").cacheHitCount()).isEqualTo(2);
     assertThat(warehouse.store.getRequestCount()).isOne();
-  }
-
-  @Test
-  void sharesOneRequestAmongConcurrentStatements() {
-    insertSmallFile();
-    assertThat(
-            Futures.mapConcurrently(
-                Collections.nCopies(20, "FROM f.t"), sql -> query(sql), Futures.VIRTUAL_THREADS))
-        .containsOnly("value");
-    assertThat(warehouse.store.getRequestCount()).isOne();
-  }
-
-  @Test
-  void usesOfferedFilesOnlyIfTheirChecksumMatches() {
-    warehouse.createTable("f.t", "v VARCHAR");
-    EntryContent rows = warehouse.stageRows("f.t", List.<Object[]>of(row("value")));
-    warehouse.getStagedFiles().forEach(engine::offerFile);
-    warehouse
-        .getStagedFiles()
-        .forEach((location, content) -> engine.offerFile(location, new byte[content.length]));
-    warehouse.write("f.t", rows);
-
-    assertThat(query("FROM f.t")).isEqualTo("value");
-    assertThat(warehouse.store.getRequestCount()).isZero();
   }
 
   @Test
@@ -116,20 +78,6 @@ class FileCacheTest extends EngineTestBase {
     assertThat(getStats("SELECT count(a), count(b) FROM f.t WHERE id = 40000").cacheMissCount())
         .isZero();
     assertThat(query("SELECT count(*), count(DISTINCT c) FROM f.t")).isEqualTo("200000,200000");
-  }
-
-  @Test
-  void preloadsTheScannedColumnsOfAQueriedTable() {
-    DataFile file = insertLargeFile();
-    TableName name = TableName.parse("f.t");
-    engine.preloadFiles(name, List.of(file));
-    assertThat(warehouse.store.getRequestCount()).isZero();
-    query("SELECT count(a) FROM f.t WHERE id = 0");
-
-    engine.preloadFiles(name, List.of(file));
-
-    assertThat(getStats("SELECT sum(a), sum(id) FROM f.t").cacheMissCount()).isZero();
-    assertThat(getStats("SELECT count(c) FROM f.t").cacheMissCount()).isPositive();
   }
 
   @Test
@@ -192,11 +140,7 @@ class FileCacheTest extends EngineTestBase {
     String sql = "FROM f.t ORDER BY a LIMIT 2 OFFSET 19";
 
     assertThat(query(sql)).isEqualTo(expected);
-    String withoutBlob = "SELECT a, b, c, d, e, f, g, h, j, k, l, m, n " + sql;
-    String expectedWithoutBlob = query(withoutBlob);
     engine = openEngine(config -> config);
-    assertThat(query(withoutBlob)).isEqualTo(expectedWithoutBlob);
-    assertThat(engine.getMetrics().heapScanCount()).isOne();
     assertThat(query(sql)).isEqualTo(expected);
     engine = openEngine(config -> config.withDecodedFileBytes(0).withDiskCacheBytes(16 << 10));
     assertThat(query(sql)).isEqualTo(expected);
@@ -236,44 +180,6 @@ class FileCacheTest extends EngineTestBase {
   }
 
   @Test
-  void fetchesAgainAfterACacheFileIsDamaged() throws IOException {
-    insertSmallFile();
-    query("FROM f.t");
-
-    Files.write(listCacheFiles().getFirst(), new byte[10]);
-    assertThat(query("FROM f.t")).isEqualTo("value");
-    Files.delete(listCacheFiles().getFirst());
-    assertThat(query("FROM f.t")).isEqualTo("value");
-    overwriteSilently(listCacheFiles().getFirst(), "PAR1", "XXXX");
-    assertThat(query("FROM f.t")).isEqualTo("value");
-    overwriteSilently(listCacheFiles().getFirst(), "value", "wrong");
-    assertThat(query("FROM f.t")).isEqualTo("value");
-    assertThat(warehouse.store.getRequestCount()).isEqualTo(5);
-  }
-
-  @Test
-  void fetchesAgainAfterALargeCacheFileChangesSilently() throws IOException {
-    warehouse.createTable("f.t", "a BIGINT");
-    TableSchema schema = warehouse.getTable("f.t").getSchema();
-    List<Object[]> rows = new Random(1).longs(ROW_COUNT).mapToObj(value -> row(value)).toList();
-    warehouse.write(
-        "f.t",
-        new EntryContent.Rows(warehouse.stageFile(schema, schema.columns(), rows, ROW_COUNT)));
-    String sql = "SELECT bit_xor(a) FROM f.t";
-    String expected = query(sql);
-    Path file = listCacheFiles().getFirst();
-    assertThat(Files.size(file)).isGreaterThan(1 << 20);
-
-    // Random values are stored uncompressed, so DuckDB cannot notice this.
-    String original =
-        Files.readString(file, StandardCharsets.ISO_8859_1).substring(500_000, 500_008);
-    overwriteSilently(file, original, "12345678");
-
-    assertThat(query(sql)).isEqualTo(expected);
-    assertThat(file).doesNotExist();
-  }
-
-  @Test
   void returnsTheChecksumOfParquetOutput() throws IOException {
     warehouse.createTable("f.t", "a BIGINT");
     try (InternalSession session = engine.openSession(createContext())) {
@@ -289,57 +195,5 @@ class FileCacheTest extends EngineTestBase {
           ErrorCode.INVALID_SQL,
           () -> session.copyToParquet("SELECT 'x' || range AS c1 FROM range(9)", columns, 10_000));
     }
-  }
-
-  @Test
-  void failsAStatementWhoseFileIsDamagedAfterItWasPinned() throws IOException {
-    insertSmallFile();
-    try (InternalSession session = engine.openSession(createContext())) {
-      String sql = session.bindSelect("FROM f.t", List.of());
-      Path file = listCacheFiles().getFirst();
-      String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-      Files.writeString(file, content.replace("value", "wrong"), StandardCharsets.ISO_8859_1);
-
-      assertFails(ErrorCode.UNAVAILABLE, () -> session.query(sql));
-    }
-    assertThat(query("FROM f.t")).isEqualTo("value");
-  }
-
-  /** Changes content as a faulty disk would, leaving the size and modification time as they are. */
-  private static void overwriteSilently(Path file, String text, String replacement)
-      throws IOException {
-    FileTime modified = Files.getLastModifiedTime(file);
-    Files.writeString(
-        file,
-        Files.readString(file, StandardCharsets.ISO_8859_1).replace(text, replacement),
-        StandardCharsets.ISO_8859_1);
-    Files.setLastModifiedTime(file, modified);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void cachesNothingFromACorruptResponse(boolean large) throws IOException {
-    if (large) {
-      insertLargeFile();
-    } else {
-      insertSmallFile();
-    }
-    AtomicBoolean corrupts = new AtomicBoolean(true);
-    ObjectStore faulty =
-        new ForwardingObjectStore(warehouse.store) {
-          @Override
-          public byte[] getRange(String key, long offset, int length) {
-            byte[] bytes = super.getRange(key, offset, length);
-            bytes[length / 2] ^= (byte) (corrupts.get() && offset == 0 ? 1 : 0);
-            return bytes;
-          }
-        };
-    engine = openEngine(config -> config.withDecodedFileBytes(0), faulty);
-    String sql = large ? "SELECT count(a) FROM f.t WHERE id = 1" : "SELECT count(v) FROM f.t";
-
-    assertFails(ErrorCode.DATA_CORRUPTED, () -> query(sql));
-    assertThat(listCacheFiles()).isEmpty();
-    corrupts.set(false);
-    assertThat(query(sql)).isEqualTo("1");
   }
 }

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,13 +22,19 @@ class SandboxTest extends EngineTestBase {
   private Path secretFile;
 
   @BeforeEach
-  void cacheAnotherDatasetsFile() throws IOException {
+  void copyAnotherDatasetsRows() {
     warehouse.createTable("secret.t", "v VARCHAR");
     warehouse.insert("secret.t", row("classified"));
     warehouse.createTable("open.t", "v VARCHAR");
     warehouse.insert("open.t", row("public"));
-    query("FROM secret.t");
-    secretFile = listCacheFiles().getFirst();
+    Table table = warehouse.getTable("secret.t");
+    InternalSession session = engine.openSession(createContext());
+    secretFile =
+        session
+            .copyToParquet(
+                "FROM " + session.bindTable(table, Filter.all()), table.getSchema().columns(), 2048)
+            .file()
+            .path();
   }
 
   private QueryContext createRestrictedContext() {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * Learns which column most scans of a table compare with constants, such as a tenant, so that rows
  * can be sorted by it. See journal/heap-scans.md. Thread-safe.
  */
-final class LookupColumns {
+public final class LookupColumns {
   private static final int MAX_TABLES = 100_000;
   private static final int MIN_LEAD = 8;
   private static final int MAX_LEAD = 64;
@@ -53,7 +53,7 @@ final class LookupColumns {
   }
 
   /** Returns the id of a column that {@code filter} restricts to single values. */
-  static Optional<Integer> findLookup(Filter filter) {
+  public static Optional<Integer> findLookup(Filter filter) {
     return switch (filter) {
       case Filter.And(var operands) ->
           operands.stream().flatMap(operand -> findLookup(operand).stream()).findFirst();

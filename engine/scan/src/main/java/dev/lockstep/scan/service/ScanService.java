@@ -18,6 +18,7 @@ import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.TableScanner;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.cache.DiskCache;
+import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.LiveRowScan;
@@ -29,9 +30,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -41,6 +44,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The scanner of one node, with its memory and disk caches. Thread-safe. */
 public final class ScanService implements TableScanner, AutoCloseable {
   private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
+  private static final int MAX_EAGER_FILES_PER_SCAN = 16;
 
   /** Bounds how long deleted rows stay on a node. */
   private static final Duration MAX_UNUSED_TIME = Duration.ofHours(12);
@@ -136,6 +140,31 @@ public final class ScanService implements TableScanner, AutoCloseable {
   public BatchSource openFiles(
       ScanContext context, List<Column> columns, Collection<FileEntry> entries) {
     return new RawFileReader(context, store, columns, entries);
+  }
+
+  /** Fetches the first packed files of several scans, with one request for those of one pack. */
+  public void loadPackedFiles(ScanContext context, List<ScanRequest> requests) {
+    Set<FileRange> ranges = new LinkedHashSet<>();
+    for (ScanRequest request : requests) {
+      request
+          .table()
+          .listEntries(
+              summary ->
+                  summary.oldestPackedVersion() != Long.MAX_VALUE
+                      && request.filter().mayMatch(summary.bounds()),
+              entry -> entry.content().mayMatch(request.filter()),
+              MAX_EAGER_FILES_PER_SCAN)
+          .stream()
+          .flatMap(entry -> entry.content().findFile().stream())
+          .filter(
+              file ->
+                  file.location().isPacked()
+                      && !isCached(file)
+                      && context.findLocalFile(file.location()).isEmpty())
+          .map(file -> store.getSharedHandle(request.table().getId(), file))
+          .forEach(handle -> ranges.addAll(handle.listRequiredRanges()));
+    }
+    store.loadRanges(context, List.copyOf(ranges));
   }
 
   /** Keeps a small file in memory, unless {@code content} does not match its checksum. */

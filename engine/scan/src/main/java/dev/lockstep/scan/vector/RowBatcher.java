@@ -1,12 +1,6 @@
 package dev.lockstep.scan.vector;
 
-import com.google.protobuf.ByteString;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.Timestamps;
-import java.math.BigDecimal;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,23 +27,10 @@ public final class RowBatcher implements BatchSource {
     for (; rowCount < Batch.TARGET_ROW_COUNT && rows.hasNext(); rowCount++) {
       List<@Nullable Object> row = rows.next();
       for (int i = 0; i < vectors.size(); i++) {
-        vectors.get(i).appendValue(toVectorValue(row.get(i)));
+        vectors.get(i).appendValue(CanonicalValues.toVectorValue(row.get(i)));
       }
     }
     return rowCount == 0 ? null : new Batch(vectors, rowCount);
-  }
-
-  private static @Nullable Object toVectorValue(@Nullable Object value) {
-    return switch (value) {
-      case Boolean bool -> bool ? 1L : 0L;
-      case Float number -> number.doubleValue();
-      case BigDecimal number -> number.unscaledValue();
-      case LocalDate date -> date.toEpochDay();
-      case LocalDateTime time -> Timestamps.toMicros(time);
-      case Instant instant -> Timestamps.toMicros(instant);
-      case byte[] bytes -> ByteString.copyFrom(bytes);
-      case null, default -> value;
-    };
   }
 
   @Override

@@ -12,7 +12,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
-import dev.lockstep.query.scan.FilterSql;
+import dev.lockstep.query.sql.FilterSql;
 import dev.lockstep.transaction.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,7 +9,7 @@ import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.query.scan.FilterSql;
+import dev.lockstep.query.sql.FilterSql;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

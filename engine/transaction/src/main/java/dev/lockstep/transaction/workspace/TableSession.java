@@ -19,7 +19,7 @@ import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.query.scan.FilterSql;
+import dev.lockstep.query.sql.FilterSql;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.StagedFile;

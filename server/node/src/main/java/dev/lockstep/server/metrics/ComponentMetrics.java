@@ -48,6 +48,10 @@ public final class ComponentMetrics {
         Supervisor.getInstance()::readResidentBytes);
     metrics.addCounter(
         "duckdb.starts", "DuckDB processes started", Supervisor.getInstance()::getStartCount);
+    metrics.addCounter(
+        "duckdb.cpu.seconds",
+        "CPU time of the DuckDB processes",
+        Supervisor.getInstance()::readCpuSeconds);
     metrics.addCounter("statements", "Statements run", () -> engine.getMetrics().statementCount());
     metrics.addCounter(
         "heap_scans", "Scans that were merged in Java", () -> engine.getMetrics().heapScanCount());

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
@@ -33,7 +34,7 @@ public final class NodeMetrics implements AutoCloseable {
   private final Map<RequestClass, Timer> requestTimers = new ConcurrentHashMap<>();
 
   /** Micrometer references the source of a counter only weakly. */
-  private final List<LongSupplier> counterSources = new CopyOnWriteArrayList<>();
+  private final List<DoubleSupplier> counterSources = new CopyOnWriteArrayList<>();
 
   public NodeMetrics() {
     gcMetrics.bindTo(registry);
@@ -56,9 +57,9 @@ public final class NodeMetrics implements AutoCloseable {
   }
 
   /** Exposes a value that only grows. {@code labels} alternates names and values. */
-  public void addCounter(String name, String description, LongSupplier source, String... labels) {
+  public void addCounter(String name, String description, DoubleSupplier source, String... labels) {
     counterSources.add(source);
-    FunctionCounter.builder("lockstep." + name, source, counter -> (double) counter.getAsLong())
+    FunctionCounter.builder("lockstep." + name, source, DoubleSupplier::getAsDouble)
         .description(description)
         .tags(labels)
         .register(registry);

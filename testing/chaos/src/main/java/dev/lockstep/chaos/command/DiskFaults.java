@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 /** Damages the data directory of a running node. */
 final class DiskFaults {
   /** Copies of stored objects, and files that are still to be uploaded. */
-  private static final String CACHE_PATH = "query/query-cache";
+  private static final String CACHE_PATH = "query";
 
   private static final int FLIPS_PER_FILE = 4;
   private static final int FILL_BLOCK_BYTES = 64 * 1024;

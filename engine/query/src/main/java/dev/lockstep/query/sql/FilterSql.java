@@ -1,8 +1,9 @@
-package dev.lockstep.query.scan;
+package dev.lockstep.query.sql;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.duckdb.LegacyPredicates;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
@@ -43,6 +44,20 @@ public final class FilterSql {
   public static RowPredicate createCoveringPredicate(Filter filter, TableSchema schema) {
     return RowPredicate.of(
         new FilterSql(RowPredicate.of(filter, schema)).dropUnrenderableBounds(filter), schema);
+  }
+
+  /**
+   * Returns a condition that is true where {@code predicate} matches. Only transient SQL can fail.
+   */
+  public static String renderCondition(RowPredicate predicate) {
+    String filter = renderFilter(predicate);
+    String guarded = "(CASE WHEN %s THEN %s ELSE false END)";
+    return switch (predicate.residual()) {
+      case null -> filter;
+      case RowPredicate.TransientSql(String sql) -> guarded.formatted(filter, sql);
+      case RowPredicate.LegacySql(String sql) ->
+          guarded.formatted(filter, LegacyPredicates.renderCondition(sql, predicate.columnTypes()));
+    };
   }
 
   private Filter dropUnrenderableBounds(Filter filter) {

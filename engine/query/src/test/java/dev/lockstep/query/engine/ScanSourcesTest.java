@@ -1,0 +1,109 @@
+package dev.lockstep.query.engine;
+
+import static dev.lockstep.query.engine.TestWarehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.query.InternalSession;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The two ways in which DuckDB reads a scan: as batches from Java, and as local Parquet files. */
+final class ScanSourcesTest extends EngineTestBase {
+  private static final int FILE_ROW_COUNT = 200_000;
+  private static final int FILE_COUNT = 11;
+
+  /** Only the row with id 7 has a {@code v} that is not a number. */
+  private void createLargeTable() {
+    warehouse.createTable("f.t", "id INTEGER, v VARCHAR, padding BIGINT");
+    TableSchema schema = warehouse.getTable("f.t").getSchema();
+    Random random = new Random(1);
+    List<Object[]> rows =
+        IntStream.range(0, FILE_ROW_COUNT)
+            .mapToObj(id -> row(id, id == 7 ? "x" : "1", random.nextLong()))
+            .toList();
+    EntryContent file =
+        new EntryContent.Rows(
+            warehouse.stageFile(schema, schema.columns(), rows, FILE_ROW_COUNT / 4));
+    warehouse.write("f.t", Collections.nCopies(FILE_COUNT, file).toArray(EntryContent[]::new));
+  }
+
+  @Test
+  void appliesDeletionVectorsToParquetFiles() throws IOException {
+    createLargeTable();
+    delete("f.t", "id IN (7, 50000, 199999)");
+    warehouse.addColumn("f.t", "added", "INTEGER");
+    warehouse.insert("f.t", row(7, "2", 0L, 5));
+
+    try (InternalSession session = engine.openSession(createContext())) {
+      String sql =
+          session.bindSelect(
+              "SELECT count(*), sum(id), sum(added) FROM f.t WHERE v::INT > 0", List.of());
+
+      assertThat(listCacheFiles()).hasSize(4 * FILE_COUNT);
+      long idSum = LongStream.range(0, FILE_ROW_COUNT).sum() - 7 - 50_000 - 199_999;
+      for (int pass = 0; pass < 2; pass++) {
+        assertThat(format(session.query(sql).readAllRows()))
+            .isEqualTo("%d,%d,5", FILE_COUNT * (FILE_ROW_COUNT - 3) + 1, FILE_COUNT * idSum + 7);
+      }
+    }
+  }
+
+  @Test
+  void readsRowGroupsThroughJavaOnceTheDiskSpaceIsUsed() {
+    createLargeTable();
+    delete("f.t", "id = 7");
+    engine = openEngine(config -> config.withDiskCacheBytes(4 << 20));
+    assertThat(query("SELECT [count(v::INT), count(DISTINCT id)] FROM f.t"))
+        .isEqualTo("[%d, %d]", FILE_COUNT * (FILE_ROW_COUNT - 1), FILE_ROW_COUNT - 1);
+  }
+
+  @Test
+  void writesNoParquetFileForALimitOrALookup() throws IOException {
+    createLargeTable();
+    try (InternalSession session = engine.openSession(createContext())) {
+      session.bindSelect("FROM f.t LIMIT 3", List.of());
+      session.bindSelect("FROM f.t WHERE id = 3", List.of());
+      assertThat(listCacheFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void failsAStatementWhoseParquetFileIsDamaged() throws IOException {
+    createLargeTable();
+    try (InternalSession session = engine.openSession(createContext())) {
+      String sql = session.bindSelect("SELECT bit_xor(padding) FROM f.t", List.of());
+      Path file = listCacheFiles().stream().sorted().findFirst().orElseThrow();
+      byte[] content = Files.readAllBytes(file);
+      // Random values are stored uncompressed, so DuckDB cannot notice this.
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
+
+      assertFails(ErrorCode.UNAVAILABLE, () -> session.query(sql));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 3", "9, 2", "18, 0", "19, 3", "38, 0", "38, 38"})
+  void passesExtremeDecimalsUnchanged(int precision, int scale) {
+    warehouse.createTable("f.t", "n DECIMAL(%d,%d)".formatted(precision, scale));
+    BigDecimal max = new BigDecimal("9".repeat(precision)).movePointLeft(scale);
+    warehouse.insert("f.t", row(max.ulp().negate()), new Object[1]);
+    assertThat(query("SELECT list(n ORDER BY n) FROM f.t")).isEqualTo("[-%s, null]", max.ulp());
+    warehouse.insert("f.t", row(max), row(max.negate()));
+    assertThat(query("SELECT list(n ORDER BY n) FROM f.t"))
+        .isEqualTo("[-%s, -%s, %s, null]", max, max.ulp(), max);
+  }
+}
