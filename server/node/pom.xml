@@ -79,6 +79,10 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <!-- The plugin never deletes the classes of removed messages from its default directory. -->
+          <outputDirectory>${project.build.directory}/generated-sources/messages</outputDirectory>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -19,6 +19,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.time.Duration;
@@ -51,6 +52,7 @@ final class CommitExecution {
   private final RetryQueues retryQueues;
   private final CommitRequest request;
   private final ClientConnection connection;
+  private final Cancellation cancellation;
   private final Fingerprint fingerprint;
   private final OptionalLong baseVersion;
   private final List<OptionalLong> rowCounts = new ArrayList<>();
@@ -65,12 +67,14 @@ final class CommitExecution {
       SchemaCache schemaCache,
       RetryQueues retryQueues,
       CommitRequest request,
-      ClientConnection connection) {
+      ClientConnection connection,
+      Cancellation cancellation) {
     this.dependencies = dependencies;
     this.schemaCache = schemaCache;
     this.retryQueues = retryQueues;
     this.request = request;
     this.connection = connection;
+    this.cancellation = cancellation;
     this.fingerprint = RequestFingerprints.compute(request);
     this.baseVersion =
         request.base() instanceof BaseVersion.Numbered(long version)
@@ -188,6 +192,7 @@ final class CommitExecution {
       workspace = executeOperations(attempt);
     }
     request.verifyUploads();
+    cancellation.checkActive();
     executionTime = scheduler.getElapsedSince(startNanos);
     try {
       Outcome outcome =
@@ -234,6 +239,7 @@ final class CommitExecution {
             this::getSnapshot,
             () -> dependencies.createStager(attempt),
             cachedTables);
+    workspace.setCancellation(cancellation);
     OperationExecutor executor =
         new OperationExecutor(dependencies, workspace, request.clientAttemptId());
     ListMultimap<Long, Integer> readIndexes =

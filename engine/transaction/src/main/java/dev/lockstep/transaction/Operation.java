@@ -1,7 +1,6 @@
 package dev.lockstep.transaction;
 
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryContext;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,9 +74,7 @@ public sealed interface Operation {
 
     public static Sql of(String sql, List<? extends @Nullable Object> parameters) {
       return new Sql(
-          sql,
-          new ArrayList<@Nullable Object>(parameters),
-          new SqlOptions(null, false, new Cancellation(), null));
+          sql, new ArrayList<@Nullable Object>(parameters), new SqlOptions(null, false, null));
     }
   }
 
@@ -92,6 +89,5 @@ public sealed interface Operation {
   record SqlOptions(
       @Nullable String defaultDataset,
       boolean countsDeletedRows,
-      Cancellation cancellation,
       @Nullable Function<QueryContext, String> translator) {}
 }

@@ -134,10 +134,7 @@ final class OperationExecutor {
                 sql.parameters().stream().map(SqlLiterals::render).toList(),
                 options.defaultDataset());
     return workspace.runStatement(
-        context ->
-            context
-                .withDefaultDataset(options.defaultDataset())
-                .withCancellation(options.cancellation()),
+        context -> context.withDefaultDataset(options.defaultDataset()),
         () ->
             switch (statement) {
               case DdlStatement ddl -> ddlExecutor.execute(ddl);

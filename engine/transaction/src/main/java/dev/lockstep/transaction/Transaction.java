@@ -13,6 +13,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.transaction.workspace.DatasetRights;
@@ -132,6 +133,17 @@ public final class Transaction implements AutoCloseable {
       writes.putOperation(operation);
     }
     return rowCount;
+  }
+
+  /** Like {@link #apply(Operation)}, but fails once {@code cancellation} is set. */
+  public OptionalLong apply(Operation operation, Cancellation cancellation) {
+    cancellation.checkActive();
+    workspace.setCancellation(cancellation);
+    try {
+      return apply(operation);
+    } finally {
+      workspace.setCancellation(new Cancellation());
+    }
   }
 
   /** Returns a context for queries that see the operations so far. Get it anew after each one. */

@@ -4,6 +4,7 @@ import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.transaction.workspace.DatasetRights;
@@ -32,12 +33,18 @@ public final class TransactionManager {
    *     key; with {@code OUTCOME_UNKNOWN}; or with another code, which leaves the key unused
    */
   public CommitResult commit(CommitRequest request) {
-    return commit(request, ClientConnection.ALWAYS_OPEN);
+    return commit(request, ClientConnection.ALWAYS_OPEN, new Cancellation());
   }
 
-  /** Like {@link #commit(CommitRequest)}, but starts no execution after the client has left. */
-  public CommitResult commit(CommitRequest request, ClientConnection connection) {
-    return new CommitExecution(dependencies, schemaCache, retryQueues, request, connection).run();
+  /**
+   * Like {@link #commit(CommitRequest)}, but starts no execution after the client has left. Until
+   * the commit is submitted, {@code cancellation} stops it and leaves the key unused.
+   */
+  public CommitResult commit(
+      CommitRequest request, ClientConnection connection, Cancellation cancellation) {
+    return new CommitExecution(
+            dependencies, schemaCache, retryQueues, request, connection, cancellation)
+        .run();
   }
 
   /**

@@ -3,7 +3,6 @@ package dev.lockstep.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.query.Cancellation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -103,8 +102,6 @@ class ConditionMeaningTest extends WarehouseTestBase {
     warehouse.commit(
         BaseVersion.LATEST,
         new Operation.Sql(
-            sql,
-            List.of(parameters),
-            new Operation.SqlOptions("fleet", countsDeletedRows, new Cancellation(), null)));
+            sql, List.of(parameters), new Operation.SqlOptions("fleet", countsDeletedRows, null)));
   }
 }

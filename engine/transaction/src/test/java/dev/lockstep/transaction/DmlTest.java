@@ -4,7 +4,6 @@ import static dev.lockstep.transaction.TestWarehouse.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.query.Cancellation;
 import dev.lockstep.storage.RequestType;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.sql.Connection;
@@ -216,8 +215,6 @@ class DmlTest extends WarehouseTestBase {
 
   private static Operation createStatement(String sql, Object... parameters) {
     return new Operation.Sql(
-        sql,
-        Arrays.asList(parameters),
-        new Operation.SqlOptions("fleet", true, new Cancellation(), null));
+        sql, Arrays.asList(parameters), new Operation.SqlOptions("fleet", true, null));
   }
 }

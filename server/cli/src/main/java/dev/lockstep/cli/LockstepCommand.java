@@ -1,11 +1,13 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.client.CancelCommand;
 import dev.lockstep.cli.client.CommitCommand;
 import dev.lockstep.cli.client.DiffCommand;
 import dev.lockstep.cli.client.GcCommand;
 import dev.lockstep.cli.client.ImportCommand;
 import dev.lockstep.cli.client.IntentsCommand;
 import dev.lockstep.cli.client.LogCommand;
+import dev.lockstep.cli.client.QueriesCommand;
 import dev.lockstep.cli.client.RestoreCommand;
 import dev.lockstep.cli.client.RetentionCommand;
 import dev.lockstep.cli.client.SqlCommand;
@@ -53,6 +55,8 @@ public final class LockstepCommand {
           TagCommand.class,
           RetentionCommand.class,
           TokenCommand.class,
+          QueriesCommand.class,
+          CancelCommand.class,
           IntentsCommand.class,
           GcCommand.class,
           VerifyCommand.class,

@@ -43,12 +43,16 @@ import dev.lockstep.query.engine.DuckDbQueryEngine;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.ComponentMetrics;
 import dev.lockstep.server.metrics.NodeMetrics;
+import dev.lockstep.server.query.ClusterStatements;
+import dev.lockstep.server.query.ForwardedQueryHandler;
 import dev.lockstep.server.query.LocalExecutor;
-import dev.lockstep.server.query.QueryMirror;
 import dev.lockstep.server.query.QueryService;
+import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SnapshotSource;
+import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.MemoryBudget;
+import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.transaction.TransactionConfig;
@@ -95,6 +99,8 @@ final class NodeAssembly {
   private final ObjectStore store;
   private final NodeCache nodeCache;
   private final QueryEngine engine;
+  private final SlotScheduler scheduler;
+  private final SlowQueryLog slowQueryLog;
 
   /** Starts the parts that need no warehouse. */
   NodeAssembly(NodeConfig config, Backends backends, URI url, ShutdownSequence shutdown) {
@@ -107,6 +113,8 @@ final class NodeAssembly {
     rpcServer =
         shutdown.add(RpcServer.start(network.bindPort(network.rpcPort()), network.security()));
     pusher = new Pusher(rpcClient);
+    scheduler = new SlotScheduler(config.resources().queryThreadCount(), CLOCK);
+    slowQueryLog = new SlowQueryLog(config.tuning().slowQueryThreshold());
     Member self =
         new Member(
             config.name(),
@@ -139,7 +147,7 @@ final class NodeAssembly {
     SnapshotResolver resolver =
         shutdown.add(SnapshotResolver.start(retention, commits, nodeCache, SCHEDULER));
     recoveryChecker.complete(new ExactConflictChecker(engine, resolver, Map.of()));
-    SnapshotSource snapshots = new SnapshotSource(resolver, followFeed(heads));
+    SnapshotSource snapshots = new SnapshotSource(resolver, followFeed(heads), nodeCache);
     Path uploadDirectory = createEmptyDirectory("uploads");
     TransactionManager transactions =
         new TransactionManager(
@@ -165,22 +173,14 @@ final class NodeAssembly {
                 createEmptyDirectory("compaction"),
                 new ClusterDuties(membership, filePusher)));
     Admission admission = new Admission(new MemoryBudget(REQUEST_MEMORY_BYTES));
-    LocalExecutor localExecutor =
-        new LocalExecutor(
-            engine, snapshots, membership, config.tuning().slowQueryThreshold(), CLOCK);
-    QueryRouter router = createRouter();
-    QueryMirror mirror =
-        new QueryMirror(localExecutor, router, rpcClient, config.resources().queryThreadCount());
-    mirror.register(rpcServer);
-    metrics.addCounter("mirrored_queries", "Pages repeated to warm up", mirror::getExecutedCount);
-    QueryService queries =
-        new QueryService(config.name(), localExecutor, router, mirror, rpcClient, admission, CLOCK);
-    queries.register(rpcServer, metrics);
+
     TokenStore tokens =
         shutdown.add(
             new TokenStore(
                 catalog, config.adminToken(), InstantSource.system(), CLOCK, new SecureRandom()));
 
+    StatementRegistry statements =
+        shutdown.add(new StatementRegistry(config.name(), tokens, slowQueryLog));
     ComponentMetrics.registerEngine(metrics, engine);
     ComponentMetrics.registerCommits(metrics, commits);
     ComponentMetrics.registerMaintenance(metrics, maintenance.getMetrics());
@@ -190,9 +190,10 @@ final class NodeAssembly {
     return new NodeServices(
         tokens,
         admission,
-        queries,
-        mirror,
-        localExecutor,
+        startQueryService(snapshots, statements, admission),
+        scheduler,
+        statements,
+        new ClusterStatements(statements, membership, rpcServer, rpcClient),
         snapshots,
         engine,
         transactions,
@@ -204,6 +205,18 @@ final class NodeAssembly {
         backends,
         metrics,
         uploadDirectory);
+  }
+
+  private QueryService startQueryService(
+      SnapshotSource snapshots, StatementRegistry statements, Admission admission) {
+    LocalExecutor executor =
+        new LocalExecutor(engine, snapshots, scheduler, membership, slowQueryLog);
+    new ForwardedQueryHandler(executor, admission).register(rpcServer);
+    QueryService queries = new QueryService(executor, statements, createRouter(), rpcClient);
+    queries.registerMetrics(metrics);
+    metrics.addGauge("queued_requests", "Requests that wait for a core", scheduler::getWaiterCount);
+    metrics.addCounter("refused_requests", "Requests that got no core", scheduler::getRefusalCount);
+    return queries;
   }
 
   private RecentPacks createRecentPacks() {
@@ -270,7 +283,7 @@ final class NodeAssembly {
     return new QueryRouter(
         membership.getSelf(),
         getViewFor(Optimization.ROUTING),
-        member -> rpcClient.isResponsive(member.rpcAddress()),
+        (member, timeout) -> rpcClient.isResponsive(member.rpcAddress(), timeout),
         () -> ThreadLocalRandom.current().nextLong());
   }
 

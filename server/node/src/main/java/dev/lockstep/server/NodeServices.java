@@ -8,11 +8,12 @@ import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.NodeMetrics;
-import dev.lockstep.server.query.LocalExecutor;
-import dev.lockstep.server.query.QueryMirror;
+import dev.lockstep.server.query.ClusterStatements;
 import dev.lockstep.server.query.QueryService;
 import dev.lockstep.server.query.SnapshotSource;
+import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.service.Admission;
+import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.transaction.TransactionManager;
 import java.nio.file.Path;
 
@@ -22,8 +23,8 @@ import java.nio.file.Path;
  * <p>For each request, an endpoint holds a ticket from {@code admission}, and passes on the {@link
  * Principal} that {@code tokens} returned.
  *
- * @param queries runs a page on an owner of its dataset; the normal path for reads
- * @param localExecutor runs statements here, for streams and for reads inside a transaction
+ * @param queries the entry point for all reads
+ * @param statements runs writes so that they can be listed and cancelled
  * @param engine describes statements and opens trusted sessions
  * @param transactions commits requests, and begins interactive transactions
  * @param commits outcomes, intents and the identity of the sequencer
@@ -33,8 +34,9 @@ public record NodeServices(
     TokenStore tokens,
     Admission admission,
     QueryService queries,
-    QueryMirror mirror,
-    LocalExecutor localExecutor,
+    SlotScheduler scheduler,
+    StatementRegistry statements,
+    ClusterStatements clusterStatements,
     SnapshotSource snapshots,
     QueryEngine engine,
     TransactionManager transactions,

@@ -24,9 +24,8 @@ import org.slf4j.LoggerFactory;
  * Prepares a new JVM for its share of the queries, while the node already serves requests. See
  * journal/warm-up.md.
  *
- * <p>First a {@link SyntheticLoad} runs against a second node in this JVM, whose warehouse is in
- * memory, so that the request paths get loaded and compiled. Then a node on standby keeps executing
- * mirrored queries, which fill its caches. Real queries end the first phase, as they do the same.
+ * <p>A {@link SyntheticLoad} runs against a second node in this JVM, whose warehouse is in memory,
+ * so that the request paths get loaded and compiled. Real queries end it, as they do the same.
  */
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -37,11 +36,6 @@ final class WarmUp implements AutoCloseable {
 
   /** More real statements in one round show that the node has load of its own. */
   private static final int MAX_REAL_STATEMENTS_PER_ROUND = 10;
-
-  private static final Duration MAX_STANDBY_TIME = Duration.ofSeconds(30);
-
-  /** A standby that receives no mirrored query for this long has nothing to wait for. */
-  private static final Duration MIRROR_POLL_INTERVAL = Duration.ofSeconds(3);
 
   private static final NodeConfig.Resources SYNTHETIC_RESOURCES =
       new NodeConfig.Resources(64 << 20, 256 << 20, 1);
@@ -66,12 +60,11 @@ final class WarmUp implements AutoCloseable {
   private void run() {
     try {
       int roundCount = runSyntheticLoad();
-      awaitMirroredQueries();
+
       LOG.info(
-          "warmed up: elapsed_ms={} synthetic_rounds={} mirrored_queries={}",
+          "warmed up: elapsed_ms={} synthetic_rounds={}",
           CLOCK.getElapsedSince(startNanos).toMillis(),
-          roundCount,
-          services.mirror().getExecutedCount());
+          roundCount);
     } catch (IOException | RuntimeException e) {
       LOG.warn("the warm-up failed, so the first requests will be slower", e);
     } finally {
@@ -127,17 +120,6 @@ final class WarmUp implements AutoCloseable {
         List.of(),
         SYNTHETIC_RESOURCES,
         new NodeConfig.Tuning(Set.of(Optimization.WARM_UP), MAX_SYNTHETIC_TIME));
-  }
-
-  private void awaitMirroredQueries() {
-    long mirroredCount = 0;
-    while (services.mirror().getExecutedCount() > mirroredCount
-        && !CLOCK.hasElapsed(startNanos, MAX_STANDBY_TIME)) {
-      mirroredCount = services.mirror().getExecutedCount();
-      if (Uninterruptibles.awaitUninterruptibly(stopSignal, MIRROR_POLL_INTERVAL)) {
-        return;
-      }
-    }
   }
 
   @Override

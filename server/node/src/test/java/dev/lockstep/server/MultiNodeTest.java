@@ -53,14 +53,14 @@ class MultiNodeTest {
   }
 
   @Test
-  void executesAPageThatIsTooLargeToForwardItself() {
+  void streamsALargePageFromTheOwner() {
     writer.append("fleet.events", "[{\"id\": 1}]").expectOk();
 
     JsonNode page =
         gateway.query("SELECT repeat('x', 1000) FROM fleet.events, range(5000)").expectOk();
 
     assertThat(page.at("/results/0/rows")).hasSize(5000);
-    assertThat(page.path("node").asText()).isEqualTo("node-2");
+    assertThat(page.path("node").asText()).isEqualTo("node-1");
   }
 
   @Test
@@ -72,16 +72,16 @@ class MultiNodeTest {
       // An in-memory store acknowledges sooner than a push arrives; a real one does not.
       int expectedCount = rowCount;
       cluster.delayDataPutsUntil(
-          () -> readMetric(owner, "lockstep_received_files_total") >= expectedCount);
+          () -> owner.readMetric("lockstep_received_files_total") >= expectedCount);
       long version =
           gateway.append("fleet.events", "[{\"id\": %d}]".formatted(rowCount)).expectVersion();
-      TestCluster.waitUntil(() -> readMetric(owner, "lockstep_version") >= version);
+      TestCluster.waitUntil(() -> owner.readMetric("lockstep_version") >= version);
 
       assertThat(owner.query(COUNT_SQL).expectRows()).isEqualTo("[[%d]]".formatted(rowCount));
     }
     assertThat(cluster.getStoreCounter(1).getRequestCount(RequestType.GET, "data")).isZero();
     assertThat(cluster.getStoreCounter(1).getRequestCount(RequestType.GET, "metadata")).isZero();
-    assertThat(readMetric(gateway, "lockstep_received_files_total")).isZero();
+    assertThat(gateway.readMetric("lockstep_received_files_total")).isZero();
   }
 
   @Test
@@ -94,16 +94,5 @@ class MultiNodeTest {
     ApiResponse response = gateway.query(COUNT_SQL);
     assertThat(response.expectRows()).isEqualTo("[[1]]");
     assertThat(response.getJson().path("node").asText()).isEqualTo("node-2");
-  }
-
-  private static double readMetric(TestClient client, String name) {
-    return client
-        .get("/metrics")
-        .getText()
-        .lines()
-        .filter(line -> line.startsWith(name + " "))
-        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
-        .findFirst()
-        .orElseThrow();
   }
 }

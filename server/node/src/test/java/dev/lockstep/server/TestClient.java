@@ -47,6 +47,16 @@ record TestClient(HttpClient httpClient, URI url, String token) {
     }
   }
 
+  double readMetric(String name) {
+    return get("/metrics")
+        .getText()
+        .lines()
+        .filter(line -> line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .findFirst()
+        .orElseThrow();
+  }
+
   ApiResponse query(String sql) {
     return postQuery(Json.createObject().put("sql", sql).toString());
   }

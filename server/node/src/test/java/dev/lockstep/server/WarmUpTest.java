@@ -17,7 +17,7 @@ class WarmUpTest {
       IntStream.range(0, 8).mapToObj(i -> "d" + i).toList();
 
   @Test
-  void repeatsQueriesOnStandbyAndAnswersThemAfterwards(@TempDir Path directory) {
+  void forwardsQueriesOnStandbyAndAnswersThemAfterwards(@TempDir Path directory) {
     try (TestCluster cluster = new TestCluster(directory)) {
       TestClient active = cluster.startNode();
       for (String dataset : DATASETS) {
@@ -34,11 +34,7 @@ class WarmUpTest {
       TestClient joining = cluster.startNode(Duty.QUERY);
       NodeServices services = cluster.getNode(1).getServices();
       TestCluster.waitForMembers(2, active, joining);
-      TestCluster.waitUntil(
-          () -> {
-            assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
-            return services.mirror().getExecutedCount() > 0;
-          });
+      assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
 
       services.membership().endStandby();
       TestCluster.waitUntil(() -> listAnsweringNodes(active).contains("node-1"));

@@ -12,7 +12,6 @@ import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.service.TcpKeepalive;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -31,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(60);
-  private static final int READ_BUFFER_BYTES = 16 << 10;
+
   private static final int CANCEL_REQUEST = 80877102;
   private static final int SSL_REQUEST = 80877103;
   private static final int GSS_ENCRYPTION_REQUEST = 80877104;
@@ -43,6 +42,8 @@ final class ClientConnection {
   private final SessionRegistry sessions;
   private final RandomGenerator random;
   private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
+
+  private volatile boolean isDraining;
 
   /** The socket itself, or the TLS layer over it. */
   private Socket transport;
@@ -130,8 +131,8 @@ final class ClientConnection {
       throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.createError(
           "this node requires TLS; connect with sslmode=verify-full");
     }
-    MessageReader reader =
-        new MessageReader(new BufferedInputStream(transport.getInputStream(), READ_BUFFER_BYTES));
+    ClientInput input = new ClientInput(transport, () -> isDraining);
+    MessageReader reader = new MessageReader(input, input::isOpen);
     MessageWriter writer = new MessageWriter(transport.getOutputStream());
     request.negotiateVersion(writer);
     Principal principal = new ScramExchange(reader, writer, random).authenticate(services.tokens());
@@ -145,7 +146,7 @@ final class ClientConnection {
             request.settings(),
             reader,
             writer,
-            this::setReadTimeout)) {
+            input::setReadTimeout)) {
       SessionRegistry.CancelKey key = sessions.addSession(session);
       try {
         writer.startMessage('K').putInt(key.processId()).putInt(key.secret()).finishMessage();
@@ -156,16 +157,9 @@ final class ClientConnection {
     }
   }
 
-  private void setReadTimeout(Duration timeout) {
-    try {
-      transport.setSoTimeout(Math.toIntExact(timeout.toMillis()));
-    } catch (IOException e) {
-      throw new ConnectionFailure(e);
-    }
-  }
-
   /** Makes the session end at its next read. A running statement can still send its response. */
   void stopReading() {
+    isDraining = true;
     try {
       socket.shutdownInput();
     } catch (IOException e) {

@@ -18,6 +18,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
@@ -52,6 +53,7 @@ public final class Workspace {
   private final ReadTracker reads;
   private final Overlay overlay;
   private UnaryOperator<QueryContext> statementSettings = UnaryOperator.identity();
+  private Cancellation cancellation = new Cancellation();
   private @Nullable Stager stager;
 
   /**
@@ -76,6 +78,11 @@ public final class Workspace {
     this.resolvedTables = new HashMap<>(assumedTables);
     this.reads = new ReadTracker(numericBase.isPresent());
     this.overlay = new Overlay(this.baseSnapshot);
+  }
+
+  /** Sets the signal that stops the queries of later operations. */
+  public void setCancellation(Cancellation newCancellation) {
+    cancellation = newCancellation;
   }
 
   public QueryEngine getEngine() {
@@ -120,13 +127,16 @@ public final class Workspace {
     Map<FileLocation, byte[]> packedFiles = stager == null ? Map.of() : stager.getPackedFiles();
     return statementSettings.apply(
         QueryContext.of(getSnapshot().withObserver(observer), rights.readPolicy())
+            .withCancellation(cancellation)
             .withLocalFiles(location -> Optional.ofNullable(packedFiles.get(location))));
   }
 
   /** Opens a session for SQL that reads no table, which is allowed with assumed tables too. */
   public InternalSession openFileSession(Duration timeout) {
     return engine.openSession(
-        QueryContext.of(baseSnapshot.get(), rights.readPolicy()).withTimeout(timeout));
+        QueryContext.of(baseSnapshot.get(), rights.readPolicy())
+            .withTimeout(timeout)
+            .withCancellation(cancellation));
   }
 
   public TableSession openSession(BoundTable table) {

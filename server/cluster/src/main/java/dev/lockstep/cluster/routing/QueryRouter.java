@@ -1,33 +1,45 @@
 package dev.lockstep.cluster.routing;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Member;
+import dev.lockstep.cluster.rpc.RpcClient;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** Decides whether a query runs here or on an owner of its dataset. Thread-safe. */
+/** Chooses the node that runs a query. Thread-safe. */
 public final class QueryRouter {
-  /** The remote nodes to try before a query runs locally. */
-  private static final int MAX_TARGETS = 2;
+  private static final int MAX_REPLICA_ATTEMPTS = 3;
+
+  /** Pings bypass all queues, so overload does not explain a silence of this length. */
+  public static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(1);
 
   /** Keeps the response header short. Each response names a different subset of the owners. */
   private static final int MAX_PREFERRED_URLS = 8;
 
   private final Member self;
   private final Supplier<ClusterView> view;
-  private final Predicate<Member> isResponsive;
+  private final BiPredicate<Member, Duration> isResponsive;
   private final RandomGenerator random;
+  private final Multiset<String> requestsInFlight = ConcurrentHashMultiset.create();
 
   /** Creates a router. {@code random} must be thread-safe. */
   public QueryRouter(
       Member self,
       Supplier<ClusterView> view,
-      Predicate<Member> isResponsive,
+      BiPredicate<Member, Duration> isResponsive,
       RandomGenerator random) {
     this.self = self;
     this.view = view;
@@ -35,62 +47,68 @@ public final class QueryRouter {
     this.random = random;
   }
 
-  /** How much work this node has. */
-  public enum LocalLoad {
-    /** A core is free. */
-    IDLE,
-    /** Every core has a query. */
-    BUSY,
-    /** A new query would wait in the queue. */
-    FULL
+  /**
+   * Returns the live replicas of {@code dataset} in the order in which to try them, which is by
+   * this node's requests in flight. This node, if it is one of them, comes first.
+   *
+   * @param isBusy whether a query would wait here; replicas that seem to have a free core then
+   *     precede this node
+   */
+  public List<Member> rankReplicas(String dataset, boolean isBusy) {
+    List<Member> replicas = rotateRandomly(view.get().getActiveOwners(dataset));
+    // The counts change during the sort.
+    Map<String, Double> loads = new HashMap<>();
+    for (Member member : replicas) {
+      loads.put(member.name(), estimateLoad(member, isBusy));
+    }
+    replicas.removeIf(member -> !isAlive(member));
+    replicas.sort(Comparator.comparing(member -> requireNonNull(loads.get(member.name()))));
+    return replicas.subList(0, Math.min(replicas.size(), MAX_REPLICA_ATTEMPTS));
   }
 
-  /**
-   * Where a query runs.
-   *
-   * @param targets the nodes to try, in order, before executing locally
-   * @param isLocalOwner whether this node's caches are warm for the query
-   */
-  public record Route(List<Member> targets, boolean isLocalOwner) {}
-
-  /** Chooses the route of one query. A busy owner shares its work with the other owners. */
-  public Route chooseRoute(String dataset, LocalLoad load) {
+  /** Returns the nodes to try when every replica has failed. This node is the last one. */
+  public List<Member> rankSubstitutes(String dataset) {
     ClusterView currentView = view.get();
-    List<Member> candidates = rotateRandomly(currentView.getActiveOwners(dataset));
-    boolean isLocalOwner = candidates.contains(self);
-    if (isLocalOwner && load == LocalLoad.IDLE) {
-      return new Route(List.of(), isLocalOwner);
+    List<Member> replicas = currentView.getActiveOwners(dataset);
+    return currentView.getSubstitutes(dataset).stream()
+        .filter(member -> !replicas.contains(member) && isAlive(member))
+        .findFirst()
+        .filter(member -> !isSelf(member))
+        .map(member -> List.of(member, self))
+        .orElse(List.of(self));
+  }
+
+  public boolean isSelf(Member member) {
+    return member.name().equals(self.name());
+  }
+
+  public void recordRequestStart(Member member) {
+    requestsInFlight.add(member.name());
+  }
+
+  public void recordRequestEnd(Member member) {
+    requestsInFlight.remove(member.name());
+  }
+
+  private double estimateLoad(Member member, boolean isBusy) {
+    if (isSelf(member)) {
+      return isBusy ? Math.nextDown(1.0) : -1;
     }
-    if (!isLocalOwner) {
-      candidates.addAll(currentView.getSubstitutes(dataset));
-    } else if (load == LocalLoad.FULL) {
-      candidates.remove(self);
-    }
-    return new Route(
-        candidates.stream()
-            .distinct()
-            .takeWhile(member -> !member.name().equals(self.name()))
-            .filter(isResponsive)
-            .limit(MAX_TARGETS)
-            .toList(),
-        isLocalOwner);
+    return isResponsive.test(member, RpcClient.SUSPICION_TIMEOUT)
+        ? (double) requestsInFlight.count(member.name()) / member.coreCount()
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private boolean isAlive(Member member) {
+    return isSelf(member) || isResponsive.test(member, FAILURE_TIMEOUT);
   }
 
   /** Returns the URLs to which clients should send queries on {@code dataset} to save a hop. */
   public List<URI> getPreferredUrls(String dataset) {
     return rotateRandomly(view.get().getActiveOwners(dataset)).stream()
-        .filter(isResponsive)
+        .filter(member -> isResponsive.test(member, RpcClient.SUSPICION_TIMEOUT))
         .limit(MAX_PREFERRED_URLS)
         .map(Member::url)
-        .toList();
-  }
-
-  /** Returns the standby owners of {@code dataset}, which warm up on copies of its queries. */
-  public List<Member> listMirrorTargets(String dataset) {
-    ClusterView currentView = view.get();
-    return currentView.getOwners(dataset).stream()
-        .filter(currentView::isStandby)
-        .filter(isResponsive)
         .toList();
   }
 

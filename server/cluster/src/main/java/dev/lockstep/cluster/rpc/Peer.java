@@ -58,17 +58,10 @@ final class Peer {
   /** Starts a call. Cancelling the future cancels the call. */
   CompletableFuture<byte[]> startCall(RpcMethod<?, ?> method, byte[] request, Duration timeout) {
     ClientCall<byte[], byte[]> call =
-        channel.newCall(
-            method.getDescriptor(),
-            CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS));
+        createCall(
+            method, CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS));
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-    Metadata headers = new Metadata();
-    headers.put(RpcHeaders.CREDENTIAL, credential);
-    recordRequest();
-    call.start(new ResponseListener(response), headers);
-    call.request(2);
-    call.sendMessage(request);
-    call.halfClose();
+    sendRequest(call, new ResponseListener(response), request, /* responseCount= */ 2);
     var _ =
         response.whenComplete(
             (_, _) -> {
@@ -77,6 +70,52 @@ final class Peer {
               }
             });
     return response;
+  }
+
+  ClientCall<byte[], byte[]> createCall(RpcMethod<?, ?> method, CallOptions options) {
+    return channel.newCall(method.getDescriptor(), options);
+  }
+
+  void sendRequest(
+      ClientCall<byte[], byte[]> call,
+      ClientCall.Listener<byte[]> listener,
+      byte[] request,
+      int responseCount) {
+    Metadata headers = new Metadata();
+    headers.put(RpcHeaders.CREDENTIAL, credential);
+    recordRequest();
+    call.start(listener, headers);
+    call.request(responseCount);
+    call.sendMessage(request);
+    call.halfClose();
+  }
+
+  /** Updates the failure detector for a failed call, and returns the error for its caller. */
+  LockstepException recordFailure(Status status, Metadata trailers) {
+    Optional<LockstepException> handlerError = RpcHeaders.decodeError(status, trailers);
+    if (handlerError.isPresent()) {
+      recordCompletion(false);
+      return handlerError.get();
+    }
+    boolean isSecretRefused = status.getCode() == Status.Code.UNAUTHENTICATED;
+    if (status.getCode() == Status.Code.UNAVAILABLE || isSecretRefused) {
+      recordCompletion(true);
+    } else if (status.getCode() == Status.Code.CANCELLED) {
+      // No response follows, so an idle peer would seem silent.
+      CompletableFuture.delayedExecutor(PING_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+          .execute(this::sendPing);
+    }
+    return new PeerUnavailableException(
+        address,
+        status.getCode() + " " + requireNonNullElse(status.getDescription(), ""),
+        isSecretRefused);
+  }
+
+  PeerUnavailableException createSilenceError(Duration silenceTimeout) {
+    return new PeerUnavailableException(
+        address,
+        "no response for %d ms".formatted(silenceTimeout.toMillis()),
+        /* isSecretRefused= */ false);
   }
 
   /** Returns whether the last call reached the peer, and it is not silent for {@code duration}. */
@@ -132,7 +171,7 @@ final class Peer {
     }
   }
 
-  private synchronized void recordCompletion(boolean isFailure) {
+  synchronized void recordCompletion(boolean isFailure) {
     isAwaitingResponse = false;
     hasFailed = isFailure;
   }
@@ -152,23 +191,11 @@ final class Peer {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-      Optional<LockstepException> handlerError = RpcHeaders.decodeError(status, trailers);
       if (status.isOk() && message != null) {
         recordCompletion(false);
         response.complete(message);
-      } else if (handlerError.isPresent()) {
-        recordCompletion(false);
-        response.completeExceptionally(handlerError.get());
       } else {
-        if (status.getCode() == Status.Code.UNAVAILABLE
-            || status.getCode() == Status.Code.UNAUTHENTICATED) {
-          recordCompletion(true);
-        }
-        response.completeExceptionally(
-            new PeerUnavailableException(
-                address,
-                status.getCode() + " " + requireNonNullElse(status.getDescription(), ""),
-                status.getCode() == Status.Code.UNAUTHENTICATED));
+        response.completeExceptionally(recordFailure(status, trailers));
       }
     }
   }

@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -88,10 +89,7 @@ public final class RpcClient implements AutoCloseable {
     while (!awaitCompletion(response)) {
       peer.sendPing();
       if (peer.isSilentFor(silenceTimeout) && response.cancel(false)) {
-        throw new PeerUnavailableException(
-            address,
-            "no response for %d ms".formatted(silenceTimeout.toMillis()),
-            /* isSecretRefused= */ false);
+        throw peer.createSilenceError(silenceTimeout);
       }
     }
     return method.getResponseCodec().decoder().apply(Futures.await(response));
@@ -104,6 +102,16 @@ public final class RpcClient implements AutoCloseable {
         .get(address)
         .startCall(method, method.getRequestCodec().encoder().apply(request), timeout)
         .thenApply(method.getResponseCodec().decoder());
+  }
+
+  /**
+   * Starts a streaming call without a deadline. Each response and its end release {@code events}.
+   */
+  public <Q, R> ResponseStream<R> openStream(
+      String address, RpcMethod<Q, R> method, Q request, Semaphore events) {
+    ResponseStream<R> stream = new ResponseStream<>(peers.get(address), method, events);
+    stream.sendRequest(method.getRequestCodec().encoder().apply(request));
+    return stream;
   }
 
   /** Sends one ping, and throws {@link PeerUnavailableException} unless it is answered in time. */
@@ -124,8 +132,13 @@ public final class RpcClient implements AutoCloseable {
 
   /** Returns false while the peer seems dead or frozen, and then probes it in the background. */
   public boolean isResponsive(String address) {
+    return isResponsive(address, SUSPICION_TIMEOUT);
+  }
+
+  /** Like {@link #isResponsive(String)}, with another bound on the peer's silence. */
+  public boolean isResponsive(String address, Duration silenceTimeout) {
     Peer peer = peers.getIfPresent(address);
-    if (peer == null || peer.isResponsive(SUSPICION_TIMEOUT)) {
+    if (peer == null || peer.isResponsive(silenceTimeout)) {
       return true;
     }
     peer.sendPing();

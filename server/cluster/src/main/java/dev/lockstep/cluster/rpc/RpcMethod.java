@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Function;
 
-/** A unary call with its request and response encodings. */
+/** A call with its request and response encodings. */
 public final class RpcMethod<Q, R> {
   /** The limit on one request or response. */
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
@@ -43,11 +44,27 @@ public final class RpcMethod<Q, R> {
   private final Codec<Q> requestCodec;
   private final Codec<R> responseCodec;
 
+  /** Creates a method with one response. */
   public RpcMethod(String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
+    this(name, MethodDescriptor.MethodType.UNARY, requestCodec, responseCodec);
+  }
+
+  /** Creates a method with a stream of responses. */
+  public static <Q, R> RpcMethod<Q, R> createStreaming(
+      String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
+    return new RpcMethod<>(
+        name, MethodDescriptor.MethodType.SERVER_STREAMING, requestCodec, responseCodec);
+  }
+
+  private RpcMethod(
+      String name,
+      MethodDescriptor.MethodType type,
+      Codec<Q> requestCodec,
+      Codec<R> responseCodec) {
     // gRPC carries plain bytes, so that decoding runs on the caller's thread, not the event loop.
     this.descriptor =
         MethodDescriptor.newBuilder(new BytesMarshaller(), new BytesMarshaller())
-            .setType(MethodDescriptor.MethodType.UNARY)
+            .setType(type)
             .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))
             .build();
     this.requestCodec = requestCodec;
@@ -75,7 +92,10 @@ public final class RpcMethod<Q, R> {
     @Override
     public byte[] parse(InputStream stream) {
       try {
-        return stream.readAllBytes();
+        // readAllBytes allocates 16 KiB for the smallest message.
+        return stream instanceof KnownLength
+            ? stream.readNBytes(stream.available())
+            : stream.readAllBytes();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.rpc;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.Empty;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -13,6 +15,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
@@ -26,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,6 +89,37 @@ public final class RpcServer implements AutoCloseable {
         ServerCalls.asyncUnaryCall(
             (request, observer) ->
                 executor.execute(() -> handleCall(method, handler, request, observer)));
+    registerHandler(method, callHandler);
+  }
+
+  /** Registers the {@code handler} of a streaming method. The call ends when it returns. */
+  public <Q, R> void registerStream(
+      RpcMethod<Q, R> method, BiConsumer<Q, ResponseSink<R>> handler) {
+    registerHandler(
+        method,
+        (call, _) -> {
+          ResponseSink<R> sink = new ResponseSink<>(call, method.getResponseCodec());
+          call.request(1);
+          return sink.createListener(
+              request ->
+                  Futures.VIRTUAL_THREADS.execute(
+                      () -> {
+                        try {
+                          handler.accept(method.getRequestCodec().decoder().apply(request), sink);
+                          call.close(Status.OK, new Metadata());
+                        } catch (RuntimeException | Error e) {
+                          // The caller has no deadline, so even an Error must end the call.
+                          StatusRuntimeException error = encodeFailure(method, e);
+                          call.close(
+                              error.getStatus(),
+                              requireNonNullElse(error.getTrailers(), new Metadata()));
+                        }
+                      }));
+        });
+  }
+
+  private void registerHandler(
+      RpcMethod<?, ?> method, ServerCallHandler<byte[], byte[]> callHandler) {
     methodsByName.put(
         method.getDescriptor().getFullMethodName(),
         ServerMethodDefinition.create(method.getDescriptor(), requireCredential(callHandler)));
@@ -122,12 +157,17 @@ public final class RpcServer implements AutoCloseable {
       R response = handler.apply(method.getRequestCodec().decoder().apply(request));
       observer.onNext(method.getResponseCodec().encoder().apply(response));
       observer.onCompleted();
-    } catch (LockstepException e) {
-      observer.onError(RpcHeaders.encodeError(e));
     } catch (RuntimeException e) {
-      LOG.error("RPC failed: method={}", method.getDescriptor().getBareMethodName(), e);
-      observer.onError(Status.INTERNAL.asRuntimeException());
+      observer.onError(encodeFailure(method, e));
     }
+  }
+
+  private static StatusRuntimeException encodeFailure(RpcMethod<?, ?> method, Throwable failure) {
+    if (failure instanceof LockstepException error) {
+      return RpcHeaders.encodeError(error);
+    }
+    LOG.error("RPC failed: method={}", method.getDescriptor().getBareMethodName(), failure);
+    return Status.INTERNAL.asRuntimeException();
   }
 
   private static ServerCredentials createCredentials(@Nullable TlsFiles tls) throws IOException {

@@ -2,11 +2,9 @@ package dev.lockstep.cluster.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Iterables;
 import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
-import dev.lockstep.cluster.routing.QueryRouter.LocalLoad;
 import java.net.URI;
 import java.util.HashSet;
 import java.util.List;
@@ -28,61 +26,70 @@ class QueryRouterTest {
   private final Set<Member> deadMembers = new HashSet<>();
 
   private QueryRouter createRouter(Member self) {
-    return new QueryRouter(self, () -> view, m -> !deadMembers.contains(m), new Random(1));
+    return new QueryRouter(self, () -> view, (m, _) -> !deadMembers.contains(m), new Random(1));
   }
 
-  private Set<Member> collectFirstTargets(Member self, LocalLoad load) {
+  private Set<Member> collectFirstTargets(Member self, boolean isBusy) {
     QueryRouter router = createRouter(self);
     return IntStream.range(0, 100)
-        .mapToObj(_ -> Iterables.getFirst(router.chooseRoute("fleet", load).targets(), self))
+        .mapToObj(_ -> router.rankReplicas("fleet", isBusy).getFirst())
         .collect(Collectors.toSet());
   }
 
   @Test
   void spreadsQueriesOverAllOwners() {
-    assertThat(collectFirstTargets(members.get(5), LocalLoad.IDLE))
+    assertThat(collectFirstTargets(members.get(5), false))
         .containsExactlyInAnyOrderElementsOf(owners);
   }
 
   @Test
   void keepsQueriesOnAnIdleOwnerAndSharesThoseOfABusyOne() {
-    assertThat(collectFirstTargets(owners.get(0), LocalLoad.IDLE)).containsExactly(owners.get(0));
-    assertThat(collectFirstTargets(owners.get(0), LocalLoad.BUSY))
-        .containsExactlyInAnyOrderElementsOf(owners);
-  }
-
-  @Test
-  void offersEveryQueryOfAFullOwnerToTheOtherOwners() {
-    assertThat(collectFirstTargets(owners.get(0), LocalLoad.FULL))
+    assertThat(collectFirstTargets(owners.get(0), false)).containsExactly(owners.get(0));
+    assertThat(collectFirstTargets(owners.get(0), true))
         .containsExactlyInAnyOrderElementsOf(owners.subList(1, 3));
   }
 
   @Test
-  void sendsOnlyCopiesToAStandbyOwner() {
+  void keepsQueriesOnABusyOwnerWhoseRequestsFillTheOthers() {
+    QueryRouter router = createRouter(owners.get(0));
+    owners.subList(1, 3).forEach(router::recordRequestStart);
+    assertThat(router.rankReplicas("fleet", true)).startsWith(owners.get(0));
+  }
+
+  @Test
+  void ranksReplicasByRequestsInFlight() {
+    QueryRouter router = createRouter(members.get(5));
+    IntStream.of(0, 0, 1, 2).forEach(index -> router.recordRequestStart(owners.get(index)));
+    router.recordRequestEnd(owners.get(2));
+    assertThat(router.rankReplicas("fleet", false)).isEqualTo(owners.reversed());
+  }
+
+  @Test
+  void sendsNoQueryToAStandbyOwner() {
     Member standby = owners.getFirst();
     ClusterView standbyView =
         new ClusterView(members, Set.of(standby), Map.of("fleet", owners), "");
-    QueryRouter router = new QueryRouter(standby, () -> standbyView, _ -> true, new Random(1));
+    QueryRouter router = new QueryRouter(standby, () -> standbyView, (_, _) -> true, new Random(1));
 
-    assertThat(router.chooseRoute("fleet", LocalLoad.IDLE).targets())
+    assertThat(router.rankReplicas("fleet", false))
         .containsExactlyInAnyOrder(owners.get(1), owners.get(2));
     assertThat(router.getPreferredUrls("fleet")).hasSize(2);
-    assertThat(router.listMirrorTargets("fleet")).containsExactly(standby);
   }
 
   @Test
   void skipsUnresponsiveOwners() {
     deadMembers.addAll(owners.subList(0, 2));
 
-    assertThat(collectFirstTargets(members.get(5), LocalLoad.IDLE)).containsExactly(owners.get(2));
+    assertThat(collectFirstTargets(members.get(5), false)).containsExactly(owners.get(2));
   }
 
   @Test
   void executesLocallyWhenNoOtherNodeResponds() {
     deadMembers.addAll(members);
 
-    assertThat(createRouter(members.get(5)).chooseRoute("fleet", LocalLoad.IDLE).targets())
-        .isEmpty();
+    QueryRouter router = createRouter(members.get(5));
+    assertThat(router.rankReplicas("fleet", false)).isEmpty();
+    assertThat(router.rankSubstitutes("fleet")).containsExactly(members.get(5));
   }
 
   @Test

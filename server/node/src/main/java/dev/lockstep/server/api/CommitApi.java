@@ -6,6 +6,8 @@ import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.http.ApiException;
@@ -13,14 +15,16 @@ import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.MultipartReader;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
+import dev.lockstep.server.query.Caller;
 import dev.lockstep.server.service.Limits;
-import dev.lockstep.server.service.RunQueue;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
+import dev.lockstep.transaction.Operation;
 import io.helidon.http.HeaderNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Commits and their outcomes. */
 final class CommitApi {
@@ -44,15 +48,23 @@ final class CommitApi {
     // Before the body is read, so that a reader cannot fill the disk with uploads.
     principal.grants().checkWriteAny();
     String key = OutcomeJson.getKey(exchange);
-    RunQueue.SYSTEM.admitCommit();
+    Cancellation cancellation = new Cancellation();
     CommitResult result;
-    try (UploadedParts parts = new UploadedParts(services.uploadDirectory())) {
+    try (var _ = services.scheduler().admitCommit(cancellation);
+        UploadedParts parts = new UploadedParts(services.uploadDirectory())) {
       CommitFields fields = readRequest(exchange, parts);
-      CommitRequest request = fields.toRequest(key, principal, parts, services.snapshots());
+      CommitRequest request =
+          fields
+              .toRequest(key, principal, parts, services.snapshots())
+              .withUploads(parts.getFiles());
+      Caller caller = new Caller(principal, exchange.monitorConnection(), cancellation);
+      Supplier<CommitResult> commit =
+          () -> services.transactions().commit(request, caller.connection(), cancellation);
+      List<String> statements = listStatements(request);
       result =
-          services
-              .transactions()
-              .commit(request.withUploads(parts.getFiles()), exchange.monitorConnection());
+          statements.isEmpty()
+              ? commit.get()
+              : services.statements().runWrite(caller, statements, null, commit);
     } catch (KeyReusedException e) {
       throw new ApiException(
           e,
@@ -60,6 +72,26 @@ final class CommitApi {
     }
     exchange.sendJson(
         Json.createObject().put("version", result.version()).put("replayed", result.replayed()));
+  }
+
+  /** Returns the operations that can run a query, as SQL. */
+  static List<String> listStatements(CommitRequest request) {
+    List<String> statements = new ArrayList<>();
+    for (Operation operation : request.operations()) {
+      switch (operation) {
+        case Operation.Sql sql -> statements.add(sql.sql());
+        case Operation.Delete(var table, String where) ->
+            statements.add(formatDelete(table, where));
+        case Operation.Overwrite(var table, String where, _) ->
+            statements.add(formatDelete(table, where));
+        default -> {}
+      }
+    }
+    return statements;
+  }
+
+  private static String formatDelete(TableName table, String where) {
+    return "DELETE FROM " + table + " WHERE " + where;
   }
 
   private void getOutcome(Exchange exchange) throws IOException {

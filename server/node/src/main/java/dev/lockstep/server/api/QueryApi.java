@@ -1,18 +1,26 @@
 package dev.lockstep.server.api;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.http.ApiException;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
-import dev.lockstep.server.json.JsonPageWriter;
-import dev.lockstep.server.query.PageSummary;
+import dev.lockstep.server.json.Json;
+import dev.lockstep.server.json.JsonPages;
+import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.query.Caller;
+import dev.lockstep.server.query.ClusterStatements;
+import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.QueryRequest;
+import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.Transaction;
@@ -20,6 +28,7 @@ import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
@@ -37,34 +46,27 @@ final class QueryApi {
   }
 
   List<Route> getRoutes() {
-    return List.of(new Route("POST", "/v1/query", this::query));
+    return List.of(
+        new Route("POST", "/v1/query", this::query),
+        new Route("GET", "/v1/queries", this::listQueries),
+        new Route("DELETE", "/v1/queries/{id}", this::cancelQuery));
   }
 
   private void query(Exchange exchange) throws IOException {
     QueryFields fields = exchange.parseBody(QueryFields::readQuery);
-    QueryRequest request = fields.toRequest();
+    VersionSelector selector = fields.getSelector();
+    Caller caller =
+        new Caller(exchange.getPrincipal(), exchange.monitorConnection(), new Cancellation());
     Optional<CommitFields> pending = fields.findPending();
     if (pending.isPresent()) {
-      queryPendingWrites(exchange, request, pending.get());
-    } else if (acceptsArrow(exchange)) {
-      try (var opened = services.snapshots().openSnapshot(request.selector(), List.of())) {
-        sendArrow(
-            exchange, request, request.createContext(exchange.getPrincipal(), opened.snapshot()));
-      }
+      queryPendingWrites(exchange, caller, fields, pending.get());
     } else {
-      JsonPageWriter writer = new JsonPageWriter(exchange.getMemory());
-      PageSummary summary =
-          services.queries().executePage(exchange.getPrincipal(), request, writer);
-      if (!summary.preferredUrls().isEmpty()) {
-        exchange.setHeader(
-            PREFERRED_NODES,
-            String.join(",", Lists.transform(summary.preferredUrls(), URI::toString)));
-      }
-      exchange.sendJson(writer.finishPage(summary));
+      sendPage(exchange, caller, fields, new ReadSource.Selected(selector));
     }
   }
 
-  private void queryPendingWrites(Exchange exchange, QueryRequest request, CommitFields pending)
+  private void queryPendingWrites(
+      Exchange exchange, Caller caller, QueryFields fields, CommitFields pending)
       throws IOException {
     Principal principal = exchange.getPrincipal();
     CommitRequest writes =
@@ -87,34 +89,88 @@ final class QueryApi {
         writes.base() instanceof BaseVersion.Numbered(long version)
             ? new VersionSelector.Exact(version)
             : new VersionSelector.Latest();
+    if (writes.operations().isEmpty()) {
+      sendPage(exchange, caller, fields, new ReadSource.Selected(base));
+      return;
+    }
     try (var opened = services.snapshots().openSnapshot(base, List.of());
         Transaction transaction =
             services
                 .transactions()
                 .begin(opened.snapshot(), writes.rights(), writes.clientAttemptId())) {
-      writes.operations().forEach(transaction::apply);
-      QueryContext context = request.configureContext(transaction.getQueryContext());
-      if (acceptsArrow(exchange)) {
-        sendArrow(exchange, request, context);
-      } else {
-        JsonPageWriter writer = new JsonPageWriter(exchange.getMemory());
-        writer.startPage(transaction.getBaseVersion());
-        services.localExecutor().executeStatements(principal, request, context, writer);
-        exchange.sendJson(writer.finishPage());
-      }
+      var _ =
+          services
+              .statements()
+              .runWrite(
+                  caller,
+                  CommitApi.listStatements(writes),
+                  null,
+                  () ->
+                      writes.operations().stream()
+                          .map(operation -> transaction.apply(operation, caller.cancellation()))
+                          .toList());
+      sendPage(exchange, caller, fields, new ReadSource.Uncommitted(transaction));
     }
   }
 
-  private void sendArrow(Exchange exchange, QueryRequest request, QueryContext context)
+  private void sendPage(Exchange exchange, Caller caller, QueryFields fields, ReadSource source)
       throws IOException {
-    exchange.setHeader(VERSION, Long.toString(context.snapshot().getVersion()));
-    OutputStream output = exchange.openStream(ARROW_MEDIA_TYPE);
-    try {
-      services.localExecutor().writeArrow(exchange.getPrincipal(), request, context, output);
-    } catch (RuntimeException e) {
-      throw services.resolver().translateFailure(context.snapshot().getVersion(), e);
+    if (acceptsArrow(exchange)) {
+      OutputStream output = exchange.openStream(ARROW_MEDIA_TYPE);
+      try (Page page = openPage(exchange, caller, fields.toRequest(source, ResultFormat.ARROW))) {
+        exchange.setHeader(VERSION, Long.toString(page.getVersion()));
+        page.writeResults(output);
+      }
+      output.close();
+      return;
     }
-    output.close();
+    byte[] body;
+    try (Page page = openPage(exchange, caller, fields.toRequest(source, ResultFormat.JSON))) {
+      body = JsonPages.encodePage(page, exchange.getMemory());
+    }
+    exchange.sendJson(body);
+  }
+
+  private Page openPage(Exchange exchange, Caller caller, QueryRequest request) {
+    Page page = services.queries().openPage(caller, request);
+    List<URI> urls = page.getPreferredUrls();
+    if (!urls.isEmpty()) {
+      exchange.setHeader(PREFERRED_NODES, String.join(",", Lists.transform(urls, URI::toString)));
+    }
+    return page;
+  }
+
+  private void listQueries(Exchange exchange) throws IOException {
+    ClusterStatements.Listing listing =
+        services.clusterStatements().listStatements(exchange.getPrincipal());
+    ObjectNode body = Json.createObject();
+    ArrayNode queries = body.putArray("queries");
+    listing
+        .statements()
+        .forEach(
+            statement ->
+                queries
+                    .addObject()
+                    .put("id", statement.getId())
+                    .put("node", statement.getNode())
+                    .put("elapsed_ms", statement.getElapsedMillis())
+                    .put("token_id", statement.getTokenId())
+                    .put("sql", statement.getSql()));
+    listing.unreachableNodes().forEach(body.putArray("unreachable_nodes")::add);
+    exchange.sendJson(body);
+  }
+
+  private void cancelQuery(Exchange exchange) {
+    if (!services
+        .clusterStatements()
+        .cancelStatement(exchange.getPrincipal(), exchange.getPathParameter("id"))) {
+      throw new ApiException(
+          HttpURLConnection.HTTP_NOT_FOUND,
+          ErrorCode.INVALID_REQUEST,
+          "no running statement of this token has this id; GET /v1/queries lists them",
+          Json.createObject());
+    }
+    exchange.sendNoContent();
   }
 
   private static boolean acceptsArrow(Exchange exchange) {

@@ -3,11 +3,12 @@ package dev.lockstep.server.api;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
+import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.query.ExpectedSchemas;
 import dev.lockstep.server.query.QueryRequest;
+import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.server.query.SqlStatement;
 import dev.lockstep.server.service.Limits;
@@ -42,7 +43,8 @@ final class QueryFields {
     return fields;
   }
 
-  QueryRequest toRequest() {
+  /** Returns the selector of the fields and the comments together. */
+  VersionSelector getSelector() {
     VersionSelector merged = selector.getSelector();
     for (SqlStatement statement : statements) {
       merged =
@@ -53,8 +55,11 @@ final class QueryFields {
           ErrorCode.INVALID_SQL,
           "a lockstep comment cannot select a version in a request with \"pending\", which reads its base_version");
     }
-    return new QueryRequest(
-        statements, merged, dataset, timeout, new Cancellation(), ExpectedSchemas.NONE);
+    return merged;
+  }
+
+  QueryRequest toRequest(ReadSource source, ResultFormat format) {
+    return new QueryRequest(statements, source, format, dataset, timeout, ExpectedSchemas.NONE);
   }
 
   Optional<CommitFields> findPending() {
@@ -92,7 +97,7 @@ final class QueryFields {
     }
 
     SqlStatement toStatement(JsonReader reader) {
-      return new SqlStatement(reader.requireField(sql, "sql"), parameters);
+      return SqlStatement.of(reader.requireField(sql, "sql"), parameters);
     }
   }
 }

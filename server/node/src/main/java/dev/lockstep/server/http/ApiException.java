@@ -14,7 +14,7 @@ public final class ApiException extends LockstepException {
     this(error.getCode().getHttpStatus(), error.getCode(), error.getMessage(), details);
   }
 
-  ApiException(int httpStatus, ErrorCode code, String message, ObjectNode details) {
+  public ApiException(int httpStatus, ErrorCode code, String message, ObjectNode details) {
     super(code, message);
     this.httpStatus = httpStatus;
     this.details = details;

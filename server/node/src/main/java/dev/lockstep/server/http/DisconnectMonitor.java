@@ -1,35 +1,38 @@
 package dev.lockstep.server.http;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.common.MonotonicClock;
 import io.helidon.common.buffers.DataReader;
 import io.helidon.webserver.CloseConnectionException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Notices that a client has left while its commit runs. Only a read reveals that a socket is
- * closed, so a second thread waits for the client's next byte. Thread-safe.
+ * Notices that a client has left while its request runs. Only a read reveals that a socket is
+ * closed, so a second thread waits for the client's next byte. That thread starts at the first call
+ * of {@link #isOpen} on a slow request. Thread-safe.
  */
 final class DisconnectMonitor implements ClientConnection {
-  /** Nearly all commits finish sooner, and never share their socket with a second thread. */
-  private static final Duration START_DELAY = Duration.ofSeconds(1);
+  /** Nearly all requests finish sooner, and never share their socket with a second thread. */
+  private static final Duration START_DELAY = Duration.ofMillis(200);
 
-  private final CountDownLatch stopRequest = new CountDownLatch(1);
+  private final DataReader input;
+  private final long startNanos = MonotonicClock.SYSTEM.getNanos();
+  private final AtomicBoolean canStart = new AtomicBoolean(true);
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean isOpen = true;
 
-  private DisconnectMonitor() {}
-
   /** The caller must not read {@code input} until {@link #stop} has returned. */
-  static DisconnectMonitor start(DataReader input) {
-    DisconnectMonitor monitor = new DisconnectMonitor();
-    Thread.startVirtualThread(() -> monitor.watchInput(input));
-    return monitor;
+  DisconnectMonitor(DataReader input) {
+    this.input = input;
   }
 
   @Override
   public boolean isOpen() {
+    if (MonotonicClock.SYSTEM.hasElapsed(startNanos, START_DELAY) && canStart.getAndSet(false)) {
+      Thread.startVirtualThread(this::watchInput);
+    }
     return isOpen;
   }
 
@@ -38,7 +41,9 @@ final class DisconnectMonitor implements ClientConnection {
    * request or closes the connection. The response must have been sent.
    */
   void stop() {
-    stopRequest.countDown();
+    if (canStart.getAndSet(false)) {
+      return;
+    }
     try {
       finished.await();
     } catch (InterruptedException e) {
@@ -47,11 +52,9 @@ final class DisconnectMonitor implements ClientConnection {
     }
   }
 
-  private void watchInput(DataReader input) {
+  private void watchInput() {
     try {
-      if (!Uninterruptibles.awaitUninterruptibly(stopRequest, START_DELAY)) {
-        input.ensureAvailable();
-      }
+      input.ensureAvailable();
     } catch (RuntimeException _) {
       isOpen = false;
     } finally {

@@ -17,6 +17,7 @@ import dev.lockstep.server.service.MemoryBudget;
 import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
+import io.helidon.webserver.http.RoutingResponse;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
@@ -185,6 +186,8 @@ public final class Exchange {
       @Override
       public void close() throws IOException {
         body.get().close();
+        // Helidon would send the last chunk after the handler, which may wait for the client.
+        ((RoutingResponse) response).commit();
       }
     };
   }

@@ -27,6 +27,7 @@ final class RequestBody {
   private final ServerRequest request;
   private @Nullable InputStream stream;
   private @Nullable DisconnectMonitor monitor;
+  private boolean isExhausted;
 
   RequestBody(ServerRequest request) {
     this.request = request;
@@ -50,7 +51,7 @@ final class RequestBody {
    * have sent everything, and would otherwise see a connection reset instead of the error.
    */
   void discardRest() {
-    if (isAwaitingContinue()) {
+    if (isAwaitingContinue() || isExhausted) {
       return;
     }
     long startNanos = System.nanoTime();
@@ -71,7 +72,7 @@ final class RequestBody {
   /** Drops the rest of the body, and watches the connection until {@link #stopMonitor}. */
   ClientConnection startMonitor() {
     discardRest();
-    monitor = DisconnectMonitor.start(CurrentConnection.getContext().dataReader());
+    monitor = new DisconnectMonitor(CurrentConnection.getContext().dataReader());
     return monitor;
   }
 
@@ -98,7 +99,7 @@ final class RequestBody {
   }
 
   /** Reports a client that stops sending as the client's error, not as a defect of the node. */
-  private static final class ConnectionStream extends FilterInputStream {
+  private final class ConnectionStream extends FilterInputStream {
     private final HelidonSocket socket = CurrentConnection.getContext().serverSocket();
 
     ConnectionStream(InputStream input) {
@@ -113,7 +114,9 @@ final class RequestBody {
               .completeOnTimeout(true, READ_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       var _ = hasTimedOut.thenAccept(this::closeIfTimedOut);
       try {
-        return super.read(buffer, offset, length);
+        int byteCount = super.read(buffer, offset, length);
+        isExhausted = byteCount < 0;
+        return byteCount;
       } catch (IOException | RuntimeException e) {
         throw new LockstepException(
             ErrorCode.INVALID_REQUEST, "the request body is incomplete or malformed", e);

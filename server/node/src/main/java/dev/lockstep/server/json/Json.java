@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -22,6 +23,7 @@ import java.io.ByteArrayInputStream;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /** The shared Jackson configuration, and the entry point for parsing a request. */
@@ -49,6 +51,14 @@ public final class Json {
 
   public static ObjectNode createObject() {
     return MAPPER.createObjectNode();
+  }
+
+  /** Returns a generator that neither flushes nor closes {@code output}. */
+  static JsonGenerator createGenerator(OutputStream output) throws IOException {
+    return FACTORY
+        .createGenerator(output)
+        .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+        .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
   }
 
   /** Parses {@code input}, which must hold exactly one JSON value. Empty input counts as {}. */

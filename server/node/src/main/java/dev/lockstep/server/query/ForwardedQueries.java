@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Strings;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.ExpectedSchema;
@@ -20,19 +20,18 @@ import org.slf4j.MDC;
 final class ForwardedQueries {
   private ForwardedQueries() {}
 
-  static ForwardedQuery.Builder encodeQuery(
-      String pageId, Principal principal, QueryRequest request) {
+  static ForwardedQuery encodeQuery(Principal principal, QueryRequest request) {
     ForwardedQuery.Builder query =
         ForwardedQuery.newBuilder()
             .setRequestId(Strings.nullToEmpty(MDC.get(Admission.REQUEST_ID_KEY)))
-            .setPageId(pageId)
+            .setFormat(request.format())
             .setTokenId(principal.tokenId())
             .setGrants(principal.grants().toMessage());
     for (SqlStatement statement : request.statements()) {
       query.addStatements(
           ForwardedStatement.newBuilder()
               .setSql(statement.sql())
-              .setParameters(ValueProtos.encodeValues(statement.parameters())));
+              .setParameters(ValueCodec.encodeValues(statement.parameters())));
     }
     request
         .expectedSchemas()
@@ -50,7 +49,13 @@ final class ForwardedQueries {
     if (request.timeout() != null) {
       query.setTimeoutMillis(request.timeout().toMillis());
     }
-    return encodeSelector(request.selector(), query);
+    return switch (request.source()) {
+      case ReadSource.Selected(VersionSelector selector) -> encodeSelector(selector, query).build();
+      case ReadSource.Leased(long version, NodeRef root) ->
+          query.setVersion(version).addAllLeasedRoot(NodeRef.encode(root)).build();
+      case ReadSource.Uncommitted _ ->
+          throw new IllegalArgumentException("uncommitted writes cannot be forwarded");
+    };
   }
 
   static Principal decodePrincipal(ForwardedQuery query) {
@@ -58,17 +63,20 @@ final class ForwardedQueries {
   }
 
   static QueryRequest decodeRequest(ForwardedQuery query) {
+    NodeRef root = NodeRef.decode(query.getLeasedRootList());
     return new QueryRequest(
         query.getStatementsList().stream()
             .map(
                 statement ->
-                    new SqlStatement(
-                        statement.getSql(), ValueProtos.decodeValues(statement.getParameters())))
+                    SqlStatement.of(
+                        statement.getSql(), ValueCodec.decodeValues(statement.getParameters())))
             .toList(),
-        decodeSelector(query),
+        root == null
+            ? new ReadSource.Selected(decodeSelector(query))
+            : new ReadSource.Leased(query.getVersion(), root),
+        query.getFormat(),
         query.hasDefaultDataset() ? query.getDefaultDataset() : null,
         query.hasTimeoutMillis() ? Duration.ofMillis(query.getTimeoutMillis()) : null,
-        new Cancellation(),
         new ExpectedSchemas(
             query.getExpectedSchemasList().stream()
                 .collect(
@@ -85,8 +93,7 @@ final class ForwardedQueries {
       case VersionSelector.Exact(long version) -> query.setVersion(version);
       case VersionSelector.Pinned(String pin) -> query.setPin(pin);
       case VersionSelector.Tagged(String tag) -> query.setTag(tag);
-      case VersionSelector.AsOf(Instant time) ->
-          query.setTimestamp(ValueProtos.encodeInstant(time));
+      case VersionSelector.AsOf(Instant time) -> query.setTimestamp(time.toString());
     };
   }
 
@@ -97,7 +104,7 @@ final class ForwardedQueries {
       case VERSION -> new VersionSelector.Exact(query.getVersion());
       case PIN -> new VersionSelector.Pinned(query.getPin());
       case TAG -> new VersionSelector.Tagged(query.getTag());
-      case TIMESTAMP -> new VersionSelector.AsOf(ValueProtos.decodeInstant(query.getTimestamp()));
+      case TIMESTAMP -> new VersionSelector.AsOf(Instant.parse(query.getTimestamp()));
     };
   }
 }

@@ -1,131 +1,228 @@
 package dev.lockstep.server.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.cluster.membership.Membership;
-import dev.lockstep.cluster.routing.QueryRouter.LocalLoad;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
-import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.json.JsonResultWriter;
+import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.service.SlotScheduler;
+import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.transaction.Transaction;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Executes pages on this node, and accounts for their load. Thread-safe. */
 public final class LocalExecutor {
+  private static final int ROWS_PER_CHECKPOINT = 1024;
+
   private final QueryEngine engine;
   private final SnapshotSource snapshots;
+  private final SlotScheduler scheduler;
   private final Membership membership;
   private final SlowQueryLog slowQueryLog;
-  private final MonotonicClock clock;
-  private final PageQueue pageQueue;
-  private final AtomicInteger activePageCount = new AtomicInteger();
+  private final LongAdder openPageCount = new LongAdder();
 
   public LocalExecutor(
       QueryEngine engine,
       SnapshotSource snapshots,
+      SlotScheduler scheduler,
       Membership membership,
-      Duration slowQueryThreshold,
-      MonotonicClock clock) {
+      SlowQueryLog slowQueryLog) {
     this.engine = engine;
     this.snapshots = snapshots;
+    this.scheduler = scheduler;
     this.membership = membership;
-    this.slowQueryLog = new SlowQueryLog(slowQueryThreshold);
-    this.clock = clock;
-    this.pageQueue = PageQueue.create(membership.getSelf().coreCount());
+    this.slowQueryLog = slowQueryLog;
   }
 
-  LocalLoad getLoad() {
-    if (!pageQueue.hasFreeSlot()) {
-      return LocalLoad.FULL;
+  public long getOpenPageCount() {
+    return openPageCount.sum();
+  }
+
+  boolean isBusy() {
+    return scheduler.hasWaiters();
+  }
+
+  /** Opens the version of {@code request}, and waits for a slot. */
+  PageSource openPage(Caller caller, QueryRequest request, List<String> datasets) {
+    caller.cancellation().checkActive();
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    AccessPolicy policy = caller.principal().grants()::canRead;
+    LocalPage page = new LocalPage(caller, request, datasets);
+    try {
+      QueryContext context =
+          switch (request.source()) {
+            case ReadSource.Selected(VersionSelector selector) -> {
+              var opened = snapshots.openSnapshot(selector, datasets);
+              page.cleanups.push(opened::close);
+              yield QueryContext.of(opened.snapshot(), policy);
+            }
+            case ReadSource.Leased leased -> QueryContext.of(snapshots.openLeased(leased), policy);
+            case ReadSource.Uncommitted(Transaction transaction) -> transaction.getQueryContext();
+          };
+      page.snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(startNanos);
+      page.admitPage(context);
+      return page;
+    } catch (RuntimeException e) {
+      page.close();
+      throw e;
     }
-    return activePageCount.get() < membership.getSelf().coreCount()
-        ? LocalLoad.IDLE
-        : LocalLoad.BUSY;
   }
 
-  /** Opens the version that {@code request} selects, runs it, and returns the time to open it. */
-  Duration executePage(
-      Principal principal, QueryRequest request, List<String> datasets, PageWriter writer) {
-    long startNanos = clock.getNanos();
-    try (var opened = snapshots.openSnapshot(request.selector(), datasets)) {
-      Duration snapshotTime = clock.getElapsedSince(startNanos);
-      QueryContext context = request.createContext(principal, opened.snapshot());
-      request.expectedSchemas().checkSnapshot(engine, context);
-      // After the snapshot, so that pages waiting for the catalog hold no slot.
-      try (var _ = pageQueue.acquireSlot()) {
-        writer.startPage(opened.snapshot().getVersion());
-        Duration busyTime = executeStatements(principal, request, context, writer);
-        if (!datasets.isEmpty()) {
-          membership.recordQueryTime(datasets.getFirst(), busyTime);
-        }
+  private final class LocalPage implements PageSource {
+    private final Caller caller;
+    private final QueryRequest request;
+    private final List<String> datasets;
+    private final Deque<Runnable> cleanups = new ArrayDeque<>(4);
+    private Duration snapshotTime = Duration.ZERO;
+    private @Nullable QueryContext context;
+    private @Nullable QueryResult result;
+    private int statementIndex;
+    private long statementStartNanos;
+    private long rowCount;
+
+    LocalPage(Caller caller, QueryRequest request, List<String> datasets) {
+      this.caller = caller;
+      this.request = request;
+      this.datasets = datasets;
+      openPageCount.increment();
+      cleanups.push(openPageCount::decrement);
+    }
+
+    void admitPage(QueryContext baseContext) {
+      SlotScheduler.Slot slot = scheduler.admitStatement(caller.cancellation());
+      cleanups.push(slot::close);
+      context =
+          baseContext
+              .withDefaultDataset(request.defaultDataset())
+              .withTimeout(request.timeout())
+              .withCancellation(caller.cancellation())
+              .withYieldPoint(slot::yieldIfDue);
+      try {
+        request.expectedSchemas().checkSnapshot(engine, context);
       } catch (RuntimeException e) {
-        throw snapshots.translateFailure(opened, e);
+        throw translateFailure(e);
       }
+      statementStartNanos = MonotonicClock.SYSTEM.getNanos();
+    }
+
+    @Override
+    public long getVersion() {
+      return request.source() instanceof ReadSource.Uncommitted(Transaction transaction)
+          ? transaction.getBaseVersion()
+          : requireNonNull(context).snapshot().getVersion();
+    }
+
+    @Override
+    public Duration getSnapshotTime() {
       return snapshotTime;
     }
-  }
 
-  /** Writes each result to a started page, and returns the time that a core was busy. */
-  public Duration executeStatements(
-      Principal principal, QueryRequest request, QueryContext context, PageWriter writer) {
-    long version = context.snapshot().getVersion();
+    @Override
+    public void writeResults(OutputStream output) throws IOException {
+      if (request.format() == ResultFormat.ARROW) {
+        SqlStatement statement = request.statements().getFirst();
+        try {
+          finishStatement(
+              engine.writeArrow(
+                  requireNonNull(context), statement.sql(), statement.parameters(), output));
+        } catch (RuntimeException e) {
+          throw translateFailure(e);
+        }
+        return;
+      }
+      JsonResultWriter writer = new JsonResultWriter(output);
+      while (statementIndex < request.statements().size()) {
+        writer.startResult(readColumns());
+        for (var row = readRow(); row != null; row = readRow()) {
+          writer.writeRow(row);
+        }
+        writer.finishResult(requireNonNull(result).getStats());
+      }
+      writer.finishResults();
+    }
 
-    Duration busyTime = Duration.ZERO;
-    activePageCount.incrementAndGet();
-    try {
-      for (SqlStatement statement : request.statements()) {
-        long startNanos = clock.getNanos();
-        try (QueryResult result =
-            engine.execute(context, statement.sql(), statement.parameters())) {
-          writer.writeResult(RowCursor.wrapResult(result));
-          QueryStats stats = result.getStats();
-          slowQueryLog.recordStatement(
-              principal, statement.sql(), version, clock.getElapsedSince(startNanos), stats);
-          // Waiting for the store or a core does not count, or slow owners would add cold ones.
-          busyTime = busyTime.plus(stats.timings().executeCpu());
+    @Override
+    public List<ResultColumn> readColumns() {
+      closeResult();
+      if (statementIndex > 0) {
+        requireNonNull(context).runCheckpoint();
+      }
+      SqlStatement statement = request.statements().get(statementIndex);
+      try {
+        result = engine.execute(requireNonNull(context), statement.sql(), statement.parameters());
+      } catch (RuntimeException e) {
+        throw translateFailure(e);
+      }
+      if (request.source() instanceof ReadSource.Uncommitted(Transaction transaction)) {
+        transaction.recordScans(result.getScans());
+      }
+      return result.getColumns();
+    }
+
+    @Override
+    public @Nullable List<@Nullable Object> readRow() {
+      if (++rowCount % ROWS_PER_CHECKPOINT == 0) {
+        requireNonNull(context).runCheckpoint();
+      }
+      try {
+        List<@Nullable Object> row = requireNonNull(result).readRow();
+        if (row == null) {
+          finishStatement(result.getStats());
+        }
+        return row;
+      } catch (RuntimeException e) {
+        throw translateFailure(e);
+      }
+    }
+
+    private RuntimeException translateFailure(RuntimeException failure) {
+      return snapshots.translateFailure(getVersion(), failure);
+    }
+
+    private void finishStatement(QueryStats stats) {
+      slowQueryLog.recordStatement(
+          caller.principal(),
+          request.statements().get(statementIndex++).sql(),
+          getVersion(),
+          MonotonicClock.SYSTEM.getElapsedSince(statementStartNanos),
+          stats);
+      statementStartNanos = MonotonicClock.SYSTEM.getNanos();
+      if (!datasets.isEmpty()) {
+        // Waiting for the store or a core does not count, or slow replicas would add cold ones.
+        membership.recordQueryTime(datasets.getFirst(), stats.timings().executeCpu());
+      }
+    }
+
+    private void closeResult() {
+      if (result != null) {
+        result.close();
+        result = null;
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        closeResult();
+      } finally {
+        while (!cleanups.isEmpty()) {
+          cleanups.pop().run();
         }
       }
-      return busyTime;
-    } finally {
-      activePageCount.decrementAndGet();
     }
-  }
-
-  /** Starts {@code statement} for a caller that reads the result at its own pace. */
-  public QueryResult openResult(Principal principal, QueryContext context, SqlStatement statement) {
-    long startNanos = clock.getNanos();
-    QueryResult result = engine.execute(context, statement.sql(), statement.parameters());
-    slowQueryLog.recordStatement(
-        principal,
-        statement.sql(),
-        context.snapshot().getVersion(),
-        clock.getElapsedSince(startNanos),
-        result.getStats());
-    return result;
-  }
-
-  /** Writes the result of the only statement of {@code request} as an Arrow IPC stream. */
-  public void writeArrow(
-      Principal principal, QueryRequest request, QueryContext context, OutputStream output)
-      throws IOException {
-    if (request.statements().size() != 1) {
-      throw new LockstepException(
-          ErrorCode.INVALID_REQUEST, "an Arrow response holds the result of exactly one statement");
-    }
-    SqlStatement statement = request.statements().getFirst();
-    long startNanos = clock.getNanos();
-    QueryStats stats = engine.writeArrow(context, statement.sql(), statement.parameters(), output);
-    slowQueryLog.recordStatement(
-        principal,
-        statement.sql(),
-        context.snapshot().getVersion(),
-        clock.getElapsedSince(startNanos),
-        stats);
   }
 }

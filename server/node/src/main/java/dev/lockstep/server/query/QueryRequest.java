@@ -3,11 +3,9 @@ package dev.lockstep.server.query;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.cluster.routing.DatasetNames;
-import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.query.Cancellation;
-import dev.lockstep.query.QueryContext;
-import dev.lockstep.server.auth.Principal;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.service.Limits;
 import java.time.Duration;
 import java.util.List;
@@ -21,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record QueryRequest(
     List<SqlStatement> statements,
-    VersionSelector selector,
+    ReadSource source,
+    ResultFormat format,
     @Nullable String defaultDataset,
     @Nullable Duration timeout,
-    Cancellation cancellation,
     ExpectedSchemas expectedSchemas) {
   public QueryRequest {
     statements = List.copyOf(statements);
@@ -32,27 +30,21 @@ public record QueryRequest(
     if (timeout != null) {
       Limits.MAX_TIMEOUT_MS.checkValue(timeout.toMillis());
     }
+    if (format == ResultFormat.ARROW && statements.size() != 1) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST, "an Arrow response holds the result of exactly one statement");
+    }
+  }
+
+  List<String> listSqlTexts() {
+    return Lists.transform(statements, SqlStatement::sql);
   }
 
   /** Returns the datasets that the page probably reads. The first one decides its route. */
   List<String> guessDatasets() {
-    List<String> datasets =
-        DatasetNames.guessDatasets(Lists.transform(statements, SqlStatement::sql));
+    List<String> datasets = DatasetNames.guessDatasets(listSqlTexts());
     return datasets.isEmpty() && defaultDataset != null
         ? List.of(Ascii.toLowerCase(defaultDataset))
         : datasets;
-  }
-
-  /** Returns the context in which {@code principal} runs this page on {@code snapshot}. */
-  public QueryContext createContext(Principal principal, Snapshot snapshot) {
-    return configureContext(QueryContext.of(snapshot, principal.grants()::canRead));
-  }
-
-  /** Applies this page's settings to {@code context}. */
-  public QueryContext configureContext(QueryContext context) {
-    return context
-        .withDefaultDataset(defaultDataset)
-        .withTimeout(timeout)
-        .withCancellation(cancellation);
   }
 }

@@ -1,207 +1,240 @@
 package dev.lockstep.server.query;
 
-import com.google.protobuf.Empty;
-import com.google.protobuf.StringValue;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.routing.QueryRouter;
-import dev.lockstep.cluster.routing.QueryRouter.LocalLoad;
-import dev.lockstep.cluster.routing.QueryRouter.Route;
+import dev.lockstep.cluster.rpc.PeerUnavailableException;
 import dev.lockstep.cluster.rpc.RpcClient;
-import dev.lockstep.cluster.rpc.RpcMethod;
-import dev.lockstep.cluster.rpc.RpcMethod.Codec;
-import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.query.Cancellation;
-import dev.lockstep.query.QueryCancelledException;
-import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.metrics.NodeMetrics;
-import dev.lockstep.server.proto.ForwardedPage;
-import dev.lockstep.server.proto.ForwardedQuery;
-import dev.lockstep.server.service.Admission;
-import dev.lockstep.server.service.Limits;
-import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
-import org.slf4j.MDC;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs pages on an owner of their dataset, where caches are warm. Thread-safe.
+ * The entry point for the queries of all protocols. It runs each page on a replica of its dataset,
+ * where caches are warm. See journal/forwarding.md. Thread-safe.
  *
- * <p>A page is read-only, so if an owner is dead or frozen, it simply runs again on the next one,
- * and finally on this node. It waits in at most one queue, that of an owner: running it on a node
- * with cold caches would multiply the load of an overloaded cluster. A forwarded page is never
- * forwarded again.
+ * <p>A page goes to another node only if every replica has failed. An overloaded replica has not:
+ * running its pages with cold caches would multiply the load.
  */
 public final class QueryService {
-  private static final RpcMethod<ForwardedQuery, ForwardedPage> EXECUTE_PAGE =
-      new RpcMethod<>(
-          "ExecutePage",
-          Codec.forMessage(ForwardedQuery.parser()),
-          Codec.forMessage(ForwardedPage.parser()));
+  /** Bounds the nodes that one page can overload or kill. */
+  private static final int MAX_EXECUTIONS = 2;
 
-  private static final RpcMethod<StringValue, Empty> CANCEL_PAGE =
-      new RpcMethod<>(
-          "CancelPage", Codec.forMessage(StringValue.parser()), Codec.forMessage(Empty.parser()));
-  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(5);
+  private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
-  /** The owner enforces statement timeouts, and pings detect its failure. */
-  private static final Duration FORWARD_TIMEOUT =
-      Duration.ofMillis(Limits.MAX_TIMEOUT_MS.getValue());
-
-  private final String nodeName;
   private final LocalExecutor executor;
+  private final StatementRegistry registry;
   private final QueryRouter router;
-  private final QueryMirror mirror;
   private final RpcClient rpcClient;
-  private final Admission admission;
-  private final MonotonicClock clock;
-  private final AtomicLong lastPageNumber = new AtomicLong();
-  private final Map<String, Cancellation> cancellationsByPageId = new ConcurrentHashMap<>();
+  private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final LongAdder forwardedCount = new LongAdder();
   private final LongAdder failedForwardCount = new LongAdder();
+  private final LongAdder hedgeCount = new LongAdder();
 
   public QueryService(
-      String nodeName,
-      LocalExecutor executor,
-      QueryRouter router,
-      QueryMirror mirror,
-      RpcClient rpcClient,
-      Admission admission,
-      MonotonicClock clock) {
-    this.nodeName = nodeName;
+      LocalExecutor executor, StatementRegistry registry, QueryRouter router, RpcClient rpcClient) {
     this.executor = executor;
+    this.registry = registry;
     this.router = router;
-    this.mirror = mirror;
     this.rpcClient = rpcClient;
-    this.admission = admission;
-    this.clock = clock;
   }
 
-  /** Accepts pages from other nodes, and exposes the forwarding counters. */
-  public void register(RpcServer rpcServer, NodeMetrics metrics) {
-    rpcServer.registerMethod(EXECUTE_PAGE, this::executeForwardedPage);
-    rpcServer.registerMethod(CANCEL_PAGE, this::cancelForwardedPage);
+  public void registerMetrics(NodeMetrics metrics) {
+    metrics.addGauge("running_queries", "Pages that run on this node", executor::getOpenPageCount);
     metrics.addCounter("forwarded_queries", "Pages that another node ran", forwardedCount::sum);
     metrics.addCounter(
-        "failed_forwards", "Pages that an owner did not answer", failedForwardCount::sum);
+        "failed_forwards", "Pages that a replica did not answer", failedForwardCount::sum);
+    metrics.addCounter("hedged_queries", "Pages also sent to a second replica", hedgeCount::sum);
   }
 
-  /** Runs all statements of {@code request} at one version. */
-  public PageSummary executePage(Principal principal, QueryRequest request, PageWriter writer) {
-    long startNanos = clock.getNanos();
-    List<String> datasets = request.guessDatasets();
-    List<URI> preferredUrls = List.of();
-    if (!datasets.isEmpty()) {
-      preferredUrls = router.getPreferredUrls(datasets.getFirst());
-      Route route = router.chooseRoute(datasets.getFirst(), executor.getLoad());
-      for (Member target : route.targets()) {
-        boolean requiresFreeSlot =
-            route.isLocalOwner() || !target.equals(route.targets().getLast());
-        Optional<ForwardedPage> page = forwardPage(target, principal, request, requiresFreeSlot);
-        if (page.isEmpty()) {
-          continue;
-        }
-        if (page.get().getTooLarge()) {
-          break;
-        }
-        ForwardedPages.replayPage(page.get(), writer);
-        forwardedCount.increment();
-        Duration snapshotTime = Duration.ofNanos(page.get().getSnapshotNanos());
-        return new PageSummary(
-            target.name(), snapshotTime, clock.getElapsedSince(startNanos), preferredUrls);
-      }
-    }
-    Duration snapshotTime = executeLocally(principal, request, datasets, writer);
-    return new PageSummary(
-        nodeName, snapshotTime, clock.getElapsedSince(startNanos), preferredUrls);
-  }
-
-  private Duration executeLocally(
-      Principal principal, QueryRequest request, List<String> datasets, PageWriter writer) {
-    long startNanos = clock.getNanos();
-    Duration snapshotTime = executor.executePage(principal, request, datasets, writer);
-    if (!datasets.isEmpty()) {
-      mirror.offerPage(principal, request, datasets.getFirst(), clock.getElapsedSince(startNanos));
-    }
-    return snapshotTime;
-  }
-
-  /** Returns empty if the page should run elsewhere. An error in the page itself is thrown. */
-  private Optional<ForwardedPage> forwardPage(
-      Member target, Principal principal, QueryRequest request, boolean requiresFreeSlot) {
-    String pageId = nodeName + "/" + lastPageNumber.incrementAndGet();
-    Runnable canceller = () -> Futures.VIRTUAL_THREADS.execute(() -> sendCancel(target, pageId));
-    request.cancellation().addListener(canceller);
+  /** Starts {@code request}, whose statements all read one version. */
+  public Page openPage(Caller caller, QueryRequest request) {
+    List<String> datasets =
+        request.source() instanceof ReadSource.Uncommitted ? List.of() : request.guessDatasets();
+    RunningStatement statement =
+        registry.addStatement(caller, request.listSqlTexts(), request.timeout());
     try {
-      return Optional.of(
-          rpcClient.call(
-              target.rpcAddress(),
-              EXECUTE_PAGE,
-              ForwardedQueries.encodeQuery(pageId, principal, request)
-                  .setRequiresFreeSlot(requiresFreeSlot)
-                  .build(),
-              FORWARD_TIMEOUT,
-              RpcClient.SUSPICION_TIMEOUT));
-    } catch (LockstepException e) {
-      if (request.cancellation().isCancelled()) {
-        throw new QueryCancelledException();
+      if (datasets.isEmpty()) {
+        return new Page(executor.openPage(caller, request, datasets), statement, List::of);
       }
-      if (!e.getCode().isRetryable()
-          || (e.getCode() == ErrorCode.OVERLOADED && !requiresFreeSlot)) {
-        throw e;
+      return new Page(
+          new Dispatch(statement, request, datasets).openPage(),
+          statement,
+          () -> router.getPreferredUrls(datasets.getFirst()));
+    } catch (RuntimeException e) {
+      statement.recordFailure(e);
+      statement.close();
+      throw e;
+    }
+  }
+
+  /** The attempts of one page, until a node begins to answer. */
+  private final class Dispatch {
+    private final RunningStatement statement;
+    private final QueryRequest request;
+    private final List<String> datasets;
+    private final List<RemotePage> calls = new ArrayList<>(MAX_EXECUTIONS);
+    private final Semaphore events = new Semaphore(0);
+    private long shape;
+    private int lostCount;
+    private @Nullable LockstepException refusal;
+
+    Dispatch(RunningStatement statement, QueryRequest request, List<String> datasets) {
+      this.statement = statement;
+      this.request = request;
+      this.datasets = datasets;
+    }
+
+    PageSource openPage() {
+      String dataset = datasets.getFirst();
+      try {
+        Optional<PageSource> page = tryTargets(router.rankReplicas(dataset, executor.isBusy()));
+        if (page.isEmpty() && refusal == null) {
+          for (Member substitute : router.rankSubstitutes(dataset)) {
+            page = page.isEmpty() && refusal == null ? tryTargets(List.of(substitute)) : page;
+          }
+        }
+        return page.orElseThrow(() -> requireNonNull(refusal));
+      } finally {
+        calls.forEach(RemotePage::close);
       }
-      failedForwardCount.increment();
+    }
+
+    private Optional<PageSource> tryTargets(List<Member> members) {
+      Deque<Member> targets = new ArrayDeque<>(members);
+      Optional<PageSource> page = Optional.empty();
+      while (page.isEmpty() && !targets.isEmpty()) {
+        Member target = targets.removeFirst();
+        statement.setNodeName(target.name());
+        page = router.isSelf(target) ? tryLocally() : tryRemotely(target, targets);
+      }
+      return page;
+    }
+
+    private Optional<PageSource> tryLocally() {
+      try {
+        return Optional.of(executor.openPage(statement.getCaller(), request, datasets));
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.OVERLOADED) {
+          throw e;
+        }
+        recordRefusal(e);
+        return Optional.empty();
+      }
+    }
+
+    private Optional<PageSource> tryRemotely(Member target, Deque<Member> alternatives) {
+      long startNanos = CLOCK.getNanos();
+      startCall(target);
+      shape = HedgePolicy.computeShape(request.listSqlTexts());
+      boolean canHedge =
+          lostCount == 0 && !alternatives.isEmpty() && !router.isSelf(alternatives.getFirst());
+      // A hedge of a long statement would cost more than the budget allows for.
+      Optional<Duration> hedgeDelay =
+          hedgePolicy
+              .findDelay(shape)
+              .filter(delay -> canHedge && delay.compareTo(RemotePage.POLL_INTERVAL) < 0);
+      while (!calls.isEmpty()) {
+        if (Uninterruptibles.tryAcquireUninterruptibly(
+            events, hedgeDelay.orElse(RemotePage.POLL_INTERVAL))) {
+          Optional<PageSource> page = pollCalls();
+          if (page.isPresent()) {
+            forwardedCount.increment();
+            hedgePolicy.recordSuccess(shape, CLOCK.getElapsedSince(startNanos));
+            return page;
+          }
+        } else if (hedgeDelay.isEmpty()) {
+          removeSilentCalls(
+              alternatives.isEmpty() ? QueryRouter.FAILURE_TIMEOUT : RpcClient.SUSPICION_TIMEOUT);
+        } else if (hedgePolicy.tryAcquireHedge()) {
+          hedgeCount.increment();
+          startCall(alternatives.removeFirst());
+        }
+        hedgeDelay = Optional.empty();
+      }
       return Optional.empty();
-    } finally {
-      request.cancellation().removeListener(canceller);
     }
-  }
 
-  /** If the cancellation is lost or overtakes its page, the page runs to its end. */
-  private void sendCancel(Member target, String pageId) {
-    try {
-      rpcClient.call(
-          target.rpcAddress(),
-          CANCEL_PAGE,
-          StringValue.of(pageId),
-          CANCEL_TIMEOUT,
-          RpcClient.SUSPICION_TIMEOUT);
-    } catch (LockstepException e) {
+    private void startCall(Member target) {
+      Caller caller = statement.getCaller();
+      var stream =
+          rpcClient.openStream(
+              target.rpcAddress(),
+              ForwardedQueryHandler.STREAM_PAGE,
+              ForwardedQueries.encodeQuery(caller.principal(), request),
+              events);
+      calls.add(new RemotePage(target, stream, events, caller.cancellation(), router));
+    }
+
+    private Optional<PageSource> pollCalls() {
+      for (RemotePage call : List.copyOf(calls)) {
+        try {
+          if (call.pollBatch()) {
+            calls.remove(call);
+            statement.setNodeName(call.getTarget().name());
+            return Optional.of(call);
+          }
+        } catch (PeerUnavailableException e) {
+          recordLoss(call, e, /* isRepeatable= */ hedgePolicy.findDelay(shape).isPresent());
+        } catch (LockstepException e) {
+          if (!e.getCode().isRetryable()) {
+            throw e;
+          }
+          removeCall(call);
+          if (e.getCode() == ErrorCode.OVERLOADED) {
+            recordRefusal(e);
+          }
+        }
+      }
+      return Optional.empty();
+    }
+
+    /** A silent node is paused or cut off. One that a statement has killed closes its sockets. */
+    private void removeSilentCalls(Duration silenceTimeout) {
+      for (RemotePage call : List.copyOf(calls)) {
+        try {
+          call.getStream().checkResponsive(silenceTimeout);
+        } catch (PeerUnavailableException e) {
+          recordLoss(call, e, /* isRepeatable= */ true);
+        }
+      }
+    }
+
+    private void recordLoss(RemotePage call, PeerUnavailableException error, boolean isRepeatable) {
+      removeCall(call);
+      if (call.getStream().isRequestSent() && (++lostCount == MAX_EXECUTIONS || !isRepeatable)) {
+        hedgePolicy.removeShape(shape);
+        throw new LockstepException(
+            ErrorCode.UNAVAILABLE,
+            "node %s failed while it ran the statement, which was not repeated because it may be the cause"
+                .formatted(call.getTarget().name()),
+            error);
+      }
+    }
+
+    private void recordRefusal(LockstepException error) {
+      if (refusal != null && calls.isEmpty()) {
+        throw error;
+      }
+      refusal = error;
+    }
+
+    private void removeCall(RemotePage call) {
+      calls.remove(call);
+      call.close();
       failedForwardCount.increment();
-    }
-  }
-
-  private Empty cancelForwardedPage(StringValue pageId) {
-    Optional.ofNullable(cancellationsByPageId.get(pageId.getValue()))
-        .ifPresent(Cancellation::cancel);
-    return Empty.getDefaultInstance();
-  }
-
-  private ForwardedPage executeForwardedPage(ForwardedQuery query) {
-    if (query.getRequiresFreeSlot() && executor.getLoad() == LocalLoad.FULL) {
-      throw new LockstepException(
-          ErrorCode.OVERLOADED, "node=%s has no free slot".formatted(nodeName));
-    }
-    try (var _ = admission.admitRequest();
-        var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId())) {
-      QueryRequest request = ForwardedQueries.decodeRequest(query);
-      cancellationsByPageId.put(query.getPageId(), request.cancellation());
-      ForwardedPages.Encoder encoder = new ForwardedPages.Encoder();
-      Principal principal = ForwardedQueries.decodePrincipal(query);
-      return encoder.finishPage(
-          executeLocally(principal, request, request.guessDatasets(), encoder));
-    } catch (ForwardedPages.PageTooLargeException e) {
-      return ForwardedPage.newBuilder().setTooLarge(true).build();
-    } finally {
-      cancellationsByPageId.remove(query.getPageId());
     }
   }
 }

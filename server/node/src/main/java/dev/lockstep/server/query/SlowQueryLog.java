@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the pages that exceed a threshold, without the values in them. */
-final class SlowQueryLog {
+/** Logs the statements that exceed a threshold, without the values in them. */
+public final class SlowQueryLog {
   private static final Logger LOG = LoggerFactory.getLogger(SlowQueryLog.class);
   private static final int MAX_SQL_LENGTH = 2000;
 
@@ -23,7 +23,7 @@ final class SlowQueryLog {
 
   private final Duration threshold;
 
-  SlowQueryLog(Duration threshold) {
+  public SlowQueryLog(Duration threshold) {
     this.threshold = threshold;
   }
 
@@ -31,13 +31,31 @@ final class SlowQueryLog {
       Principal principal, String sql, long version, Duration elapsedTime, QueryStats stats) {
     if (elapsedTime.compareTo(threshold) >= 0) {
       LOG.warn(
-          "slow query: elapsed_ms={} token_id={} version={} stats={} sql={}",
+          "slow query: elapsed_ms={} token_id={} outcome=OK version={} stats={} sql={}",
           elapsedTime.toMillis(),
           principal.tokenId(),
           version,
           stats,
-          Ascii.truncate(redactLiterals(sql), MAX_SQL_LENGTH, "..."));
+          truncateSql(redactLiterals(sql)));
     }
+  }
+
+  /** An error message can quote a value, so only its code is logged. */
+  void recordOutcome(RunningStatement statement) {
+    Duration elapsedTime = statement.getElapsedTime();
+    if (elapsedTime.compareTo(threshold) >= 0) {
+      LOG.warn(
+          "slow query: elapsed_ms={} token_id={} outcome={} node={} sql={}",
+          elapsedTime.toMillis(),
+          statement.getCaller().principal().tokenId(),
+          statement.getOutcome(),
+          statement.getNodeName(),
+          truncateSql(redactLiterals(statement.getSql())));
+    }
+  }
+
+  static String truncateSql(String sql) {
+    return Ascii.truncate(sql, MAX_SQL_LENGTH, "...");
   }
 
   static String redactLiterals(String sql) {
@@ -48,7 +66,7 @@ final class SlowQueryLog {
                   token.separator() + (LITERAL_KINDS.contains(token.kind()) ? "?" : token.text()))
           .collect(Collectors.joining());
     } catch (LockstepException e) {
-      // The engine accepted the statement, so logging must not fail it.
+
       return "(cannot be redacted)";
     }
   }

@@ -4,6 +4,7 @@ import dev.lockstep.cluster.feed.FeedFollower;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Snapshot;
 import java.util.List;
 
@@ -19,8 +20,10 @@ public final class SnapshotSource {
 
   private final SnapshotResolver resolver;
   private final FeedFollower feed;
+  private final NodeReader reader;
 
-  public SnapshotSource(SnapshotResolver resolver, FeedFollower feed) {
+  public SnapshotSource(SnapshotResolver resolver, FeedFollower feed, NodeReader reader) {
+    this.reader = reader;
     this.resolver = resolver;
     this.feed = feed;
   }
@@ -34,9 +37,13 @@ public final class SnapshotSource {
     return new OpenSnapshot(feed.addHints(lease.getSnapshot()), lease);
   }
 
-  /** Returns the error to report for {@code failure} of a read of {@code opened}. */
-  public RuntimeException translateFailure(OpenSnapshot opened, RuntimeException failure) {
-    return resolver.translateFailure(opened.snapshot().getVersion(), failure);
+  /** Returns the error to report for {@code failure} of a read of {@code version}. */
+  public RuntimeException translateFailure(long version, RuntimeException failure) {
+    return resolver.translateFailure(version, failure);
+  }
+
+  Snapshot openLeased(ReadSource.Leased source) {
+    return feed.addHints(Snapshot.open(reader, source.version(), source.root()));
   }
 
   /** Returns the number of the selected version. */

@@ -11,6 +11,10 @@ public record SqlStatement(String sql, List<@Nullable Object> parameters) {
     parameters = Collections.<@Nullable Object>unmodifiableList(new ArrayList<>(parameters));
   }
 
+  public static SqlStatement of(String sql, List<@Nullable Object> parameters) {
+    return new SqlStatement(sql, parameters);
+  }
+
   public static SqlStatement of(String sql) {
     return new SqlStatement(sql, List.of());
   }

@@ -28,6 +28,45 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/QueryResponse"}}
             application/vnd.apache.arrow.stream: {}
         default: {$ref: "#/components/responses/Error"}
+  /v1/queries:
+    get:
+      operationId: listQueries
+      summary: List the token's running statements on all nodes. An admin sees those of all tokens.
+      responses:
+        "200":
+          description: The statements, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries, unreachable_nodes]
+                additionalProperties: false
+                properties:
+                  queries:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, node, elapsed_ms, token_id, sql]
+                      additionalProperties: false
+                      properties:
+                        id: {type: string}
+                        node: {type: string, description: The node that executes it.}
+                        elapsed_ms: {type: integer}
+                        token_id: {type: string}
+                        sql: {type: string, description: "The first 2,000 characters."}
+                  unreachable_nodes:
+                    description: The nodes whose clients' statements are missing from the list.
+                    type: array
+                    items: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}:
+    delete:
+      operationId: cancelQuery
+      summary: Cancel a listed statement. The status is 404 if it is not running.
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "204": {description: "The statement fails, unless it is already committing."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/commits:
     post:
       operationId: commit

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.MessageReader;
 import dev.lockstep.postgres.wire.MessageWriter;
@@ -7,7 +9,6 @@ import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
-import dev.lockstep.server.service.RunQueue;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the commands that return no rows. */
@@ -56,9 +58,14 @@ final class CommandRunner {
       case Command.Write write -> runWrite(write, statement, parameters, cancellation);
       case Command.Copy copy -> {
         block.checkWritable();
+        block.openTransaction(statement.getSelector());
         yield "COPY "
-            + copyReceiver.copyRows(
-                copy, queries.openContext(cancellation), settings.getTimeZone());
+            + runRegistered(
+                statement,
+                cancellation,
+                () ->
+                    copyReceiver.copyRows(
+                        copy, queries.openContext(cancellation), settings.getTimeZone()));
       }
       case Command.Begin begin -> beginTransaction(begin.isReadOnly());
       case Command.Commit _ -> endTransaction(block.getState() != TransactionBlock.State.FAILED);
@@ -107,12 +114,12 @@ final class CommandRunner {
             new Operation.SqlOptions(
                 settings.getDefaultDataset(),
                 true,
-                cancellation,
                 queries.createTranslator(statement, parameters)));
     OptionalLong rowCount =
-        block.getState() == TransactionBlock.State.IDLE
-            ? commitOperation(operation)
-            : block.applyOperation(operation);
+        runRegistered(
+            statement,
+            cancellation,
+            () -> applyOperation(operation, statement.getSelector(), cancellation));
     return switch (write.kind()) {
       case INSERT -> "INSERT 0 " + rowCount.orElse(0);
       case UPDATE, DELETE, MERGE -> write.kind().getKeywords() + " " + rowCount.orElse(0);
@@ -122,15 +129,37 @@ final class CommandRunner {
     };
   }
 
+  private <T> T runRegistered(
+      ParsedStatement statement, Cancellation cancellation, Supplier<T> write) {
+    return services
+        .statements()
+        .runWrite(
+            queries.createCaller(cancellation),
+            List.of(statement.getSql()),
+            settings.getStatementTimeout(),
+            write);
+  }
+
+  private OptionalLong applyOperation(
+      Operation operation, VersionSelector selector, Cancellation cancellation) {
+    try (var _ = services.scheduler().admitCommit(cancellation)) {
+      if (block.getState() == TransactionBlock.State.IDLE) {
+        return commitOperation(operation, settings.mergeSelector(selector), cancellation);
+      }
+      block.openTransaction(selector);
+      return block.applyOperation(operation, cancellation);
+    }
+  }
+
   /** The client has seen no result of a lone statement, so a conflict simply executes it again. */
-  private OptionalLong commitOperation(Operation operation) {
-    RunQueue.SYSTEM.admitCommit();
+  private OptionalLong commitOperation(
+      Operation operation, VersionSelector selector, Cancellation cancellation) {
     String key =
         settings.findValue(Setting.IDEMPOTENCY_KEY).orElse("statement-" + UUID.randomUUID());
     BaseVersion base =
-        settings.selectsFixedVersion()
-            ? BaseVersion.of(services.snapshots().resolveVersion(settings.getSelector()))
-            : BaseVersion.LATEST;
+        selector instanceof VersionSelector.Latest || selector instanceof VersionSelector.AtLeast
+            ? BaseVersion.LATEST
+            : BaseVersion.of(services.snapshots().resolveVersion(selector));
     CommitResult result =
         services
             .transactions()
@@ -142,7 +171,9 @@ final class CommandRunner {
                     List.of(operation),
                     List.of(),
                     principal.getDatasetRights(),
-                    null));
+                    null),
+                ClientConnection.ALWAYS_OPEN,
+                cancellation);
     settings.recordVersion(Setting.COMMITTED_VERSION, result.version());
     if (result.replayed()) {
       writer.sendNotice(

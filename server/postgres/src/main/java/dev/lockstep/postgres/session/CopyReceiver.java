@@ -125,13 +125,13 @@ final class CopyReceiver {
   private long loadRows(Table table, CopyRows rows, CopyOptions options, QueryContext context) {
     TableName name = table.getName();
     if (!table.getSchema().hasPrimaryKey()) {
-      block.applyOperation(new Operation.Append(name, RowInput.of(rows)));
+      block.applyOperation(new Operation.Append(name, RowInput.of(rows)), context.cancellation());
       return rows.getRowCount();
     }
     // An upsert that adds one row for each input row has replaced none. The counts are not recorded
     // as reads, because the upsert already conflicts with concurrent changes to its keys.
     long previousRowCount = options.isUpsert() ? 0 : countRows(name, context);
-    block.applyOperation(new Operation.Upsert(name, RowInput.of(rows)));
+    block.applyOperation(new Operation.Upsert(name, RowInput.of(rows)), context.cancellation());
     long duplicateCount =
         options.isUpsert() || block.openTransaction().isReplay()
             ? 0

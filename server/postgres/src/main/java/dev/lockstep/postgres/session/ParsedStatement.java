@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.session;
 
 import com.google.common.primitives.Ints;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.command.CommandParser;
 import dev.lockstep.postgres.dialect.Constants;
@@ -9,6 +10,7 @@ import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.wire.Message;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.postgres.Expression;
@@ -28,6 +30,7 @@ final class ParsedStatement {
   private static final int MAX_PARAMETER_COUNT = 65_535;
 
   private final String sql;
+  private final VersionSelector selector;
   private final int[] parameterOids;
   private Command command;
   private @Nullable RowShape describedShape;
@@ -40,6 +43,7 @@ final class ParsedStatement {
           "cannot insert multiple commands into a prepared statement");
     }
     sql = statements.isEmpty() ? "" : statements.getFirst();
+    selector = SelectorComments.parseSelector(text);
     int parameterCount =
         Lexer.tokenize(sql).stream().mapToInt(ParsedStatement::getParameterNumber).max().orElse(0);
     parameterOids = Arrays.copyOf(declaredOids, Math.max(parameterCount, declaredOids.length));
@@ -79,6 +83,11 @@ final class ParsedStatement {
       }
     }
     return CommandParser.parse(typedSql.append(sql, copiedLength, sql.length()).toString());
+  }
+
+  /** Returns the selector of the comments, or {@code Latest} if they have none. */
+  VersionSelector getSelector() {
+    return selector;
   }
 
   String getSql() {

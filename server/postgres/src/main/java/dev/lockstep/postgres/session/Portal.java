@@ -52,6 +52,7 @@ final class Portal {
     AtomicLong rowCount = new AtomicLong();
     queries.runRouted(
         bindStatement(queries),
+        statement.getSelector(),
         cancellation,
         result ->
             rowCount.set(
@@ -87,7 +88,8 @@ final class Portal {
 
   private Rows openRows(Command.WithRows command, QueryRunner queries) {
     if (rows == null) {
-      rows = queries.openRows(command, bindStatement(queries), cancellation);
+      rows =
+          queries.openRows(command, bindStatement(queries), statement.getSelector(), cancellation);
     }
     return rows;
   }

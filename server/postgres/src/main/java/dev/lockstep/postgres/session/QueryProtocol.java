@@ -11,6 +11,7 @@ import dev.lockstep.transaction.sql.SqlStatements;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the messages of the simple and the extended query protocol. */
@@ -24,7 +25,8 @@ final class QueryProtocol {
   private final NamedObjects objects;
   private final QueryRunner queries;
   private final CommandRunner commands;
-  private volatile Cancellation activeCancellation = new Cancellation();
+  private volatile @Nullable Cancellation activeCancellation;
+  private volatile boolean isCancelRequested;
 
   QueryProtocol(
       MessageReader reader,
@@ -41,9 +43,24 @@ final class QueryProtocol {
     this.commands = commands;
   }
 
-  /** Cancels the running statement, if any. May be called from any thread. */
+  /**
+   * Cancels the running statement and, since a request can overtake its statement, the later ones
+   * up to {@link #discardCancelRequest}. May be called from any thread.
+   */
   void cancelStatement() {
-    activeCancellation.cancel();
+    isCancelRequested = true;
+    Optional.ofNullable(activeCancellation).ifPresent(Cancellation::cancel);
+  }
+
+  void discardCancelRequest() {
+    isCancelRequested = false;
+  }
+
+  private void activateCancellation(Cancellation cancellation) {
+    activeCancellation = cancellation;
+    if (isCancelRequested) {
+      cancellation.cancel();
+    }
   }
 
   /** Runs the statements of a Query message, in one transaction unless they say otherwise. */
@@ -51,11 +68,12 @@ final class QueryProtocol {
     String script = message.readString();
     message.expectEnd();
     objects.removeStatement("");
-    List<String> texts = SqlStatements.split(script);
+
     // Nothing runs unless every statement parses.
     List<ParsedStatement> statements =
-        (texts.isEmpty() ? List.of("") : texts)
-            .stream().map(sql -> new ParsedStatement(sql, new int[0])).toList();
+        SqlStatements.splitWithComments(script).stream()
+            .map(sql -> new ParsedStatement(sql, new int[0]))
+            .toList();
     for (int index = 0; index < statements.size(); index++) {
       if (statements.size() > 1) {
         block.beginImplicit();
@@ -206,7 +224,7 @@ final class QueryProtocol {
   /** Runs {@code portal} and sends its rows. Returns the action that sends its last message. */
   private Runnable runPortal(Portal portal, long maxRowCount, boolean sendsDescription) {
     block.checkAllowed(portal.getCommand());
-    activeCancellation = portal.getCancellation();
+    activateCancellation(portal.getCancellation());
     try {
       return switch (portal.getCommand()) {
         case Command.Empty _ -> () -> writer.sendEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
@@ -222,7 +240,7 @@ final class QueryProtocol {
         default -> createCompletion(portal.runCommand(commands));
       };
     } finally {
-      activeCancellation = new Cancellation();
+      activeCancellation = null;
     }
   }
 
@@ -231,11 +249,11 @@ final class QueryProtocol {
   }
 
   private void runCancellable(Cancellation cancellation, Runnable action) {
-    activeCancellation = cancellation;
+    activateCancellation(cancellation);
     try {
       action.run();
     } finally {
-      activeCancellation = new Cancellation();
+      activeCancellation = null;
     }
   }
 }

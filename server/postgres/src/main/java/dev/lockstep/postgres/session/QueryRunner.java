@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.session;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.catalog.CatalogEnvironment;
 import dev.lockstep.postgres.catalog.CatalogQuery;
@@ -14,10 +15,12 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.query.Caller;
 import dev.lockstep.server.query.ExpectedSchemas;
-import dev.lockstep.server.query.PageWriter;
+import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.QueryRequest;
-import dev.lockstep.server.query.RowCursor;
+import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
 import dev.lockstep.server.query.SqlStatement;
 import dev.lockstep.sql.postgres.Expression;
@@ -40,18 +43,21 @@ final class QueryRunner {
   private final Principal principal;
   private final Settings settings;
   private final TransactionBlock block;
+  private final ClientConnection connection;
 
   QueryRunner(
       NodeServices services,
       Dialect dialect,
       Principal principal,
       Settings settings,
-      TransactionBlock block) {
+      TransactionBlock block,
+      ClientConnection connection) {
     this.services = services;
     this.dialect = dialect;
     this.principal = principal;
     this.settings = settings;
     this.block = block;
+    this.connection = connection;
   }
 
   ZoneId getTimeZone() {
@@ -59,34 +65,46 @@ final class QueryRunner {
   }
 
   /** Runs a query outside any transaction, on a node whose caches hold its dataset. */
-  void runRouted(Dialect.Statement statement, Cancellation cancellation, Consumer<Rows> consumer) {
-    try (LazyContext context = new LazyContext(cancellation)) {
+  void runRouted(
+      Dialect.Statement statement,
+      VersionSelector selector,
+      Cancellation cancellation,
+      Consumer<Rows> consumer) {
+    try (LazyContext context = new LazyContext(selector, cancellation)) {
       dialect.runQuery(
           statement,
           context,
-          (translation, schemas) ->
-              services
-                  .queries()
-                  .executePage(
-                      principal,
-                      context.createPage(translation.sql(), schemas),
-                      createPageWriter(translation, consumer)));
+          (translation, schemas) -> {
+            Rows rows = openPage(translation, context.getReadSource(), schemas, cancellation);
+            try {
+              consumer.accept(rows);
+            } finally {
+              rows.closer().run();
+            }
+          });
     }
   }
 
-  private PageWriter createPageWriter(Translation translation, Consumer<Rows> consumer) {
-    return new PageWriter() {
-      @Override
-      public void startPage(long version) {
-        settings.recordVersion(Setting.READ_VERSION, version);
-      }
+  private Rows openPage(
+      Translation translation,
+      ReadSource source,
+      ExpectedSchemas schemas,
+      Cancellation cancellation) {
+    QueryRequest request =
+        new QueryRequest(
+            List.of(SqlStatement.of(translation.sql())),
+            source,
+            ResultFormat.ROWS,
+            settings.getDefaultDataset(),
+            settings.getStatementTimeout(),
+            schemas);
+    Page page = services.queries().openPage(createCaller(cancellation), request);
+    settings.recordVersion(Setting.READ_VERSION, page.getVersion());
+    return new Rows(page.readColumns(), page::readRow, page::close).restoreResult(translation);
+  }
 
-      @Override
-      public void writeResult(RowCursor cursor) {
-        consumer.accept(
-            new Rows(cursor.getColumns(), cursor::readRow, () -> {}).restoreResult(translation));
-      }
-    };
+  Caller createCaller(Cancellation cancellation) {
+    return new Caller(principal, connection, cancellation);
   }
 
   /** Returns {@code sql} with the session state that determines its meaning. */
@@ -103,18 +121,19 @@ final class QueryRunner {
     return context -> dialect.translate(bound, context).sql();
   }
 
-  /** Starts {@code command} on this node, in the session's transaction. */
-  Rows openRows(Command.WithRows command, Dialect.Statement statement, Cancellation cancellation) {
+  /** Starts {@code command} in the session's transaction. */
+  Rows openRows(
+      Command.WithRows command,
+      Dialect.Statement statement,
+      VersionSelector selector,
+      Cancellation cancellation) {
     return switch (command) {
       case Command.Query _ -> {
-        QueryContext context = openContext(cancellation);
-        Translation translation = dialect.translate(statement, context);
-        SqlStatement translated = new SqlStatement(translation.sql(), List.of());
-        yield recordRead(
-                services.localExecutor().openResult(principal, context, translated), () -> {})
-            .restoreResult(translation);
+        block.openTransaction(selector);
+        yield openInTransaction(statement, cancellation);
       }
       case Command.SystemQuery(CatalogQuery query) -> {
+        block.openTransaction(selector);
         QueryContext context = openContext(cancellation);
         InternalSession session = services.engine().openReadSession(context);
         try {
@@ -127,6 +146,32 @@ final class QueryRunner {
       }
       case Command.Show show -> showSettings(show.name());
     };
+  }
+
+  private Rows openInTransaction(Dialect.Statement statement, Cancellation cancellation) {
+    ReadSource source = block.getReadSource();
+    if (source instanceof ReadSource.Uncommitted) {
+      // Uncommitted schemas must stay out of the cache that all sessions share.
+      return openPage(
+          dialect.translate(statement, openContext(cancellation)),
+          source,
+          ExpectedSchemas.NONE,
+          cancellation);
+    }
+    List<Rows> opened = new ArrayList<>(1);
+    try {
+      dialect.runQuery(
+          statement,
+          () -> openContext(cancellation),
+          (translation, schemas) -> {
+            opened.add(openPage(translation, source, schemas, cancellation));
+            block.recordRead(translation.sql());
+          });
+    } catch (RuntimeException e) {
+      opened.forEach(rows -> rows.closer().run());
+      throw e;
+    }
+    return opened.getLast();
   }
 
   /** The query is as untrusted as any other, and reaches only the objects that it exposes. */
@@ -169,11 +214,14 @@ final class QueryRunner {
   StatementDescription describe(ParsedStatement statement, Cancellation cancellation) {
     return switch (statement.getCommand()) {
       case Command.Query _ ->
-          describeInContext(cancellation, context -> describeTranslation(statement, context));
+          describeInContext(
+              statement, cancellation, context -> describeTranslation(statement, context));
       case Command.Write _ when statement.hasUntypedParameter() ->
-          describeInContext(cancellation, context -> describeTranslation(statement, context));
+          describeInContext(
+              statement, cancellation, context -> describeTranslation(statement, context));
       case Command.SystemQuery(CatalogQuery query) ->
           describeInContext(
+              statement,
               cancellation,
               context -> {
                 List<Expression> nulls =
@@ -213,31 +261,27 @@ final class QueryRunner {
   }
 
   private StatementDescription describeInContext(
-      Cancellation cancellation, Function<QueryContext, StatementDescription> describer) {
+      ParsedStatement statement,
+      Cancellation cancellation,
+      Function<QueryContext, StatementDescription> describer) {
     if (block.findTransaction().isPresent()) {
       return describer.apply(openContext(cancellation));
     }
-    QueryRequest request = createRequest(List.of(), cancellation, ExpectedSchemas.NONE);
-    try (var opened = services.snapshots().openSnapshot(request.selector(), List.of())) {
-      return describer.apply(request.createContext(principal, opened.snapshot()));
+    try (LazyContext context = new LazyContext(statement.getSelector(), cancellation)) {
+      return describer.apply(context.get());
     }
   }
 
   /** Returns the context of a query in the session's transaction. */
   QueryContext openContext(Cancellation cancellation) {
-    return createRequest(List.of(), cancellation, ExpectedSchemas.NONE)
-        .configureContext(block.openTransaction().getQueryContext());
+    return configureContext(block.openTransaction().getQueryContext(), cancellation);
   }
 
-  private QueryRequest createRequest(
-      List<SqlStatement> statements, Cancellation cancellation, ExpectedSchemas schemas) {
-    return new QueryRequest(
-        statements,
-        settings.getSelector(),
-        settings.getDefaultDataset(),
-        settings.getStatementTimeout(),
-        cancellation,
-        schemas);
+  private QueryContext configureContext(QueryContext context, Cancellation cancellation) {
+    return context
+        .withDefaultDataset(settings.getDefaultDataset())
+        .withTimeout(settings.getStatementTimeout())
+        .withCancellation(cancellation);
   }
 
   private CatalogEnvironment createEnvironment(QueryContext context) {
@@ -247,34 +291,31 @@ final class QueryRunner {
 
   /** Opens the selected version at the first use, so that a warm translation reads nothing. */
   private final class LazyContext implements Supplier<QueryContext>, AutoCloseable {
-    private final QueryRequest request;
+    private final VersionSelector selector;
+    private final Cancellation cancellation;
     private @Nullable OpenSnapshot opened;
     private int pageCount;
 
-    LazyContext(Cancellation cancellation) {
-      request = createRequest(List.of(), cancellation, ExpectedSchemas.NONE);
+    LazyContext(VersionSelector commentSelector, Cancellation cancellation) {
+      this.selector = settings.mergeSelector(commentSelector);
+      this.cancellation = cancellation;
     }
 
     @Override
     public QueryContext get() {
       if (opened == null) {
-        opened = services.snapshots().openSnapshot(request.selector(), List.of());
+        opened = services.snapshots().openSnapshot(selector, List.of());
       }
-      return request.createContext(principal, opened.snapshot());
+      return configureContext(
+          QueryContext.of(opened.snapshot(), principal.grants()::canRead), cancellation);
     }
 
     /** A retry reads the version that its translation has seen, so its schemas match. */
-    QueryRequest createPage(String sql, ExpectedSchemas schemas) {
+    ReadSource getReadSource() {
       boolean isRetry = pageCount++ > 0;
-      return new QueryRequest(
-          List.of(new SqlStatement(sql, List.of())),
-          isRetry && opened != null
-              ? new VersionSelector.Exact(opened.snapshot().getVersion())
-              : request.selector(),
-          request.defaultDataset(),
-          request.timeout(),
-          request.cancellation(),
-          schemas);
+      return isRetry && opened != null
+          ? new ReadSource.Leased(opened.snapshot().getVersion(), opened.snapshot().getRootRef())
+          : new ReadSource.Selected(selector);
     }
 
     @Override

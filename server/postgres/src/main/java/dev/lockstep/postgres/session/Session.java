@@ -36,6 +36,9 @@ public final class Session implements AutoCloseable {
   /** After an error in an extended query, messages are ignored up to the next Sync. */
   private boolean skipsToSync;
 
+  /** Whether no message has arrived since the last ReadyForQuery. */
+  private boolean isReady;
+
   /**
    * Creates a session, or throws if one of {@code startupSettings} is invalid.
    *
@@ -57,7 +60,8 @@ public final class Session implements AutoCloseable {
     settings = new Settings(startupSettings);
     objects = new NamedObjects(services.admission().getMemoryBudget());
     block = new TransactionBlock(services, principal, settings, objects::removeAllPortals);
-    QueryRunner queries = new QueryRunner(services, dialect, principal, settings, block);
+    QueryRunner queries =
+        new QueryRunner(services, dialect, principal, settings, block, reader.getConnection());
     CommandRunner commands =
         new CommandRunner(services, principal, settings, block, queries, objects, reader, writer);
     protocol = new QueryProtocol(reader, writer, block, objects, queries, commands);
@@ -177,12 +181,17 @@ public final class Session implements AutoCloseable {
             ? Duration.ZERO
             : settings.getDuration(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
     Message message = reader.readMessage();
+    if (isReady) {
+      isReady = false;
+      protocol.discardCancelRequest();
+    }
     // The message may start a transaction and wait for further ones, as COPY does.
     readTimeoutSetter.accept(settings.getDuration(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
     return message;
   }
 
   private void sendReadyForQuery() {
+    isReady = true;
     settings.reportChanges(writer);
     char status =
         switch (block.getState()) {

@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.sql.postgres.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -129,11 +130,16 @@ final class Settings {
     return timeout.isZero() ? null : timeout;
   }
 
-  boolean selectsFixedVersion() {
-    return findValue(Setting.VERSION).or(() -> findValue(Setting.TAG)).isPresent();
+  /** Combines the session's selector with that of a statement's comments. */
+  VersionSelector mergeSelector(VersionSelector selector) {
+    VersionSelector merged = SelectorComments.mergeSelectors(getSelector(), selector);
+    // A session always reads its own commits.
+    return merged instanceof VersionSelector.AtLeast(long minimum)
+        ? new VersionSelector.AtLeast(Math.max(minimum, maxCommittedVersion))
+        : merged;
   }
 
-  VersionSelector getSelector() {
+  private VersionSelector getSelector() {
     Optional<Long> version = findValue(Setting.VERSION).map(Long::valueOf);
     Optional<String> tag = findValue(Setting.TAG);
     Optional<Long> minVersion = findValue(Setting.MIN_VERSION).map(Long::valueOf);
@@ -141,14 +147,10 @@ final class Settings {
       throw SqlState.INVALID_PARAMETER_VALUE.createError(
           "more than one of lockstep.version, lockstep.tag and lockstep.min_version is set; RESET the others");
     }
-    // A session always reads its own commits.
     return version
         .<VersionSelector>map(VersionSelector.Exact::new)
         .or(() -> tag.map(VersionSelector.Tagged::new))
-        .or(
-            () ->
-                minVersion.map(
-                    minimum -> new VersionSelector.AtLeast(Math.max(minimum, maxCommittedVersion))))
+        .or(() -> minVersion.map(VersionSelector.AtLeast::new))
         .orElse(new VersionSelector.Latest());
   }
 }

@@ -1,19 +1,27 @@
 package dev.lockstep.postgres.session;
 
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.query.Cancellation;
+import dev.lockstep.query.QueryContext;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.query.ReadSource;
+import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.transaction.AlreadyCommittedException;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.Transaction;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +42,11 @@ final class TransactionBlock {
     FAILED
   }
 
+  /** A query that a replica has run. It is bound here only if the transaction goes on to write. */
+  private record RoutedRead(String sql, @Nullable String defaultDataset) {}
+
+  private static final int MAX_ROUTED_READ_LENGTH = 256 << 10;
+
   private final NodeServices services;
   private final Principal principal;
   private final Settings settings;
@@ -43,6 +56,8 @@ final class TransactionBlock {
   /** Releases what the transaction holds, in reverse order of acquisition. */
   private final Deque<Runnable> cleanups = new ArrayDeque<>();
 
+  private final Set<RoutedRead> routedReads = new HashSet<>();
+  private long routedReadLength;
   private State state = State.IDLE;
   private @Nullable Transaction transaction;
   private boolean hasWritten;
@@ -111,15 +126,25 @@ final class TransactionBlock {
     return Optional.ofNullable(transaction);
   }
 
-  /** Returns the transaction. The first call fixes the version that it reads. */
   Transaction openTransaction() {
-    if (transaction == null) {
+    return openTransaction(new VersionSelector.Latest());
+  }
+
+  /**
+   * Returns the transaction. The first call fixes the version that it reads.
+   *
+   * @param selector from the comments of a statement; {@code Latest} if they have none
+   */
+  Transaction openTransaction(VersionSelector selector) {
+    if (transaction != null) {
+      checkSelectsVersion(selector, transaction.getBaseVersion());
+    } else {
       beginImplicit();
       SnapshotSource.OpenSnapshot opened =
-          services.snapshots().openSnapshot(settings.getSelector(), List.of());
+          services.snapshots().openSnapshot(settings.mergeSelector(selector), List.of());
       cleanups.push(opened::close);
       // Readers of one tag could otherwise keep all later versions from expiring, for ever.
-      if (!isReadOnly() && !(settings.getSelector() instanceof VersionSelector.Tagged)) {
+      if (!isReadOnly() && !(settings.mergeSelector(selector) instanceof VersionSelector.Tagged)) {
         holdHistory(opened.snapshot().getVersion());
       }
       transaction =
@@ -130,10 +155,54 @@ final class TransactionBlock {
     return transaction;
   }
 
+  private void checkSelectsVersion(VersionSelector selector, long version) {
+    if (!SelectorComments.isImpliedBy(selector, new VersionSelector.Exact(version))
+        && services.snapshots().resolveVersion(selector) != version) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "the version selector %s disagrees with version=%d, which the transaction reads"
+              .formatted(SelectorComments.formatSelector(selector), version));
+    }
+  }
+
+  /** Returns what a query reads. Until the first write, any node can read it. */
+  ReadSource getReadSource() {
+    Transaction current = openTransaction();
+    return hasWritten
+        ? new ReadSource.Uncommitted(current)
+        : new ReadSource.Leased(
+            current.getBaseVersion(), current.getQueryContext().snapshot().getRootRef());
+  }
+
+  /** Makes a later commit depend on what {@code sql} reads from {@link #getReadSource}. */
+  void recordRead(String sql) {
+    if (!hasWritten && routedReads.add(new RoutedRead(sql, settings.getDefaultDataset()))) {
+      routedReadLength += sql.length();
+      if (routedReadLength > MAX_ROUTED_READ_LENGTH) {
+        bindRoutedReads();
+      }
+    }
+  }
+
+  private void bindRoutedReads() {
+    Transaction current = openTransaction();
+    for (RoutedRead read : routedReads) {
+      QueryContext context = current.getQueryContext().withDefaultDataset(read.defaultDataset());
+      current.recordScans(services.engine().listScans(context, read.sql(), List.of()));
+    }
+    clearRoutedReads();
+  }
+
+  private void clearRoutedReads() {
+    routedReads.clear();
+    routedReadLength = 0;
+  }
+
   /** Applies {@code operation} in the transaction, and returns its row count. */
-  OptionalLong applyOperation(Operation operation) {
+  OptionalLong applyOperation(Operation operation, Cancellation cancellation) {
     Transaction current = openTransaction();
     if (!hasWritten) {
+      bindRoutedReads();
       hasWritten = true;
       services.resolver().pinHistory(current.getBaseVersion());
       holdHistory(current.getBaseVersion());
@@ -148,7 +217,7 @@ final class TransactionBlock {
         throw e;
       }
     }
-    return current.apply(operation);
+    return current.apply(operation, cancellation);
   }
 
   private void holdHistory(long baseVersion) {
@@ -198,6 +267,7 @@ final class TransactionBlock {
     state = State.IDLE;
     transaction = null;
     hasWritten = false;
+    clearRoutedReads();
     settings.endTransaction(isCommitted);
     portalCloser.run();
     while (!cleanups.isEmpty()) {

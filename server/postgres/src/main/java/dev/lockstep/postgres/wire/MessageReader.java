@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.wire;
 
+import dev.lockstep.commit.ClientConnection;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -14,11 +15,22 @@ public final class MessageReader {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   private final DataInputStream input;
+  private final ClientConnection connection;
   private @Nullable Message nextMessage;
 
   /** Creates a reader that takes no byte from {@code input} beyond the messages asked for. */
   public MessageReader(InputStream input) {
+    this(input, ClientConnection.ALWAYS_OPEN);
+  }
+
+  /** Creates the reader of a session. {@code connection} tells whether more input can arrive. */
+  public MessageReader(InputStream input, ClientConnection connection) {
+    this.connection = connection;
     this.input = new DataInputStream(input);
+  }
+
+  public ClientConnection getConnection() {
+    return connection;
   }
 
   /** Reads one of the first packets of a connection, which have no type byte. */

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-class ValueProtosTest {
+class ValueCodecTest {
   @Test
   void restoresEveryValueWithItsJavaType() {
     List<Object> values =
@@ -42,7 +42,7 @@ class ValueProtosTest {
             Arrays.asList(1L, null, List.of()),
             Collections.singletonMap("key", null));
 
-    assertThat(ValueProtos.decodeValues(ValueProtos.encodeValues(values)))
+    assertThat(ValueCodec.decodeValues(ValueCodec.encodeValues(values)))
         .containsExactlyElementsOf(values);
   }
 }

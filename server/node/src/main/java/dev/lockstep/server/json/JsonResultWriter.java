@@ -1,0 +1,73 @@
+package dev.lockstep.server.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lockstep.query.QueryStats;
+import dev.lockstep.sql.ResultColumn;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Encodes the {@code results} array of {@code POST /v1/query}, on the executing node. */
+public final class JsonResultWriter {
+  private final JsonGenerator json;
+
+  public JsonResultWriter(OutputStream output) throws IOException {
+    json = Json.createGenerator(output);
+    json.writeStartArray();
+  }
+
+  public void startResult(List<ResultColumn> columns) throws IOException {
+    json.writeStartObject();
+    json.writeArrayFieldStart("columns");
+    for (ResultColumn column : columns) {
+      json.writeStartObject();
+      json.writeStringField("name", column.name());
+      json.writeStringField("type", column.type());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("rows");
+  }
+
+  public void writeRow(List<?> row) throws IOException {
+    JsonValues.writeArray(json, row);
+  }
+
+  public void finishResult(QueryStats stats) throws IOException {
+    json.writeEndArray();
+    writeStats(stats);
+    json.writeEndObject();
+  }
+
+  public void finishResults() throws IOException {
+    json.writeEndArray();
+    json.close();
+  }
+
+  static double convertToMillis(Duration duration) {
+    return (double) TimeUnit.MICROSECONDS.convert(duration) / 1000;
+  }
+
+  private void writeStats(QueryStats stats) throws IOException {
+    json.writeObjectFieldStart("stats");
+    json.writeNumberField("file_count", stats.fileCount());
+    json.writeNumberField("pruned_file_count", stats.prunedFileCount());
+    json.writeNumberField("cache_hit_count", stats.cacheHitCount());
+    json.writeNumberField("cache_miss_count", stats.cacheMissCount());
+    json.writeNumberField("fetched_bytes", stats.fetchedBytes());
+    json.writeObjectFieldStart("timing_ms");
+    writeMillis("parse", stats.timings().parse());
+    writeMillis("plan", stats.timings().plan());
+    writeMillis("fetch", stats.timings().fetch());
+    writeMillis("queue", stats.timings().queue());
+    writeMillis("execute", stats.timings().execute());
+    json.writeEndObject();
+    json.writeEndObject();
+  }
+
+  private void writeMillis(String name, Duration duration) throws IOException {
+    json.writeNumberField(name, convertToMillis(duration));
+  }
+}

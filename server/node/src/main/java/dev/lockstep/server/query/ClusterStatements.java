@@ -1,0 +1,114 @@
+package dev.lockstep.server.query;
+
+import com.google.protobuf.BoolValue;
+import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.cluster.rpc.RpcMethod;
+import dev.lockstep.cluster.rpc.RpcMethod.Codec;
+import dev.lockstep.cluster.rpc.RpcServer;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.auth.Grants;
+import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.proto.StatementInfo;
+import dev.lockstep.server.proto.StatementList;
+import dev.lockstep.server.proto.StatementRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Lists and cancels the statements of all nodes. Only an admin reaches those of other tokens. */
+public final class ClusterStatements {
+  private static final RpcMethod<StatementRequest, StatementList> LIST_STATEMENTS =
+      new RpcMethod<>(
+          "ListStatements",
+          Codec.forMessage(StatementRequest.parser()),
+          Codec.forMessage(StatementList.parser()));
+  private static final RpcMethod<StatementRequest, BoolValue> CANCEL_STATEMENT =
+      new RpcMethod<>(
+          "CancelStatement",
+          Codec.forMessage(StatementRequest.parser()),
+          Codec.forMessage(BoolValue.parser()));
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** The running statements, oldest first, and the nodes whose statements are missing. */
+  public record Listing(List<StatementInfo> statements, List<String> unreachableNodes) {}
+
+  private final Membership membership;
+  private final RpcClient rpcClient;
+
+  public ClusterStatements(
+      StatementRegistry registry, Membership membership, RpcServer rpcServer, RpcClient rpcClient) {
+    this.membership = membership;
+    this.rpcClient = rpcClient;
+    rpcServer.registerMethod(
+        LIST_STATEMENTS,
+        request ->
+            StatementList.newBuilder()
+                .addAllStatements(registry.listStatements(decodePrincipal(request)))
+                .build());
+    rpcServer.registerMethod(
+        CANCEL_STATEMENT,
+        request ->
+            BoolValue.of(registry.cancelStatement(decodePrincipal(request), request.getId())));
+  }
+
+  public Listing listStatements(Principal principal) {
+    StatementRequest request = encodeRequest(principal, "");
+    Map<String, CompletableFuture<StatementList>> responses = new TreeMap<>();
+    getAddresses()
+        .forEach(
+            (name, address) ->
+                responses.put(
+                    name, rpcClient.startCall(address, LIST_STATEMENTS, request, TIMEOUT)));
+    List<StatementInfo> statements = new ArrayList<>();
+    List<String> unreachableNodes = new ArrayList<>();
+    responses.forEach(
+        (name, response) -> {
+          try {
+            statements.addAll(Futures.await(response).getStatementsList());
+          } catch (LockstepException _) {
+            unreachableNodes.add(name);
+          }
+        });
+    statements.sort(Comparator.comparingLong(StatementInfo::getElapsedMillis).reversed());
+    return new Listing(statements, unreachableNodes);
+  }
+
+  /** Returns whether the statement was running and visible to {@code principal}. */
+  public boolean cancelStatement(Principal principal, String id) {
+    String address = getAddresses().get(StatementRegistry.parseNodeName(id));
+    return address != null
+        && rpcClient
+            .call(address, CANCEL_STATEMENT, encodeRequest(principal, id), TIMEOUT, TIMEOUT)
+            .getValue();
+  }
+
+  /** Returns RPC addresses by node name. A starting node is not in its own view yet. */
+  private Map<String, String> getAddresses() {
+    Map<String, String> addresses = new HashMap<>();
+    membership
+        .getView()
+        .getMembers()
+        .forEach(member -> addresses.put(member.name(), member.rpcAddress()));
+    addresses.put(membership.getSelf().name(), membership.getSelf().rpcAddress());
+    return addresses;
+  }
+
+  private static StatementRequest encodeRequest(Principal principal, String id) {
+    return StatementRequest.newBuilder()
+        .setTokenId(principal.tokenId())
+        .setGrants(principal.grants().toMessage())
+        .setId(id)
+        .build();
+  }
+
+  private static Principal decodePrincipal(StatementRequest request) {
+    return new Principal(request.getTokenId(), Grants.fromMessage(request.getGrants()));
+  }
+}

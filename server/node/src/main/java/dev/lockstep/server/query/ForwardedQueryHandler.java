@@ -1,0 +1,123 @@
+package dev.lockstep.server.query;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import dev.lockstep.cluster.rpc.ResponseSink;
+import dev.lockstep.cluster.rpc.RpcMethod;
+import dev.lockstep.cluster.rpc.RpcMethod.Codec;
+import dev.lockstep.cluster.rpc.RpcServer;
+import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.query.Cancellation;
+import dev.lockstep.server.proto.ForwardedQuery;
+import dev.lockstep.server.proto.ResultBatch;
+import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.service.Admission;
+import dev.lockstep.sql.ResultColumn;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.slf4j.MDC;
+
+/** Executes the pages that other nodes forward, and streams their encoded results back. */
+public final class ForwardedQueryHandler {
+  static final RpcMethod<ForwardedQuery, ResultBatch> STREAM_PAGE =
+      RpcMethod.createStreaming(
+          "StreamPage",
+          Codec.forMessage(ForwardedQuery.parser()),
+          Codec.forMessage(ResultBatch.parser()));
+
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int BUFFER_BYTES = 1024;
+
+  private final LocalExecutor executor;
+  private final Admission admission;
+
+  public ForwardedQueryHandler(LocalExecutor executor, Admission admission) {
+    this.executor = executor;
+    this.admission = admission;
+  }
+
+  public void register(RpcServer rpcServer) {
+    rpcServer.registerStream(STREAM_PAGE, this::streamPage);
+  }
+
+  private void streamPage(ForwardedQuery query, ResponseSink<ResultBatch> sink) {
+    // The cancellation is part of the call, so it cannot overtake its statement.
+    Caller caller =
+        new Caller(
+            ForwardedQueries.decodePrincipal(query),
+            ClientConnection.ALWAYS_OPEN,
+            new Cancellation());
+    sink.addCancelListener(caller.cancellation()::cancel);
+    QueryRequest request = ForwardedQueries.decodeRequest(query);
+    try (var _ = admission.admitRequest();
+        var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId());
+        PageSource page = executor.openPage(caller, request, request.guessDatasets())) {
+      BatchOutput output = new BatchOutput(page, sink);
+      if (request.format() == ResultFormat.ROWS) {
+        writeRows(page, CodedOutputStream.newInstance(output, BUFFER_BYTES));
+      } else {
+        page.writeResults(output);
+      }
+      output.sendBatch(/* isLast= */ true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void writeRows(PageSource page, CodedOutputStream output) throws IOException {
+    List<ResultColumn> columns = page.readColumns();
+    ValueCodec.writeValues(output, Lists.transform(columns, ResultColumn::name));
+    ValueCodec.writeValues(output, Lists.transform(columns, ResultColumn::type));
+    for (var row = page.readRow(); row != null; row = page.readRow()) {
+      ValueCodec.writeValues(output, row);
+    }
+    output.flush();
+  }
+
+  private static final class BatchOutput extends OutputStream {
+    private final ByteString.Output buffer = ByteString.newOutput();
+    private final ResultBatch.Builder batch;
+    private final ResponseSink<ResultBatch> sink;
+
+    BatchOutput(PageSource page, ResponseSink<ResultBatch> sink) {
+      this.batch =
+          ResultBatch.newBuilder()
+              .setVersion(page.getVersion())
+              .setSnapshotNanos(page.getSnapshotTime().toNanos());
+      this.sink = sink;
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      int position = offset;
+      while (position < offset + length) {
+        int byteCount = Math.min(offset + length - position, MAX_BATCH_BYTES - buffer.size());
+        buffer.write(bytes, position, byteCount);
+        position += byteCount;
+        if (buffer.size() == MAX_BATCH_BYTES) {
+          flush();
+        }
+      }
+    }
+
+    @Override
+    public void flush() {
+      if (buffer.size() > 0) {
+        sendBatch(/* isLast= */ false);
+      }
+    }
+
+    void sendBatch(boolean isLast) {
+      sink.sendResponse(batch.setContent(buffer.toByteString()).setIsLast(isLast).build());
+      buffer.reset();
+    }
+  }
+}

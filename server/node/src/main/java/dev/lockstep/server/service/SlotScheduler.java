@@ -1,0 +1,319 @@
+package dev.lockstep.server.service;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.query.Cancellation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares the cores of a node among statements and commits, which run on their requests' threads.
+ * There is one slot per core. See journal/scheduler.md. Thread-safe.
+ *
+ * <p>A thread that parks, for whatever reason, loses its slot to a waiting one, and takes a new one
+ * at its next checkpoint. So blocking calls need no annotation.
+ */
+public final class SlotScheduler {
+  /** A statement that holds its slot for this long yields, and is demoted. */
+  static final Duration QUANTUM = Duration.ofMillis(1);
+
+  /** After this long, a statement that reaches no checkpoint stops holding back new ones. */
+  static final Duration MAX_HOLD_TIME = Duration.ofMillis(250);
+
+  /** By then the client has probably retried. */
+  static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(5);
+
+  /** Bounds the new statements that wait for the store or for DuckDB without a slot. */
+  static final int MIN_STARTED_LIMIT = 16;
+
+  private static final int STARTED_LIMIT_PER_CORE = 8;
+
+  /** A class of work. Under contention, classes get slot time in proportion to their weights. */
+  private final class WorkClass {
+    final WaitQueue<Slot> queue = new WaitQueue<>(clock);
+    final int weight;
+    long virtualNanos;
+
+    WorkClass(int weight) {
+      this.weight = weight;
+    }
+  }
+
+  private final int coreCount;
+  private final MonotonicClock clock;
+  private final WorkClass newStatements;
+  private final WorkClass resumedStatements;
+  private final WorkClass longStatements;
+  private final WorkClass commits;
+  private final List<WorkClass> workClasses;
+  private final List<Slot> heldSlots = new ArrayList<>();
+
+  /** The admitted statements that are not demoted, oldest first. */
+  private final Deque<Slot> startedSlots = new ArrayDeque<>();
+
+  private final AtomicLong nanosSinceYield = new AtomicLong();
+  private final LongAdder refusalCount = new LongAdder();
+  private long virtualNanos;
+
+  /** The one waiter that looks for parked holders each quantum. */
+  private volatile @Nullable Slot poller;
+
+  public SlotScheduler(int coreCount, MonotonicClock clock) {
+    this.coreCount = coreCount;
+    this.clock = clock;
+    newStatements = new WorkClass(8);
+    resumedStatements = new WorkClass(8);
+    commits = new WorkClass(8);
+    longStatements = new WorkClass(1);
+    workClasses = List.of(resumedStatements, newStatements, commits, longStatements);
+  }
+
+  /** Waits for a slot, or throws {@code OVERLOADED} or the cause of {@code cancellation}. */
+  public Slot admitStatement(Cancellation cancellation) {
+    Slot slot = new Slot(newStatements, cancellation);
+    slot.acquire(/* isRefusable= */ true);
+    // Without a yield, arrivals would queue for a carrier thread, where nothing can refuse them.
+    if (nanosSinceYield.get() >= QUANTUM.toNanos()) {
+      yieldThread();
+    }
+    return slot;
+  }
+
+  /** Like {@link #admitStatement}. A commit keeps its slot until it first waits. */
+  public Slot admitCommit(Cancellation cancellation) {
+    Slot slot = new Slot(commits, cancellation);
+    slot.acquire(/* isRefusable= */ true);
+    yieldThread();
+    return slot;
+  }
+
+  public boolean hasWaiters() {
+    return poller != null;
+  }
+
+  public synchronized int getWaiterCount() {
+    return workClasses.stream().mapToInt(workClass -> workClass.queue.size()).sum();
+  }
+
+  public long getRefusalCount() {
+    return refusalCount.sum();
+  }
+
+  /** Lets the threads without a slot run first: heartbeats, the feed and commits in progress. */
+  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
+  private void yieldThread() {
+    nanosSinceYield.set(0);
+    Thread.yield();
+  }
+
+  private synchronized void enqueueSlot(Slot slot, boolean isRefusable) {
+    WorkClass workClass = slot.workClass;
+    if (isRefusable && workClass.queue.refusesArrival()) {
+      throw createRefusal(WaitQueue.TARGET_DELAY);
+    }
+    workClass.virtualNanos = Math.max(workClass.virtualNanos, virtualNanos);
+    // The thread of a suspended portal would otherwise wait for itself.
+    heldSlots.removeIf(held -> held.thread.equals(slot.thread));
+    slot.isGranted = false;
+    slot.isAcquiring = true;
+    workClass.queue.addLast(slot);
+    dispatchSlots();
+  }
+
+  private synchronized void dispatchSlots() {
+    for (WorkClass next = findNextClass(); next != null && reserveCore(); next = findNextClass()) {
+      Slot slot = next.queue.removeFirst();
+      virtualNanos = Math.max(virtualNanos, next.virtualNanos);
+      slot.grantNanos = clock.getNanos();
+      heldSlots.add(slot);
+      if (next == newStatements) {
+        slot.admissionNanos = slot.grantNanos;
+        startedSlots.add(slot);
+      }
+      slot.isGranted = true;
+      slot.unparkThread();
+    }
+    Slot current = poller;
+    if (current == null || current.isGranted) {
+      electPoller();
+    }
+  }
+
+  private void electPoller() {
+    for (WorkClass workClass : workClasses) {
+      if (!workClass.queue.isEmpty()) {
+        Slot elected = workClass.queue.getLast();
+        poller = elected;
+        elected.unparkThread();
+        return;
+      }
+    }
+    poller = null;
+  }
+
+  private @Nullable WorkClass findNextClass() {
+    WorkClass next = null;
+    for (WorkClass candidate : workClasses) {
+      if (!candidate.queue.isEmpty()
+          && (next == null || candidate.virtualNanos < next.virtualNanos)
+          && (candidate != newStatements || canStartStatement())) {
+        next = candidate;
+      }
+    }
+    return next;
+  }
+
+  private boolean canStartStatement() {
+    while (!startedSlots.isEmpty()
+        && clock.hasElapsed(startedSlots.getFirst().admissionNanos, MAX_HOLD_TIME)) {
+      startedSlots.removeFirst();
+    }
+    return startedSlots.size() < Math.max(MIN_STARTED_LIMIT, STARTED_LIMIT_PER_CORE * coreCount);
+  }
+
+  /** Returns whether a core is free, after revoking one unused slot if necessary. */
+  private boolean reserveCore() {
+    if (heldSlots.size() < coreCount) {
+      return true;
+    }
+    for (Slot slot : heldSlots) {
+      if (slot.isRevocable()) {
+        return releaseCore(slot);
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code slot} held a core. */
+  private synchronized boolean releaseCore(Slot slot) {
+    if (!heldSlots.remove(slot)) {
+      return false;
+    }
+    // The elapsed time may include waits.
+    long usedNanos = Math.min(clock.getNanos() - slot.grantNanos, 2 * QUANTUM.toNanos());
+    slot.workClass.virtualNanos += usedNanos / slot.workClass.weight;
+    nanosSinceYield.addAndGet(usedNanos);
+    return true;
+  }
+
+  private synchronized void removeSlot(Slot slot) {
+    releaseCore(slot);
+    startedSlots.remove(slot);
+    slot.workClass.queue.remove(slot);
+    if (poller == slot) {
+      poller = null;
+    }
+    dispatchSlots();
+  }
+
+  /** Moves {@code slot} to the class of its next quantum. Returns whether that demotes it. */
+  private synchronized boolean endQuantum(Slot slot) {
+    boolean heldCore = releaseCore(slot);
+    if (slot.workClass == longStatements) {
+      return false;
+    }
+    slot.workClass = heldCore ? longStatements : resumedStatements;
+    if (heldCore) {
+      startedSlots.remove(slot);
+    }
+    return heldCore;
+  }
+
+  private LockstepException createRefusal(Duration waitTime) {
+    refusalCount.increment();
+    return new LockstepException(
+        ErrorCode.OVERLOADED,
+        "requests wait more than %d ms for a core on this node; retry later or add nodes"
+            .formatted(waitTime.toMillis()));
+  }
+
+  /** The right of one thread to use a core. */
+  public final class Slot implements AutoCloseable {
+    private final Thread thread = Thread.currentThread();
+    private final Cancellation cancellation;
+    private WorkClass workClass;
+    private long admissionNanos;
+    private long grantNanos;
+    private boolean isClosed;
+    private volatile boolean isGranted;
+    private volatile boolean isAcquiring;
+
+    private Slot(WorkClass workClass, Cancellation cancellation) {
+      this.workClass = workClass;
+      this.cancellation = cancellation;
+    }
+
+    /** Waits for another quantum if this one is used. Does nothing on other threads. */
+    public void yieldIfDue() {
+      if (thread.equals(Thread.currentThread())
+          && clock.hasElapsed(grantNanos, QUANTUM)
+          && !isClosed) {
+        acquire(/* isRefusable= */ endQuantum(this));
+        yieldThread();
+      }
+    }
+
+    private void acquire(boolean isRefusable) {
+      enqueueSlot(this, isRefusable);
+      if (!isGranted) {
+        awaitGrant(isRefusable);
+      }
+      isAcquiring = false;
+    }
+
+    private void awaitGrant(boolean isRefusable) {
+      long startNanos = clock.getNanos();
+      Runnable listener = this::unparkThread;
+      cancellation.addListener(listener);
+      try {
+        while (!isGranted) {
+          cancellation.checkActive();
+          Duration timeout =
+              isRefusable
+                  ? MAX_QUEUE_TIME.minus(clock.getElapsedSince(startNanos))
+                  : MAX_QUEUE_TIME;
+          if (!timeout.isPositive()) {
+            throw createRefusal(MAX_QUEUE_TIME);
+          }
+          LockSupport.parkNanos((poller == this ? QUANTUM : timeout).toNanos());
+          if (!isGranted) {
+            dispatchSlots();
+          }
+        }
+      } catch (LockstepException e) {
+        close();
+        throw e;
+      } finally {
+        cancellation.removeListener(listener);
+      }
+    }
+
+    private boolean isRevocable() {
+      Thread.State state = thread.getState();
+      return !isAcquiring
+          && (state == Thread.State.WAITING
+              || state == Thread.State.TIMED_WAITING
+              || clock.hasElapsed(grantNanos, MAX_HOLD_TIME));
+    }
+
+    private void unparkThread() {
+      if (!thread.equals(Thread.currentThread())) {
+        LockSupport.unpark(thread);
+      }
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+      removeSlot(this);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package dev.lockstep.server;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.cluster.membership.ClusterView;
+import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.Member;
+import dev.lockstep.cluster.routing.QueryRouter;
+import dev.lockstep.cluster.rpc.ResponseSink;
+import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.cluster.rpc.RpcMethod;
+import dev.lockstep.cluster.rpc.RpcMethod.Codec;
+import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.cluster.rpc.RpcServer;
+import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.query.Cancellation;
+import dev.lockstep.server.auth.Grants;
+import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.proto.ForwardedQuery;
+import dev.lockstep.server.proto.ResultBatch;
+import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.query.Caller;
+import dev.lockstep.server.query.ExpectedSchemas;
+import dev.lockstep.server.query.LocalExecutor;
+import dev.lockstep.server.query.Page;
+import dev.lockstep.server.query.QueryRequest;
+import dev.lockstep.server.query.QueryService;
+import dev.lockstep.server.query.ReadSource;
+import dev.lockstep.server.query.SlowQueryLog;
+import dev.lockstep.server.query.SqlStatement;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A query service whose two replicas are mocks. */
+class ForwardingTest extends SingleNodeTest {
+  private static final RpcSecurity SECURITY = new RpcSecurity("secret", null);
+  private static final RpcMethod<ForwardedQuery, ResultBatch> STREAM_PAGE =
+      RpcMethod.createStreaming(
+          "StreamPage",
+          Codec.forMessage(ForwardedQuery.parser()),
+          Codec.forMessage(ResultBatch.parser()));
+
+  private enum Behavior {
+    ANSWER,
+    REFUSE,
+    DRAIN,
+    STALL,
+    CRASH
+  }
+
+  private final Queue<Behavior> behaviors = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger callCount = new AtomicInteger();
+  private final AtomicInteger cancelCount = new AtomicInteger();
+  private final List<RpcServer> servers = new ArrayList<>();
+  @AutoClose private final RpcClient rpcClient = new RpcClient(SECURITY, MonotonicClock.SYSTEM);
+  private final QueryService queries = createService();
+
+  @AfterEach
+  void stopReplicas() {
+    servers.forEach(RpcServer::close);
+  }
+
+  @Test
+  void runsNothingOnAColdNodeWhileReplicasAreOverloaded() {
+    behaviors.addAll(List.of(Behavior.REFUSE, Behavior.REFUSE, Behavior.REFUSE));
+
+    assertThatThrownBy(this::runQuery).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(runQuery()).startsWith("replica");
+  }
+
+  @Test
+  void runsLocallyOnceEveryReplicaIsUnavailable() {
+    behaviors.addAll(List.of(Behavior.DRAIN, Behavior.DRAIN));
+
+    assertThat(runQuery()).isEqualTo("node-0");
+  }
+
+  @Test
+  void doesNotResendANewStatementWhoseNodeDied() {
+    behaviors.add(Behavior.CRASH);
+
+    assertThatThrownBy(this::runQuery).hasMessageContaining("not repeated");
+    assertThat(callCount).hasValue(1);
+  }
+
+  @Test
+  void resendsAStatementThatHasSucceededBefore() {
+    behaviors.addAll(List.of(Behavior.ANSWER, Behavior.CRASH));
+    runQuery();
+
+    assertThat(runQuery()).startsWith("replica");
+    assertThat(callCount).hasValue(3);
+  }
+
+  @Test
+  void resendsANewStatementThatReachedNoReplica() {
+    servers.forEach(RpcServer::close);
+
+    assertThat(runQuery()).isEqualTo("node-0");
+  }
+
+  @Test
+  void hedgesAStalledQueryAndCancelsTheLoser() {
+    // The replica answers pings, so only a hedge can end the stall.
+    IntStream.range(0, 500).forEach(_ -> runQuery());
+    behaviors.add(Behavior.STALL);
+
+    assertThat(runQuery()).startsWith("replica");
+    TestCluster.waitUntil(() -> cancelCount.get() == 1);
+  }
+
+  /** Returns the name of the node that answered. */
+  private String runQuery() {
+    Caller caller =
+        new Caller(
+            new Principal("admin", Grants.ADMIN), ClientConnection.ALWAYS_OPEN, new Cancellation());
+    QueryRequest request =
+        new QueryRequest(
+            List.of(SqlStatement.of("FROM " + events)),
+            new ReadSource.Selected(new VersionSelector.Latest()),
+            ResultFormat.JSON,
+            null,
+            Duration.ofSeconds(30),
+            ExpectedSchemas.NONE);
+    try (Page page = queries.openPage(caller, request)) {
+      return page.getNodeName();
+    }
+  }
+
+  private QueryService createService() {
+    NodeServices services = cluster.getNode(0).getServices();
+    List<Member> replicas = List.of(startReplica(), startReplica());
+    ClusterView view = new ClusterView(replicas, Map.of(dataset, replicas), "");
+    return new QueryService(
+        new LocalExecutor(
+            services.engine(),
+            services.snapshots(),
+            services.scheduler(),
+            services.membership(),
+            new SlowQueryLog(Duration.ofMinutes(1))),
+        services.statements(),
+        new QueryRouter(services.membership().getSelf(), () -> view, (_, _) -> true, new Random(1)),
+        rpcClient);
+  }
+
+  private Member startReplica() {
+    RpcServer server =
+        RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY);
+    server.registerStream(STREAM_PAGE, (_, sink) -> handleQuery(server, sink));
+    servers.add(server);
+    return new Member(
+        "replica-" + servers.size(),
+        "127.0.0.1:" + server.getPort(),
+        client.url(),
+        Set.of(Duty.QUERY),
+        1);
+  }
+
+  private void handleQuery(RpcServer server, ResponseSink<ResultBatch> sink) {
+    callCount.incrementAndGet();
+    switch (requireNonNullElse(behaviors.poll(), Behavior.ANSWER)) {
+      case ANSWER -> sink.sendResponse(ResultBatch.newBuilder().setIsLast(true).build());
+      case REFUSE -> throw new LockstepException(ErrorCode.OVERLOADED, "overloaded");
+      case DRAIN -> throw new LockstepException(ErrorCode.UNAVAILABLE, "draining");
+      case STALL -> {
+        sink.addCancelListener(cancelCount::incrementAndGet);
+        TestCluster.waitUntil(() -> cancelCount.get() > 0);
+      }
+      case CRASH -> {
+        // The interrupt makes the server close its connections without waiting for this call.
+        Thread.currentThread().interrupt();
+        server.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.lockstep.server.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.common.Futures;
+import dev.lockstep.query.Cancellation;
+import dev.lockstep.query.QueryCancelledException;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The test's thread holds the only slot, and spins so that it does not lose it. */
+@Timeout(60)
+class SlotSchedulerTest {
+  private final AtomicLong nanos = new AtomicLong();
+  private final SlotScheduler scheduler = new SlotScheduler(1, nanos::get);
+  private final Queue<String> order = new ConcurrentLinkedQueue<>();
+
+  @Test
+  void givesTheSlotOfAParkedThreadToAWaitingOne() {
+    try (var _ = scheduler.admitStatement(new Cancellation())) {
+      CompletableFuture<?> waiter = enqueueStatement("waiter", new Cancellation());
+      assertThat(order).isEmpty();
+
+      waiter.join();
+
+      assertThat(order).containsExactly("waiter");
+    }
+  }
+
+  @Test
+  void runsShortStatementsAndCommitsBeforeADemotedStatementResumes() {
+    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation())) {
+      var _ = enqueueStatement("first", new Cancellation());
+      var _ = enqueueStatement("second", new Cancellation());
+      var _ = enqueueWork("commit", () -> scheduler.admitCommit(new Cancellation()));
+      slot.yieldIfDue();
+      assertThat(order).isEmpty();
+
+      nanos.addAndGet(SlotScheduler.QUANTUM.toNanos());
+      slot.yieldIfDue();
+
+      assertThat(order).containsExactly("first", "commit", "second");
+    }
+  }
+
+  @Test
+  void runsNothingForAStatementThatIsCancelledInTheQueue() {
+    try (var _ = scheduler.admitStatement(new Cancellation())) {
+      Cancellation cancellation = new Cancellation();
+      CompletableFuture<?> waiter = enqueueStatement("waiter", cancellation);
+
+      cancellation.cancel();
+      spinUntil(waiter::isDone);
+
+      assertThatThrownBy(waiter::join).hasCauseInstanceOf(QueryCancelledException.class);
+      assertThat(scheduler.hasWaiters()).isFalse();
+    }
+  }
+
+  @Test
+  void boundsTheNewStatementsThatWaitWithoutASlot() {
+    for (int count = 0; count < SlotScheduler.MIN_STARTED_LIMIT; count++) {
+      var _ = scheduler.admitStatement(new Cancellation());
+    }
+    scheduler.admitCommit(new Cancellation()).close();
+    CompletableFuture<?> waiter = enqueueStatement("waiter", new Cancellation());
+
+    nanos.addAndGet(SlotScheduler.MAX_HOLD_TIME.toNanos());
+    waiter.join();
+
+    assertThat(order).containsExactly("waiter");
+  }
+
+  private CompletableFuture<?> enqueueStatement(String name, Cancellation cancellation) {
+    return enqueueWork(name, () -> scheduler.admitStatement(cancellation));
+  }
+
+  private CompletableFuture<?> enqueueWork(String name, Supplier<SlotScheduler.Slot> admission) {
+    int waiterCount = scheduler.getWaiterCount();
+    CompletableFuture<?> work =
+        CompletableFuture.runAsync(
+            () -> {
+              try (var _ = admission.get()) {
+                order.add(name);
+                nanos.addAndGet(1000);
+              }
+            },
+            Futures.VIRTUAL_THREADS);
+    spinUntil(() -> scheduler.getWaiterCount() > waiterCount);
+    return work;
+  }
+
+  private static void spinUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertThat(Thread.interrupted()).isFalse();
+    }
+  }
+}
