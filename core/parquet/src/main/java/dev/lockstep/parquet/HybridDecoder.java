@@ -2,11 +2,17 @@ package dev.lockstep.parquet;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Decodes the mix of repeated and bit-packed runs that holds levels and dictionary indexes. */
 final class HybridDecoder {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final ByteBuffer input;
   private final int bitWidth;
   private ByteBuffer run = ByteBuffer.allocate(0);
@@ -55,7 +61,20 @@ final class HybridDecoder {
   }
 
   private void unpackInts(ByteBuffer packed, long firstIndex, int[] target, int start, int length) {
-    for (int i = 0; i < length; i++) {
+    byte[] bytes = packed.array();
+    long mask = (1L << bitWidth) - 1;
+    long bitOffset = (long) packed.arrayOffset() * Byte.SIZE + firstIndex * bitWidth;
+    // A word may extend beyond the run, as long as its value does not.
+    long lastBitOffset =
+        Math.min(
+            ((long) packed.arrayOffset() + packed.limit()) * Byte.SIZE - bitWidth,
+            ((long) bytes.length - Long.BYTES) * Byte.SIZE);
+    int i = 0;
+    for (; i < length && bitOffset <= lastBitOffset; i++, bitOffset += bitWidth) {
+      long word = (long) WORDS.get(bytes, (int) (bitOffset >>> 3));
+      target[start + i] = (int) (word >>> (bitOffset & 7) & mask);
+    }
+    for (; i < length; i++) {
       target[start + i] = (int) PageBytes.getPackedValue(packed, firstIndex + i, bitWidth);
     }
   }

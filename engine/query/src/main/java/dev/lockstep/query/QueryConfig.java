@@ -39,7 +39,7 @@ public record QueryConfig(
         Runtime.getRuntime().availableProcessors(),
         2L << 30,
         8L << 30,
-        Runtime.getRuntime().maxMemory() / 3,
+        Runtime.getRuntime().maxMemory() / 4,
         Duration.ofMinutes(5),
         true);
   }

@@ -64,7 +64,7 @@ public final class NodeCache implements NodeReader {
     }
   }
 
-  /** Returns a reader that never blocks, and throws {@link NodeNotCachedException} on a miss. */
+  @Override
   public NodeReader getCachedOnlyReader() {
     return new NodeReader() {
       @Override

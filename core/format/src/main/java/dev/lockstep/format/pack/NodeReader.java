@@ -8,6 +8,16 @@ public interface NodeReader {
   /** Returns the nodes in order, fetching those that are not cached concurrently. */
   List<Node> readNodes(List<NodeRef> refs);
 
+  /** Returns a reader that never blocks, and throws {@link NodeNotCachedException} on a miss. */
+  default NodeReader getCachedOnlyReader() {
+    return refs -> {
+      if (!refs.isEmpty()) {
+        throw new NodeNotCachedException(refs.getFirst());
+      }
+      return List.of();
+    };
+  }
+
   default Node readNode(NodeRef ref) {
     return readNodes(List.of(ref)).getFirst();
   }

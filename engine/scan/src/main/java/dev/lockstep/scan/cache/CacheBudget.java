@@ -18,6 +18,7 @@ public final class CacheBudget {
   private static final int MAX_GHOST_COUNT = 50_000;
 
   private final long capacityBytes;
+  private final int maxValueCount;
   private final Consumer<Object> evictionListener;
 
   // Guarded by this.
@@ -34,12 +35,13 @@ public final class CacheBudget {
   private long clock;
 
   public CacheBudget(long capacityBytes) {
-    this(capacityBytes, _ -> {});
+    this(capacityBytes, Integer.MAX_VALUE, _ -> {});
   }
 
   /** {@code evictionListener} receives each removed value, outside the lock. */
-  CacheBudget(long capacityBytes, Consumer<Object> evictionListener) {
+  CacheBudget(long capacityBytes, int maxValueCount, Consumer<Object> evictionListener) {
     this.capacityBytes = capacityBytes;
+    this.maxValueCount = maxValueCount;
     this.evictionListener = evictionListener;
   }
 
@@ -68,7 +70,7 @@ public final class CacheBudget {
       if (byteCount > capacityBytes) {
         evict(slot, evicted);
       }
-      while (usedBytes > capacityBytes) {
+      while (usedBytes > capacityBytes || probation.size() + main.size() > maxValueCount) {
         examineOldestSlot(evicted);
       }
     }
@@ -76,7 +78,10 @@ public final class CacheBudget {
   }
 
   private void examineOldestSlot(List<Object> evicted) {
-    boolean isProbation = main.isEmpty() || probationBytes > capacityBytes / PROBATION_DIVISOR;
+    boolean isProbation =
+        main.isEmpty()
+            || probationBytes > capacityBytes / PROBATION_DIVISOR
+            || probation.size() > maxValueCount / PROBATION_DIVISOR;
     CacheSlot<?> slot = (isProbation ? probation : main).getFirst();
     if (slot.useCount > 0) {
       slot.useCount--;

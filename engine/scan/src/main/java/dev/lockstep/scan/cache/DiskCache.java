@@ -26,6 +26,9 @@ public final class DiskCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
   private static final int FILE_SYSTEM_BLOCK_BYTES = 4096;
 
+  /** Bounds the heap that the index takes, and the time to rebuild it. */
+  private static final int MAX_FILE_COUNT = 100_000;
+
   private final Path directory;
   private final CacheBudget budget;
   private final SlotMap<String, Path> files;
@@ -34,7 +37,7 @@ public final class DiskCache implements AutoCloseable {
 
   public DiskCache(Path directory, long capacityBytes) {
     this.directory = directory;
-    this.budget = new CacheBudget(capacityBytes, path -> deleteFile((Path) path));
+    this.budget = new CacheBudget(capacityBytes, MAX_FILE_COUNT, path -> deleteFile((Path) path));
     this.files = new SlotMap<>(budget);
   }
 

@@ -64,8 +64,8 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
   /** Returns an object that is equal for values that are equal in SQL. The row is not NULL. */
   abstract Object getKey(int row);
 
-  /** Returns the hash code of {@link #getKey}. */
-  abstract int hashKey(int row);
+  /** Returns a number that is equal for equal results of {@link #getKey}. */
+  abstract long hashKey(int row);
 
   /** Returns whether two rows are equal or both NULL. */
   final boolean hasEqualKey(int row, DecodedColumn other, int otherRow) {

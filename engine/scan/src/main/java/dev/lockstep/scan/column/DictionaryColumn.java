@@ -168,7 +168,8 @@ public final class DictionaryColumn extends DecodedColumn {
   }
 
   @Override
-  int hashKey(int row) {
-    return getKey(row).hashCode();
+  long hashKey(int row) {
+    Object key = getKey(row);
+    return key instanceof Long integer ? integer : key.hashCode();
   }
 }

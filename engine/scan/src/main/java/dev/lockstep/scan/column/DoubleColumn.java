@@ -46,7 +46,7 @@ final class DoubleColumn extends DecodedColumn {
   }
 
   @Override
-  int hashKey(int row) {
-    return Double.hashCode(getValue(row) + 0.0);
+  long hashKey(int row) {
+    return Double.doubleToLongBits(getValue(row) + 0.0);
   }
 }

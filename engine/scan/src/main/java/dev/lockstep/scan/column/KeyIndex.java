@@ -7,7 +7,7 @@ import java.util.List;
 /** A hash index of the rows of one segment by some of its columns. NULL equals NULL. Immutable. */
 public final class KeyIndex {
   private static final int NO_ROW = -1;
-  private static final int HASH_MULTIPLIER = 0x9E3779B9;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final DecodedColumn[] columns;
   private final int[] hashes;
@@ -18,14 +18,14 @@ public final class KeyIndex {
   /** The next row with the same key; empty if all keys are distinct. */
   private final int[] nextRows;
 
-  public KeyIndex(List<DecodedColumn> keyColumns) {
+  public KeyIndex(List<DecodedColumn> keyColumns, int rowCount) {
     columns = keyColumns.toArray(DecodedColumn[]::new);
-    hashes = new int[columns[0].codes.getRowCount()];
+    hashes = new int[rowCount];
     for (DecodedColumn column : columns) {
       for (int row = 0; row < hashes.length; row++) {
-        int hash =
-            (hashes[row] + (column.codes.isNull(row) ? 1 : column.hashKey(row))) * HASH_MULTIPLIER;
-        hashes[row] = hash ^ (hash >>> 15);
+        long value = column.codes.isNull(row) ? 1 : column.hashKey(row);
+        long hash = (hashes[row] * HASH_MULTIPLIER + value) * HASH_MULTIPLIER;
+        hashes[row] = (int) (((hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE);
       }
     }
     firstRows = createRowArray(IntMath.ceilingPowerOfTwo(2 * hashes.length));

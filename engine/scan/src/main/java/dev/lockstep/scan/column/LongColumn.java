@@ -31,7 +31,7 @@ final class LongColumn extends DecodedColumn {
   }
 
   @Override
-  int hashKey(int row) {
-    return Long.hashCode(codes.getCode(row));
+  long hashKey(int row) {
+    return codes.getCode(row);
   }
 }

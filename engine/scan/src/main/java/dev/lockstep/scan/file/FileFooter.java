@@ -34,9 +34,6 @@ record FileFooter(
     ParquetFooter footer,
     @Nullable ParquetTail blocks,
     List<ParquetColumn> columns) {
-  /** The largest row group that common writers produce by default. */
-  private static final int MAX_SEGMENT_ROWS = 1 << 20;
-
   private static final long MAX_SEGMENT_COLUMN_BYTES = 32 << 20;
   private static final int BYTES_PER_FILE = 600;
   private static final int BYTES_PER_COLUMN = 200;
@@ -85,7 +82,7 @@ record FileFooter(
     for (int index = 0; index < rowGroups.size(); index++) {
       RowGroup rowGroup = rowGroups.get(index);
       long rowCount = rowGroup.getNum_rows();
-      long segmentCount = Math.ceilDiv(rowCount, MAX_SEGMENT_ROWS);
+      long segmentCount = Math.ceilDiv(rowCount, Segment.MAX_ROW_COUNT);
       List<ChunkLocation> chunks = new ArrayList<>(columns.size());
       for (ParquetColumn column : columns) {
         chunks.add(ChunkLocation.of(rowGroup, column));

@@ -58,7 +58,7 @@ public final class FileStore {
     this.disk = disk;
     this.smallFiles = new SlotMap<>(memory);
     this.segments = new SlotMap<>(memory);
-    this.fetcher = new RangeFetcher(store, this::cacheContent);
+    this.fetcher = new RangeFetcher(store, this::findCachedContent, this::cacheContent);
   }
 
   /** Returns a handle whose decoded columns all scans of the table share. */
@@ -180,7 +180,8 @@ public final class FileStore {
     List<byte @Nullable []> localContents = new ArrayList<>(ranges.size());
     List<FileRange> remote = new ArrayList<>();
     for (FileRange range : ranges) {
-      byte[] content = findContent(context, range);
+      byte[] content =
+          findCachedContent(range).or(() -> findLocalContent(context, range)).orElse(null);
       localContents.add(content);
       if (content == null) {
         remote.add(range);
@@ -199,20 +200,20 @@ public final class FileStore {
     return contents;
   }
 
-  private byte @Nullable [] findContent(ScanContext context, FileRange range) {
-    FileLocation location = range.location();
-    byte[] content = range.isWholeFile() ? smallFiles.peekValue(location) : null;
-    if (content != null) {
-      return content;
+  private static Optional<byte[]> findLocalContent(ScanContext context, FileRange range) {
+    return context
+        .findLocalFile(range.location())
+        .map(file -> range.extractContent(file, range.location().offset()));
+  }
+
+  private Optional<byte[]> findCachedContent(FileRange range) {
+    byte[] content = range.isWholeFile() ? smallFiles.peekValue(range.location()) : null;
+    if (content == null) {
+      content = disk.read(range.computeCacheName(), range.getLength());
+      if (content != null && range.isWholeFile()) {
+        keepInMemory(range.location(), content);
+      }
     }
-    Optional<byte[]> localFile = context.findLocalFile(location);
-    if (localFile.isPresent()) {
-      return range.extractContent(localFile.get(), location.offset());
-    }
-    content = disk.read(range.computeCacheName(), range.getLength());
-    if (content != null && range.isWholeFile()) {
-      keepInMemory(location, content);
-    }
-    return content;
+    return Optional.ofNullable(content);
   }
 }

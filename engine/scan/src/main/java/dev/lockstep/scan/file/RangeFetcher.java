@@ -9,10 +9,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
@@ -34,13 +36,18 @@ final class RangeFetcher {
   private record PendingRange(FileRange range, String name, CompletableFuture<byte[]> content) {}
 
   private final ObjectStore store;
+  private final Function<FileRange, Optional<byte[]>> cacheReader;
   private final BiConsumer<FileRange, byte[]> cacheWriter;
   private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
   private final Semaphore bulkPermits = new Semaphore(BULK_PERMIT_COUNT, true);
   private final Map<String, CompletableFuture<byte[]>> inFlight = new ConcurrentHashMap<>();
 
-  RangeFetcher(ObjectStore store, BiConsumer<FileRange, byte[]> cacheWriter) {
+  RangeFetcher(
+      ObjectStore store,
+      Function<FileRange, Optional<byte[]>> cacheReader,
+      BiConsumer<FileRange, byte[]> cacheWriter) {
     this.store = store;
+    this.cacheReader = cacheReader;
     this.cacheWriter = cacheWriter;
   }
 
@@ -54,7 +61,7 @@ final class RangeFetcher {
           new PendingRange(range, range.computeCacheName(), new CompletableFuture<>());
       CompletableFuture<byte[]> running = inFlight.putIfAbsent(pending.name(), pending.content());
       contents.add(running == null ? pending.content() : running);
-      if (running == null) {
+      if (running == null && !completeFromCache(pending)) {
         pendingByObject
             .computeIfAbsent(range.location().objectKey(), _ -> new ArrayList<>())
             .add(pending);
@@ -62,6 +69,18 @@ final class RangeFetcher {
     }
     pendingByObject.values().forEach(pending -> startRequests(pending, isBulk, requestListener));
     return contents;
+  }
+
+  /** Another request for the range may have ended since the caller missed the cache. */
+  private boolean completeFromCache(PendingRange pending) {
+    Optional<byte[]> content = cacheReader.apply(pending.range());
+    content.ifPresent(bytes -> publishContent(pending, bytes));
+    return content.isPresent();
+  }
+
+  private void publishContent(PendingRange pending, byte[] content) {
+    inFlight.remove(pending.name(), pending.content());
+    pending.content().complete(content);
   }
 
   private void startRequests(
@@ -103,8 +122,7 @@ final class RangeFetcher {
     try {
       byte[] content = member.range().extractContent(bytes, objectOffset);
       cacheWriter.accept(member.range(), content);
-      inFlight.remove(member.name(), member.content());
-      member.content().complete(content);
+      publishContent(member, content);
     } catch (RuntimeException e) {
       failRange(member, e);
     }

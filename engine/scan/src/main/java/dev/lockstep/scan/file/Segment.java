@@ -2,6 +2,7 @@ package dev.lockstep.scan.file;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,12 @@ import org.jspecify.annotations.Nullable;
  * vectors. A column that the file lacks is NULL. Thread-safe.
  */
 public final class Segment implements BoundsSource {
+  /** The largest row group that common writers produce by default. */
+  static final int MAX_ROW_COUNT = 1 << 20;
+
+  private static final Supplier<DecodedColumn> NULL_COLUMN =
+      Suppliers.memoize(() -> DecodedColumn.ofNulls(MAX_ROW_COUNT));
+
   /** A chunk is in memory as a whole while it is decoded. */
   private static final long MAX_CHUNK_BYTES =
       Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
@@ -104,6 +112,10 @@ public final class Segment implements BoundsSource {
     return slot == null ? null : slot.peek();
   }
 
+  public boolean hasColumn(int columnId) {
+    return source.findColumnIndex(columnId) >= 0;
+  }
+
   public boolean hasDecodedColumn() {
     for (int index = 0; index < columnSlots.length(); index++) {
       CacheSlot<DecodedColumn> slot = columnSlots.get(index);
@@ -164,7 +176,7 @@ public final class Segment implements BoundsSource {
     }
     int index = source.findColumnIndex(column.id());
     if (index < 0) {
-      return DecodedColumn.ofNulls(rowCount);
+      return NULL_COLUMN.get();
     }
     context.checkActive();
     FileRange range = getRange(index);
@@ -251,7 +263,8 @@ public final class Segment implements BoundsSource {
           new KeyIndex(
               keyColumns.stream()
                   .map(column -> loadColumn(context, column, /* retains= */ false))
-                  .toList());
+                  .toList(),
+              rowCount);
       slot.set(index, index.getByteCount());
     }
     return index;

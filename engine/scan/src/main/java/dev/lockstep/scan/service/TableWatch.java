@@ -3,6 +3,7 @@ package dev.lockstep.scan.service;
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
@@ -148,8 +149,7 @@ final class TableWatch {
         entry -> entry.getEntry().id() == entry.getEntry().sequence())) {
       return null;
     }
-    List<TableChange> changes =
-        table.listChangesSince(baseTable.getContentVersion(), MAX_SUBSTITUTED_COMMITS).orElse(null);
+    List<TableChange> changes = findCachedChanges(table, baseTable.getContentVersion());
     if (changes == null || Iterables.any(changes, TableChange::schemaChanged)) {
       return null;
     }
@@ -159,5 +159,17 @@ final class TableWatch {
                 table, changes.stream().flatMap(change -> change.entries().stream()).toList());
     substitute = extended;
     return extended;
+  }
+
+  /** Fetching the chain of manifests would take one request after another. */
+  private static @Nullable List<TableChange> findCachedChanges(Table table, long version) {
+    try {
+      return new Table(
+              table.getReader().getCachedOnlyReader(), table.getName(), table.getManifestRef())
+          .listChangesSince(version, MAX_SUBSTITUTED_COMMITS)
+          .orElse(null);
+    } catch (NodeNotCachedException _) {
+      return null;
+    }
   }
 }

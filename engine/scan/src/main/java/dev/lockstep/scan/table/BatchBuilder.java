@@ -25,20 +25,20 @@ final class BatchBuilder {
   private final ScanContext context;
   private final List<Column> columns;
   private final List<ColumnRef> refs;
-  private final boolean retains;
   private final List<Vector> vectors;
   private final List<DecodedColumn> sources;
   private int[] rows = new int[PackedCodes.BLOCK_ROWS];
+  private long cacheableBytes;
   private long maxRowBytes;
   private int rowCount;
   private long byteCount;
 
-  /** If {@code retains}, the columns that it decodes are cached. */
-  BatchBuilder(ScanContext context, List<Column> columns, boolean retains) {
+  /** The columns that it decodes are cached until they exceed {@code cacheableBytes}. */
+  BatchBuilder(ScanContext context, List<Column> columns, long cacheableBytes) {
     this.context = context;
     this.columns = columns;
     this.refs = ColumnRef.of(columns);
-    this.retains = retains;
+    this.cacheableBytes = cacheableBytes;
     this.vectors = new ArrayList<>(columns.size());
     this.sources = new ArrayList<>(columns.size());
     for (Column column : columns) {
@@ -60,10 +60,14 @@ final class BatchBuilder {
     maxRowBytes = 1;
     long segmentBytes = 0;
     for (ColumnRef ref : refs) {
-      DecodedColumn source = segment.loadColumn(context, ref, retains);
+      DecodedColumn source = segment.peekColumn(ref.id());
+      if (source == null) {
+        source = segment.loadColumn(context, ref, /* retains= */ cacheableBytes > 0);
+        cacheableBytes -= segment.hasColumn(ref.id()) ? source.getByteCount() : 0;
+      }
       sources.add(source);
       maxRowBytes += source.getMaxValueBytes();
-      segmentBytes += source.getByteCount();
+      segmentBytes += segment.hasColumn(ref.id()) ? source.getByteCount() : 0;
       if (segmentBytes > MAX_SEGMENT_BYTES) {
         throw new LockstepException(
             ErrorCode.LIMIT_EXCEEDED,
@@ -82,10 +86,15 @@ final class BatchBuilder {
                 Math.ceilDiv(MAX_BATCH_BYTES - byteCount, maxRowBytes));
     int count = cursor.readRows(rows, 0, Math.min(maxCount, rows.length));
     while (count < maxCount && cursor.hasRows()) {
-      rows = Arrays.copyOf(rows, Math.min(Batch.TARGET_ROW_COUNT, 8 * rows.length));
+      rows = Arrays.copyOf(rows, Math.min(Batch.TARGET_ROW_COUNT, 4 * rows.length));
       count = cursor.readRows(rows, count, Math.min(maxCount, rows.length));
     }
     for (int i = 0; i < vectors.size(); i++) {
+      if (rowCount == 0) {
+        // Spare capacity for the rows of small files, which follow, avoids doubling the arrays.
+        vectors.get(i).resize(Math.min(Batch.TARGET_ROW_COUNT, count + count / 8 + 16));
+        vectors.get(i).resize(0);
+      }
       sources.get(i).appendRows(rows, count, vectors.get(i));
     }
     rowCount += count;

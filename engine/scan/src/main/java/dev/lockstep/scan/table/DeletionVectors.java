@@ -284,7 +284,8 @@ public final class DeletionVectors {
     predicate
         .columnTypes()
         .forEach((id, type) -> columns.add(new Column(id, Column.getPhysicalName(id), type, true)));
-    BatchBuilder candidates = new BatchBuilder(context, columns, /* retains= */ true);
+    BatchBuilder candidates =
+        new BatchBuilder(context, columns, /* cacheableBytes= */ Long.MAX_VALUE);
     candidates.openSegment(segment);
     while (cursor.hasRows()) {
       candidates.clearRows();

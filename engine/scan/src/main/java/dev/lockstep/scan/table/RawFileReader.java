@@ -48,7 +48,7 @@ public final class RawFileReader implements BatchSource {
                 entries.stream().filter(entry -> entry.content().findFile().isPresent()).toList(),
                 FILES_PER_LOAD)
             .iterator();
-    this.builder = new BatchBuilder(context, columns, /* retains= */ false);
+    this.builder = new BatchBuilder(context, columns, /* cacheableBytes= */ 0);
   }
 
   @Override

@@ -29,7 +29,8 @@ final class SegmentReader implements BatchSource {
     this.queue = queue;
     this.deletions = deletions;
     this.builder =
-        new BatchBuilder(context, request.columns(), /* retains= */ request.entries() == null);
+        new BatchBuilder(
+            context, request.columns(), request.entries() == null ? queue.getCacheableBytes() : 0);
     this.coalescesSegments = request.orderHint() == null;
   }
 

@@ -87,6 +87,14 @@ final class SplitQueue {
             split -> split instanceof SegmentSplit ? 0 : split instanceof ScanEntry ? 1 : 2);
   }
 
+  /**
+   * Returns how much one reader may add to the memory cache. Beyond that, a large scan's columns
+   * would only be copied by the garbage collector and then evicted.
+   */
+  long getCacheableBytes() {
+    return view.getStore().getMemoryBudget().getCapacityBytes() / 8;
+  }
+
   CompiledFilter getFilter() {
     return filter;
   }
