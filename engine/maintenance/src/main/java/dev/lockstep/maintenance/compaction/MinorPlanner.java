@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.maintenance.BacklogThrottle;
+import dev.lockstep.format.table.EntrySummary;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -22,8 +24,10 @@ import java.util.function.Predicate;
  */
 record MinorPlanner(
     Table table, FileWeights weights, Predicate<FileEntry> isAvailable, long agedVersion) {
+  private static final int URGENT_FILE_COUNT = BacklogThrottle.MAX_BACKLOG / 32;
+
   Optional<CompactionPlan> findPlan() {
-    List<FileEntry> files = listSmallFiles();
+    List<FileEntry> files = listCandidates();
     PendingDeletes deletes = new PendingDeletes(table);
     int mergeStart = findMergeStart(files);
     // Oldest first, so that a backlog of any length shrinks into files of contiguous times.
@@ -59,13 +63,27 @@ record MinorPlanner(
     return weights.getSealWeight() / 2;
   }
 
-  private List<FileEntry> listSmallFiles() {
+  private List<FileEntry> listCandidates() {
+    // Only packed files throttle writers, so many of them do not wait behind older objects.
+    if (table.getBacklog() >= URGENT_FILE_COUNT) {
+      List<FileEntry> packedFiles = listSmallFiles(MinorPlanner::hasPackedFile);
+      if (packedFiles.size() >= URGENT_FILE_COUNT) {
+        return packedFiles;
+      }
+    }
+    return listSmallFiles(
+        summary -> summary.minFileBytes() < weights.getLargeWeight() || hasPackedFile(summary));
+  }
+
+  private static boolean hasPackedFile(EntrySummary summary) {
+    return summary.oldestPackedVersion() != Long.MAX_VALUE;
+  }
+
+  private List<FileEntry> listSmallFiles(Predicate<EntrySummary> filter) {
     return table
         .listEntries(
-            summary ->
-                summary.minFileBytes() < weights.getLargeWeight()
-                    || summary.oldestPackedVersion() != Long.MAX_VALUE,
-            entry -> !entry.isDelete() && weights.isSmall(entry) && isAvailable.test(entry),
+            filter,
+            entry -> !entry.isDelete() && weights.isSmall(entry) && isAvailable.test(entry) && filter.test(EntrySummary.of(entry)),
             CompactionPlan.MAX_INPUT_COUNT)
         .stream()
         .sorted(Comparator.comparingLong(FileEntry::position))

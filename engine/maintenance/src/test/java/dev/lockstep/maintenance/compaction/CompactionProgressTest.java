@@ -128,9 +128,10 @@ class CompactionProgressTest {
                 .toList());
     appendFiles(table, 100);
 
+    warehouse.compact(warehouse.getLatest(), -1);
+    assertThat(warehouse.getTable(table).getBacklog()).isZero();
     warehouse.compactUntilIdle(-1, /* maxRoundCount= */ 16);
 
-    assertThat(warehouse.getTable(table).getBacklog()).isZero();
     assertThat(listFiles(table)).hasSizeLessThan(8);
     assertThat(warehouse.readRows(table)).hasSize(4_300);
   }

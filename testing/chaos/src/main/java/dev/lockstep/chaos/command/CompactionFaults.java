@@ -46,6 +46,7 @@ final class CompactionFaults implements AutoCloseable {
   private final String table;
   private final String otherTable;
   private final Map<String, Long> expectedLengths = new HashMap<>();
+  private final Map<String, Long> pendingLengths = new HashMap<>();
 
   CompactionFaults(LocalCluster cluster, ClusterAdmin admin, SplittableRandom random) {
     this.cluster = cluster;
@@ -127,11 +128,11 @@ final class CompactionFaults implements AutoCloseable {
             super.putIfAbsent(key, content);
           }
         };
-    RowSource rows = createRows(table, List.of(generateText(100)));
+    List<String> bodies = List.of(generateText(100));
     commitTransaction(
         transaction ->
             transaction.append(
-                List.of(transaction.createStagingHandle(table).stageRows(rows, observedStore))));
+                List.of(transaction.createStagingHandle(table).stageRows(createRows(table, bodies), observedStore))));
     return objects;
   }
 
@@ -162,7 +163,12 @@ final class CompactionFaults implements AutoCloseable {
   }
 
   private void commitTransaction(Consumer<Transaction> body) {
-    client.runTransaction(dataset + "/" + random.nextLong(), body);
+    client.runTransaction(dataset + "/" + random.nextLong(), transaction -> {
+      // The client runs the body again after a refusal.
+      pendingLengths.clear();
+      body.accept(transaction);
+    });
+    pendingLengths.forEach((name, length) -> expectedLengths.merge(name, length, Long::sum));
   }
 
   private void appendFile(Transaction transaction, String name, List<String> bodies) {
@@ -170,7 +176,7 @@ final class CompactionFaults implements AutoCloseable {
   }
 
   private RowSource createRows(String name, List<String> bodies) {
-    bodies.forEach(body -> expectedLengths.merge(name, (long) body.length(), Long::sum));
+    bodies.forEach(body -> pendingLengths.merge(name, (long) body.length(), Long::sum));
     LocalDateTime time = LocalDateTime.now(ZoneOffset.UTC);
     return MemoryRows.of(bodies.stream().map(body -> Map.of("ts", time, "body", body)).toList());
   }
