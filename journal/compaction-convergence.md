@@ -64,4 +64,7 @@ every delete that has arrived. Ten deleted customers cost 0.89 times the history
 7 days; beyond 18 GiB per table the output grows again, by one rewrite a week. A delete's age is stored in its entry, because a node's own
 timeline would restart with the node.
 
+*Overlooked at first:* an Iceberg export rewrites every file that a pending delete affects, for each version. A week of exports would cost
+far more than the delay saves, so an export commits a change that makes the table's deletes due.
+
 Dividing files by tenant would make this delete cheap, but every new row would overlap old files.

@@ -1,7 +1,10 @@
 package dev.lockstep.maintenance;
 
 import com.google.common.collect.Comparators;
+import dev.lockstep.commit.retention.SnapshotLease;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.maintenance.checkpoint.Checkpointer;
 import dev.lockstep.maintenance.cleanup.CleanupReport;
 import dev.lockstep.maintenance.cleanup.Collector;
@@ -29,13 +32,17 @@ public final class Maintenance implements AutoCloseable {
   private static final Duration MAX_CLEANUP_INTERVAL = Duration.ofSeconds(5);
 
   private final MaintenanceContext context;
-  private final MaintenanceMetrics metrics = new MaintenanceMetrics();
+  private final MaintenanceMetrics metrics;
+  private final DatasetCompactor compactor;
   private final Collector collector;
   private final OrphanScanner orphanScanner;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
-  private Maintenance(MaintenanceContext context) {
+  private Maintenance(
+      MaintenanceContext context, MaintenanceMetrics metrics, DatasetCompactor compactor) {
     this.context = context;
+    this.metrics = metrics;
+    this.compactor = compactor;
     this.collector = new Collector(context, metrics);
     this.orphanScanner = new OrphanScanner(context, metrics);
   }
@@ -45,14 +52,11 @@ public final class Maintenance implements AutoCloseable {
       QueryEngine engine,
       Path scratchDirectory,
       MaintenanceDuties duties) {
-    Maintenance maintenance = new Maintenance(context);
-    MaintenanceMetrics metrics = maintenance.metrics;
-    CompactionScheduler compactions =
-        new CompactionScheduler(
-            context,
-            new DatasetCompactor(context, engine, scratchDirectory, duties, metrics),
-            duties,
-            metrics);
+    MaintenanceMetrics metrics = new MaintenanceMetrics();
+    DatasetCompactor compactor =
+        new DatasetCompactor(context, engine, scratchDirectory, duties, metrics);
+    Maintenance maintenance = new Maintenance(context, metrics, compactor);
+    CompactionScheduler compactions = new CompactionScheduler(context, compactor, duties, metrics);
     var _ = maintenance.closed.thenRun(compactions::close);
     Checkpointer checkpointer = new Checkpointer(context, metrics);
     Supplier<Duration> cleanupInterval =
@@ -115,6 +119,21 @@ public final class Maintenance implements AutoCloseable {
 
   public MaintenanceMetrics getMetrics() {
     return metrics;
+  }
+
+  /** Runs {@link DatasetCompactor#expediteDeletes} in the background. Any node may call it. */
+  public void expediteDeletes(TableName name) {
+    context
+        .scheduler()
+        .execute(
+            () -> {
+              try (SnapshotLease lease =
+                  context.snapshots().openSnapshot(new VersionSelector.Latest())) {
+                lease.getSnapshot().findTable(name).ifPresent(compactor::expediteDeletes);
+              } catch (RuntimeException e) {
+                LOG.warn("the deletes of table {} were not expedited", name, e);
+              }
+            });
   }
 
   /** Reports what cleanup and the orphan scan would delete now. */

@@ -48,7 +48,12 @@ public final class IcebergApi {
 
   private IcebergApi(NodeServices services) {
     this.services = services;
-    this.exporter = new TableExporter(services.backends().store(), services.engine());
+    // Each export repeats the rewrites that compaction postpones for a delete.
+    this.exporter =
+        new TableExporter(
+            services.backends().store(),
+            services.engine(),
+            services.maintenance()::expediteDeletes);
     this.readRoutes =
         List.of(
             createReadRoute("GET", NAMESPACES, IcebergApi::listNamespaces),

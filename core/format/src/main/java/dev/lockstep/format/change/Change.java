@@ -68,7 +68,7 @@ public sealed interface Change {
 
   /**
    * Replaces entries with {@code contents}, which have the same effect as of {@code
-   * snapshotVersion}.
+   * snapshotVersion}. A delete that replaces itself keeps its sequence, and becomes due at once.
    */
   record Compact(
       TableTarget target,

@@ -246,6 +246,11 @@ final class RootEditor {
           compact.target().name(), "was compacted by another compactor");
     }
     removedEntries.addAll(removed);
+    FileEntry first = removed.getFirst();
+    if (first.isDelete() && compact.contents().equals(List.of(first.content()))) {
+      addedEntries.add(editor.addExpeditedDelete(first));
+      return;
+    }
     long position = removed.stream().mapToLong(FileEntry::position).min().orElseThrow();
     long sequence = Sequences.getEndOfVersion(compact.snapshotVersion());
     for (EntryContent content : compact.contents()) {

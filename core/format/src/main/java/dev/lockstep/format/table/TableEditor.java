@@ -134,6 +134,19 @@ public final class TableEditor {
     return entry;
   }
 
+  /** Adds a removed {@code delete} again without its time, which makes it due for compaction. */
+  public FileEntry addExpeditedDelete(FileEntry delete) {
+    FileEntry entry =
+        new FileEntry(
+            allocateId(),
+            delete.sequence(),
+            delete.position(),
+            delete.objectVersion(),
+            delete.content());
+    addEntry(entry);
+    return entry;
+  }
+
   private long getDeleteTime(EntryContent content) {
     return content instanceof EntryContent.Rows ? 0 : epochSecond;
   }

@@ -1,7 +1,11 @@
 package dev.lockstep.maintenance.compaction;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -187,6 +191,20 @@ public final class DatasetCompactor {
     } catch (RuntimeException e) {
       runner.reportFailure(table, List.of(), e);
       return 0;
+    }
+  }
+
+  /**
+   * Has the pending deletes of {@code table} applied after the shortest delay, by whichever node
+   * compacts it. It does nothing if one of them has been retired or expedited meanwhile.
+   */
+  public void expediteDeletes(Table table) {
+    List<Change> changes = new MajorPlanner(table, weights, _ -> true).listExpeditingChanges();
+    if (!changes.isEmpty()) {
+      MaintenanceContext context = runner.context();
+      try (Attempt attempt = context.committer().openMaintenanceAttempt()) {
+        context.submit(attempt, new ChangeSet(changes, ReadSet.EMPTY, "expedite deletes"));
+      }
     }
   }
 

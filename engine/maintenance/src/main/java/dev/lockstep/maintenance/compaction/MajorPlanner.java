@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.LayoutSummary;
@@ -71,6 +73,24 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
         .mapToLong(FileEntry::id)
         .distinct()
         .count();
+  }
+
+  /** Returns the changes that end the delay of the deletes that affect large files. */
+  List<Change> listExpeditingChanges() {
+    PendingDeletes deletes = new PendingDeletes(table);
+    return deletes.getDeletes().stream()
+        .filter(delete -> delete.entry().deleteEpochSecond() != 0)
+        .filter(delete -> !deletes.listAffectedFiles(delete, this::isCandidate, 1).isEmpty())
+        .map(PendingDeletes.Delete::entry)
+        .limit(CompactionPlan.MAX_INPUT_COUNT)
+        .<Change>map(
+            entry ->
+                new Change.Compact(
+                    TableTarget.of(table),
+                    entry.getAddedVersion(),
+                    List.of(entry.getKey()),
+                    List.of(entry.content())))
+        .toList();
   }
 
   // The delay holds the rate of a table's rewrites constant as its history grows.

@@ -1,10 +1,10 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.maintenance.BacklogThrottle;
-import dev.lockstep.format.table.EntrySummary;
 import com.google.common.collect.Iterables;
+import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.BacklogThrottle;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -83,7 +83,11 @@ record MinorPlanner(
     return table
         .listEntries(
             filter,
-            entry -> !entry.isDelete() && weights.isSmall(entry) && isAvailable.test(entry) && filter.test(EntrySummary.of(entry)),
+            entry ->
+                !entry.isDelete()
+                    && weights.isSmall(entry)
+                    && isAvailable.test(entry)
+                    && filter.test(EntrySummary.of(entry)),
             CompactionPlan.MAX_INPUT_COUNT)
         .stream()
         .sorted(Comparator.comparingLong(FileEntry::position))

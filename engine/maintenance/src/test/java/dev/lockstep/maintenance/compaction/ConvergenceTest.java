@@ -153,6 +153,21 @@ class ConvergenceTest {
   }
 
   @Test
+  void appliesExpeditedDeleteWithoutDelayAndToOlderRowsOnly() {
+    loadHistory();
+    deleteCustomer(20);
+    writeRows(LongStream.range(20_000, 22_000));
+
+    warehouse.compactor.expediteDeletes(warehouse.getTable(table));
+    long version = warehouse.getLatest().getVersion();
+    warehouse.compactor.expediteDeletes(warehouse.getTable(table));
+    assertThat(warehouse.getLatest().getVersion()).isEqualTo(version);
+    compactTable(ALL_AGED);
+
+    assertThat(warehouse.getTable(table).listEntries(Filter.all())).noneMatch(FileEntry::isDelete);
+  }
+
+  @Test
   void keepsFilesInWhichDeleteMatchesNoRow() {
     loadHistory();
     List<DataFile> files = listFiles();

@@ -9,6 +9,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -19,6 +20,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,7 @@ public final class TableExporter {
   private final ObjectStore store;
   private final Materializer materializer;
   private final FileChecker fileChecker;
+  private final Consumer<TableName> exportListener;
 
   /** Also lets concurrent and retried requests wait for one export. Failures are not cached. */
   private final AsyncCache<ExportPrefix, TableExport> exports =
@@ -44,7 +47,9 @@ public final class TableExporter {
           .weigher((ExportPrefix _, TableExport export) -> export.metadataJson().length())
           .buildAsync();
 
-  public TableExporter(ObjectStore store, QueryEngine engine) {
+  /** Creates an exporter that calls {@code exportListener} before it writes an export. */
+  public TableExporter(ObjectStore store, QueryEngine engine, Consumer<TableName> exportListener) {
+    this.exportListener = exportListener;
     this.store = store;
     this.materializer = new Materializer(store, engine);
     this.fileChecker = new FileChecker(store);
@@ -66,6 +71,7 @@ public final class TableExporter {
     try {
       metadata = store.getObject(key);
     } catch (ObjectNotFoundException _) {
+      exportListener.accept(table.getName());
       metadata = publishMetadata(key, writeFiles(prefix, snapshot, table));
     }
     return new TableExport(store.getLocation().toAbsoluteKey(key), new String(metadata, UTF_8));

@@ -132,7 +132,10 @@ final class CompactionFaults implements AutoCloseable {
     commitTransaction(
         transaction ->
             transaction.append(
-                List.of(transaction.createStagingHandle(table).stageRows(createRows(table, bodies), observedStore))));
+                List.of(
+                    transaction
+                        .createStagingHandle(table)
+                        .stageRows(createRows(table, bodies), observedStore))));
     return objects;
   }
 
@@ -163,11 +166,13 @@ final class CompactionFaults implements AutoCloseable {
   }
 
   private void commitTransaction(Consumer<Transaction> body) {
-    client.runTransaction(dataset + "/" + random.nextLong(), transaction -> {
-      // The client runs the body again after a refusal.
-      pendingLengths.clear();
-      body.accept(transaction);
-    });
+    client.runTransaction(
+        dataset + "/" + random.nextLong(),
+        transaction -> {
+          // The client runs the body again after a refusal.
+          pendingLengths.clear();
+          body.accept(transaction);
+        });
     pendingLengths.forEach((name, length) -> expectedLengths.merge(name, length, Long::sum));
   }
 
