@@ -9,10 +9,10 @@ import java.util.function.Consumer;
 /**
  * The limits of a query engine.
  *
- * @param directory holds the cache and spill files of one engine, which empties it on start
+ * @param directory holds the cache and spill files of one engine
  * @param threadCount the cores that statements may use
  * @param memoryLimitBytes DuckDB's memory; larger operators spill
- * @param decodedFileBytes heap for decoded columns; 0 leaves all merging to DuckDB
+ * @param decodedFileBytes heap for small files and for everything decoded from files
  * @param pruningEnabled false reads every file; only for checking that pruning changes no result
  */
 public record QueryConfig(

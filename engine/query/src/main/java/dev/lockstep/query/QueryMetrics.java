@@ -3,8 +3,10 @@ package dev.lockstep.query;
 /** Counters since the engine was opened, followed by the current sizes of its caches. */
 public record QueryMetrics(
     long statementCount,
-    long heapScanCount,
+    long scanCount,
+    long coldScanCount,
     long cacheHitCount,
     long cacheMissCount,
     long fetchedBytes,
+    long memoryCacheBytes,
     long diskCacheBytes) {}

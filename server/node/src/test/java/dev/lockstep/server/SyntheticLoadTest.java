@@ -22,7 +22,7 @@ class SyntheticLoadTest {
 
       assertThat(client.query("SELECT count(*) FROM sample.facts").expectRows())
           .isEqualTo("[[40]]");
-      assertThat(cluster.getNode(0).getServices().engine().getMetrics().heapScanCount())
+      assertThat(cluster.getNode(0).getServices().engine().getMetrics().scanCount())
           .isGreaterThan(10);
     }
   }

@@ -261,9 +261,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
     return new QueryMetrics(
         statementCount.sum(),
         totals.get(ScanCounters.Counter.SCANS),
+        totals.get(ScanCounters.Counter.COLD_SCANS),
         totals.get(ScanCounters.Counter.CACHE_HITS),
         totals.get(ScanCounters.Counter.CACHE_MISSES),
         totals.get(ScanCounters.Counter.FETCHED_BYTES),
+        components.scanner().getMemoryCacheBytes(),
         components.scanner().getDiskCacheBytes());
   }
 

@@ -76,7 +76,7 @@ final class ScanSources {
   }
 
   private String openSource(BoundStatement statement, BoundScan bound) {
-    Scan scan = openScan(createRequest(bound));
+    Scan scan = scanner.openScan(context, createRequest(bound));
     List<String> branches = new ArrayList<>();
     // Java filters a lookup faster, and reads no more than a LIMIT needs.
     if (scan.estimateRowCount() > MAX_SERIAL_ROWS
@@ -114,7 +114,7 @@ final class ScanSources {
   }
 
   Scan openScan(ScanRequest request) {
-    return scanner.openScan(context, request);
+    return scanner.openInternalScan(context, request);
   }
 
   private String registerScan(Scan scan, List<Column> columns) {

@@ -72,7 +72,7 @@ class RandomHistoryTest extends EngineTestBase {
         }
       }
     }
-    assertThat(heapEngine.getMetrics().heapScanCount()).isPositive();
+    assertThat(heapEngine.getMetrics().scanCount()).isPositive();
   }
 
   private void checkRead(List<DuckDbQueryEngine> readers, Version version, String predicate)

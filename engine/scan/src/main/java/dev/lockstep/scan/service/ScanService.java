@@ -92,7 +92,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   public Scan openScan(ScanContext context, ScanRequest request) {
     Table table = request.table();
     if (table.isProvisional() || request.entries() != null) {
-      return new LiveRowScan(context, index.openView(table), request);
+      return openInternalScan(context, request);
     }
     TableWatch watch = watchTable(table);
     watch.recordScan(request);
@@ -101,6 +101,13 @@ public final class ScanService implements TableScanner, AutoCloseable {
     TableView substitute = watch.findSubstitute(view);
     return new LiveRowScan(
         context, substitute != null && substitute.isWarm(request) ? substitute : view, request);
+  }
+
+  /**
+   * Like {@link #openScan}, but the scan affects neither what the node follows nor the sort order.
+   */
+  public Scan openInternalScan(ScanContext context, ScanRequest request) {
+    return new LiveRowScan(context, index.openView(request.table()), request);
   }
 
   private TableWatch watchTable(Table table) {

@@ -53,8 +53,15 @@ public final class ComponentMetrics {
         "CPU time of the DuckDB processes",
         Supervisor.getInstance()::readCpuSeconds);
     metrics.addCounter("statements", "Statements run", () -> engine.getMetrics().statementCount());
+    metrics.addCounter("scans", "Table scans", () -> engine.getMetrics().scanCount());
     metrics.addCounter(
-        "heap_scans", "Scans that were merged in Java", () -> engine.getMetrics().heapScanCount());
+        "cold_scans",
+        "Scans that waited for the store or decoded 50,000 values",
+        () -> engine.getMetrics().coldScanCount());
+    metrics.addGauge(
+        "memory_cache.bytes",
+        "Heap for files and decoded columns",
+        () -> engine.getMetrics().memoryCacheBytes());
     metrics.addCounter(
         "file_cache.hits", "Cached file reads", () -> engine.getMetrics().cacheHitCount());
     metrics.addCounter(
