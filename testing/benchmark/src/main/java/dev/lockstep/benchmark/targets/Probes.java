@@ -42,6 +42,8 @@ public final class Probes {
   private static final String COMPACTION_BYTES = "lockstep_compaction_written_bytes_total";
   private static final String CPU_NANOS = "process_cpu_time_ns_total";
 
+  private static final String DUCKDB_CPU_SECONDS = "lockstep_duckdb_cpu_seconds_total";
+
   private Probes() {}
 
   /**
@@ -130,7 +132,8 @@ public final class Probes {
       if (cpuRole != null) {
         values.put(
             Probe.formatSeries(Probe.CPU_SECONDS, cpuRole),
-            metrics.getOrDefault(CPU_NANOS, 0.0) / 1e9);
+            metrics.getOrDefault(CPU_NANOS, 0.0) / 1e9
+                + metrics.getOrDefault(DUCKDB_CPU_SECONDS, 0.0));
       }
       return values;
     };
