@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lockstep-catalog-server</artifactId>
-  <description>The embedded ZooKeeper ensemble and its start-up guard.</description>
+  <description>The embedded ZooKeeper ensemble, its start-up guard and its witnesses.</description>
 
   <dependencies>
     <dependency>
@@ -19,6 +19,11 @@
     <dependency>
       <groupId>dev.lockstep</groupId>
       <artifactId>lockstep-catalog</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-commit</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -6,6 +6,7 @@ import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
+import dev.lockstep.commit.witness.WitnessTransport;
 
 /**
  * The settings of one node's {@link CommitService}.
@@ -15,6 +16,7 @@ import dev.lockstep.commit.sequencer.SequencerHooks;
 public record CommitConfig(
     NodeIdentity identity,
     SequencerTransport transport,
+    WitnessTransport witnesses,
     SequencerHooks hooks,
     boolean hasSequencerDuty,
     OutcomePolicy outcomePolicy,
@@ -24,6 +26,7 @@ public record CommitConfig(
     return new CommitConfig(
         identity,
         transport,
+        WitnessTransport.NONE,
         SequencerHooks.DEFAULT,
         true,
         OutcomePolicy.DEFAULT,
@@ -35,21 +38,28 @@ public record CommitConfig(
     return of(new NodeIdentity("local", "local"), SequencerTransport.NONE);
   }
 
+  public CommitConfig withWitnesses(WitnessTransport newWitnesses) {
+    return new CommitConfig(
+        identity, transport, newWitnesses, hooks, hasSequencerDuty, outcomePolicy, scheduler);
+  }
+
   public CommitConfig withHooks(SequencerHooks newHooks) {
     return new CommitConfig(
-        identity, transport, newHooks, hasSequencerDuty, outcomePolicy, scheduler);
+        identity, transport, witnesses, newHooks, hasSequencerDuty, outcomePolicy, scheduler);
   }
 
   public CommitConfig withSequencerDuty(boolean hasDuty) {
-    return new CommitConfig(identity, transport, hooks, hasDuty, outcomePolicy, scheduler);
+    return new CommitConfig(
+        identity, transport, witnesses, hooks, hasDuty, outcomePolicy, scheduler);
   }
 
   public CommitConfig withOutcomePolicy(OutcomePolicy newPolicy) {
-    return new CommitConfig(identity, transport, hooks, hasSequencerDuty, newPolicy, scheduler);
+    return new CommitConfig(
+        identity, transport, witnesses, hooks, hasSequencerDuty, newPolicy, scheduler);
   }
 
   public CommitConfig withScheduler(Scheduler newScheduler) {
     return new CommitConfig(
-        identity, transport, hooks, hasSequencerDuty, outcomePolicy, newScheduler);
+        identity, transport, witnesses, hooks, hasSequencerDuty, outcomePolicy, newScheduler);
   }
 }

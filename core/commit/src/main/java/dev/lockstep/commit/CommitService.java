@@ -14,8 +14,8 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.sequencer.Sequencer;
 import dev.lockstep.commit.sequencer.SequencerContext;
-import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.commit.witness.WitnessQuorum;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.storage.ObjectStore;
@@ -44,13 +44,15 @@ public final class CommitService implements AutoCloseable {
     this.catalog = catalog;
     this.clusterClock = new ClusterClock(identity.name(), scheduler);
     this.locator = new LeaseLocator(catalog, scheduler);
-    this.headTracker = new HeadTracker(() -> RootEntry.readLatest(catalog).pointer(), scheduler);
+    WitnessQuorum witnesses = new WitnessQuorum(config.witnesses(), nodeCache, scheduler);
+    this.headTracker = new HeadTracker(catalog, witnesses, scheduler);
     PublicationListener listener = new TrackingListener(headTracker, config.hooks().listener());
     this.sequencer =
         new Sequencer(
             identity,
             new SequencerContext(
                 catalog,
+                witnesses,
                 store,
                 nodeCache,
                 scheduler,

@@ -1,11 +1,16 @@
 package dev.lockstep.commit;
 
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.commit.witness.ConfirmedRoot;
+import dev.lockstep.commit.witness.WitnessQuorum;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.root.RootPointer;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's knowledge of the published root pointer. It only moves forward. Thread-safe. */
@@ -18,20 +23,46 @@ public final class HeadTracker {
    */
   public record CachedHead(RootPointer pointer, long confirmedAtNanos) {}
 
-  private final Supplier<RootPointer> linearizableReader;
+  private final Catalog catalog;
+  private final WitnessQuorum witnesses;
   private final MonotonicClock clock;
 
   private volatile @Nullable CachedHead cachedHead;
 
-  HeadTracker(Supplier<RootPointer> linearizableReader, MonotonicClock clock) {
-    this.linearizableReader = linearizableReader;
+  HeadTracker(Catalog catalog, WitnessQuorum witnesses, MonotonicClock clock) {
+    this.catalog = catalog;
+    this.witnesses = witnesses;
     this.clock = clock;
   }
 
   /** Returns a pointer that includes every commit acknowledged before this call. */
   public RootPointer readLatest() {
+    return readLatest(List.of()).pointer();
+  }
+
+  /** Like {@link #readLatest()}, with what the witnesses know of {@code datasets}. */
+  public ConfirmedRoot readLatest(List<String> datasets) {
     long startNanos = clock.getNanos();
-    return confirm(linearizableReader.get(), startNanos);
+    Optional<ConfirmedRoot> root = witnesses.readLatest(datasets);
+    if (root.isEmpty()) {
+      return new ConfirmedRoot(readFromCatalog(), Map.of());
+    }
+    confirm(root.get().pointer(), startNanos);
+    return root.get();
+  }
+
+  /**
+   * Returns a pointer that includes every root swap before this call, even one that has not been
+   * acknowledged. Cleanup needs this: such a swap has already deleted its intents.
+   */
+  public RootPointer readFromCatalog() {
+    long startNanos = clock.getNanos();
+    return confirm(witnesses.revealPointer(RootEntry.readLatest(catalog)), startNanos);
+  }
+
+  /** Returns whether {@link #readLatest} asks the witnesses instead of the catalog. */
+  public boolean hasWitnesses() {
+    return witnesses.isActive();
   }
 
   /**
@@ -67,7 +98,7 @@ public final class HeadTracker {
     return latest;
   }
 
-  /** Caches a pointer that is known to be published. It may be delayed, so it confirms nothing. */
+  /** Caches a pointer that a node has revealed. It may be delayed, so it confirms nothing. */
   public void offer(RootPointer pointer) {
     CachedHead cached = cachedHead;
     if (cached != null) {

@@ -35,6 +35,7 @@ public final class CatalogServer implements AutoCloseable {
   private final DataDirectory dataDirectory;
   private final MemberSecurity security;
   private final StartupGuard guard;
+  private final WitnessServer witnessServer;
   private final Closer resources;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private final Thread thread = Thread.ofPlatform().name("catalog-member").unstarted(this::run);
@@ -53,7 +54,9 @@ public final class CatalogServer implements AutoCloseable {
     security = new MemberSecurity(config);
     resources.register(security::close);
     guard = new StartupGuard(config, dataDirectory, new GuardClient(config.members(), security));
-    GuardServer guardServer = new GuardServer(config, security, dataDirectory, peer::isInQuorum);
+    witnessServer = new WitnessServer(config);
+    GuardServer guardServer =
+        new GuardServer(config, security, dataDirectory, peer::isInQuorum, witnessServer);
     resources.register(guardServer::close);
     dataDirectory.recover();
     guardServer.start();
@@ -146,6 +149,8 @@ public final class CatalogServer implements AutoCloseable {
     } finally {
       // A pending interrupt would abort the flush of the transaction log.
       Thread.interrupted();
+      // Closed first, so that its sessions end while the peer still serves.
+      resources.register(witnessServer::close);
       closeResources(resources);
       termination.complete(true);
     }
@@ -154,7 +159,8 @@ public final class CatalogServer implements AutoCloseable {
   private void startPeer() throws IOException, InterruptedException {
     guard.prepareDisk();
     resources.register(peer::close);
-    peer.start(config, dataDirectory.getCurrent().root(), security.getLoginContext());
+    peer.start(
+        config, dataDirectory.getCurrent().root(), security.getAuthentication().getLoginContext());
     while (peer.isAlive() && !peer.isServing()) {
       Thread.sleep(POLL_INTERVAL);
     }

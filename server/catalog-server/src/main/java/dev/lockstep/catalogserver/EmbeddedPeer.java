@@ -32,8 +32,6 @@ final class EmbeddedPeer implements AutoCloseable {
           Map.entry("zookeeper.db.autocreate", "false"),
           Map.entry("zookeeper.admin.enableServer", "false"),
           Map.entry("zookeeper.jmx.log4j.disable", "true"),
-          // FIPS mode forbids the SASL digest mechanism that members authenticate with.
-          Map.entry("zookeeper.fips-mode", "false"),
           // The tree digest reports false mismatches once a child counter has overflowed.
           Map.entry("zookeeper.digest.enabled", "false"),
           // A member must notice a healed partition quickly; the default backs off to 60 s.

@@ -12,7 +12,13 @@ import java.util.List;
 record GuardClient(List<MemberAddress> members, MemberSecurity security) {
   MemberStatus fetchStatus(int memberIndex) {
     try (Socket socket = security.createSocket()) {
-      return GuardProtocol.readStatus(sendRequest(socket, memberIndex, GuardProtocol.GET_STATUS));
+      return GuardProtocol.readStatus(
+          sendRequest(
+              socket,
+              security.getAuthentication(),
+              members,
+              memberIndex,
+              GuardProtocol.GET_STATUS));
     } catch (IOException e) {
       return new Unreachable("address=%s cause=%s".formatted(members.get(memberIndex), e));
     }
@@ -20,11 +26,25 @@ record GuardClient(List<MemberAddress> members, MemberSecurity security) {
 
   void downloadHistory(int memberIndex, HistoryFiles target) throws IOException {
     try (Socket socket = security.createSocket()) {
-      target.extractArchive(sendRequest(socket, memberIndex, GuardProtocol.GET_HISTORY));
+      target.extractArchive(
+          sendRequest(
+              socket,
+              security.getAuthentication(),
+              members,
+              memberIndex,
+              GuardProtocol.GET_HISTORY));
     }
   }
 
-  private DataInputStream sendRequest(Socket socket, int memberIndex, int request)
+  /**
+   * Connects {@code socket}, checks which member answers, and returns the input of the response.
+   */
+  static DataInputStream sendRequest(
+      Socket socket,
+      MemberAuthentication authentication,
+      List<MemberAddress> members,
+      int memberIndex,
+      int request)
       throws IOException {
     MemberAddress member = members.get(memberIndex);
     int handshakeTimeoutMillis = (int) GuardProtocol.HANDSHAKE_TIMEOUT.toMillis();
@@ -32,7 +52,7 @@ record GuardClient(List<MemberAddress> members, MemberSecurity security) {
     socket.setSoTimeout(handshakeTimeoutMillis);
     socket.connect(
         new InetSocketAddress(member.host(), member.getGuardPort()), handshakeTimeoutMillis);
-    security.authenticateConnected(socket, member.host());
+    authentication.authenticateConnected(socket, member.host());
     DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     String greeting = input.readUTF();
     String expectedGreeting = GuardProtocol.createGreeting(members, memberIndex);

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The wire format between guards. After authentication the server sends its greeting, the client
- * sends one request byte, and the server answers and closes. Requests never change the server.
+ * The wire format of the guard's port. After authentication the server sends its greeting, the
+ * client sends one request byte, and the server answers and closes. Requests never change the disk.
  */
 final class GuardProtocol {
   /** Answered with an encoded {@link MemberStatus}. */
@@ -19,6 +19,9 @@ final class GuardProtocol {
 
   /** Answered with a ZIP archive of the history's files. */
   static final int GET_HISTORY = 2;
+
+  /** From a node. The connection stays open, and carries {@link WitnessFrames} from then on. */
+  static final int OPEN_WITNESS = 3;
 
   /** Bounds connecting and authenticating, so that a frozen member is noticed quickly. */
   static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(2);

@@ -15,16 +15,23 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the guards of other members this member's status and history, for as long as it runs. */
+/**
+ * Tells the guards of other members this member's status and history, for as long as it runs. It
+ * also authenticates the connections of nodes to the witness.
+ */
 final class GuardServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GuardServer.class);
   private static final int MAX_CONNECTIONS = 64;
+
+  /** All nodes connect at once when a member returns. */
+  private static final int ACCEPT_BACKLOG = 2048;
 
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
   private final String greeting;
   private final MemberSecurity security;
   private final DataDirectory dataDirectory;
   private final BooleanSupplier inQuorum;
+  private final WitnessServer witnessServer;
   private final ServerSocket serverSocket;
   private final Thread acceptor =
       Thread.ofVirtual().name("catalog-guard-acceptor").unstarted(this::acceptConnections);
@@ -34,18 +41,20 @@ final class GuardServer implements AutoCloseable {
       CatalogServerConfig config,
       MemberSecurity security,
       DataDirectory dataDirectory,
-      BooleanSupplier inQuorum)
+      BooleanSupplier inQuorum,
+      WitnessServer witnessServer)
       throws IOException {
     this.greeting = GuardProtocol.createGreeting(config.members(), config.memberIndex());
     this.security = security;
     this.dataDirectory = dataDirectory;
     this.inQuorum = inQuorum;
+    this.witnessServer = witnessServer;
     this.serverSocket = security.createServerSocket();
     InetSocketAddress address =
         new InetSocketAddress(config.listenHost(), config.getOwnAddress().getGuardPort());
     try {
       serverSocket.setReuseAddress(true);
-      serverSocket.bind(address);
+      serverSocket.bind(address, ACCEPT_BACKLOG);
     } catch (IOException e) {
       serverSocket.close();
       throw new IOException("cannot listen on %s: %s".formatted(address, e.getMessage()), e);
@@ -78,11 +87,12 @@ final class GuardServer implements AutoCloseable {
   }
 
   private void serveConnection(Socket socket) {
-    try (socket) {
+    boolean isAdopted = false;
+    try {
       socket.setTcpNoDelay(true);
       socket.setSoTimeout((int) GuardProtocol.HANDSHAKE_TIMEOUT.toMillis());
       DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      security.authenticateAccepted(socket, input);
+      security.getAuthentication().authenticateAccepted(socket, input);
       DataOutputStream output =
           new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
       output.writeUTF(greeting);
@@ -94,12 +104,27 @@ final class GuardServer implements AutoCloseable {
           output.flush();
         }
         case GuardProtocol.GET_HISTORY -> dataDirectory.writeArchive(output);
+        case GuardProtocol.OPEN_WITNESS -> {
+          witnessServer.adoptConnection(socket, input);
+          isAdopted = true;
+        }
         default -> throw new IOException("unknown guard request=" + request);
       }
     } catch (IOException e) {
       LOG.warn("guard request failed: peer={} cause={}", socket.getInetAddress(), e.toString());
     } finally {
+      if (!isAdopted) {
+        closeSocket(socket);
+      }
       connectionPermits.release();
+    }
+  }
+
+  private static void closeSocket(Socket socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LOG.debug("cannot close a guard connection", e);
     }
   }
 

@@ -36,6 +36,10 @@ public record MemberAddress(String host, int clientPort) {
     return clientPort + 3;
   }
 
+  HostAndPort getGuardAddress() {
+    return HostAndPort.fromParts(host, getGuardPort());
+  }
+
   @Override
   public String toString() {
     return HostAndPort.fromParts(host, clientPort).toString();

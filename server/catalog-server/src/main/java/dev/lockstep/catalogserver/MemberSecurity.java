@@ -1,7 +1,6 @@
 package dev.lockstep.catalogserver;
 
 import dev.lockstep.common.TlsFiles;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -9,70 +8,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import javax.security.auth.login.AppConfigurationEntry;
-import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
-import javax.security.auth.login.Configuration;
 import org.apache.zookeeper.common.QuorumX509Util;
 import org.apache.zookeeper.common.X509Exception;
-import org.apache.zookeeper.server.auth.DigestLoginModule;
-import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
-import org.apache.zookeeper.server.quorum.auth.QuorumAuthLearner;
-import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
-import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
-import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthServer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Mutual SASL authentication and optional TLS between members. The guard's port uses the same
- * handshake as ZooKeeper's quorum and election ports.
- */
+/** The authentication and optional TLS of a member's ports. */
 final class MemberSecurity implements AutoCloseable {
-  private static final String USER = "member";
-
-  /** ZooKeeper reads credentials only from the JVM's JAAS configuration. */
-  private static final Map<String, AppConfigurationEntry[]> LOGIN_CONTEXTS =
-      new ConcurrentHashMap<>();
-
-  static {
-    Configuration.setConfiguration(
-        new Configuration() {
-          @Override
-          public AppConfigurationEntry @Nullable [] getAppConfigurationEntry(String name) {
-            return LOGIN_CONTEXTS.get(name);
-          }
-        });
-  }
-
-  private final String loginContext = "catalog-" + UUID.randomUUID();
-  private final QuorumAuthServer authServer;
-  private final QuorumAuthLearner authClient;
+  private final MemberAuthentication authentication;
   private final @Nullable QuorumX509Util tlsSockets;
 
   MemberSecurity(CatalogServerConfig config) throws IOException {
-    Map<String, String> options =
-        Map.of("username", USER, "password", config.secret(), "user_" + USER, config.secret());
-    LOGIN_CONTEXTS.put(
-        loginContext,
-        new AppConfigurationEntry[] {
-          new AppConfigurationEntry(
-              DigestLoginModule.class.getName(), LoginModuleControlFlag.REQUIRED, options)
-        });
-    authServer = new SaslQuorumAuthServer(true, loginContext, Set.of());
-    authClient =
-        new SaslQuorumAuthLearner(
-            true, QuorumAuth.QUORUM_KERBEROS_SERVICE_PRINCIPAL_DEFAULT_VALUE, loginContext);
+    authentication = new MemberAuthentication(config.secret());
     if (config.tls() != null) {
       configureTls(config.tls(), config.dataDirectory().resolve("tls-identity.pem"));
     }
     tlsSockets = config.tls() == null ? null : new QuorumX509Util();
   }
 
-  String getLoginContext() {
-    return loginContext;
+  MemberAuthentication getAuthentication() {
+    return authentication;
   }
 
   ServerSocket createServerSocket() throws IOException {
@@ -91,17 +45,9 @@ final class MemberSecurity implements AutoCloseable {
     }
   }
 
-  void authenticateAccepted(Socket socket, DataInputStream input) throws IOException {
-    authServer.authenticate(socket, input);
-  }
-
-  void authenticateConnected(Socket socket, String host) throws IOException {
-    authClient.authenticate(socket, host);
-  }
-
   @Override
   public void close() {
-    LOGIN_CONTEXTS.remove(loginContext);
+    authentication.close();
     if (tlsSockets != null) {
       tlsSockets.close();
     }

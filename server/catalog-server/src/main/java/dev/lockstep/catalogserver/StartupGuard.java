@@ -31,7 +31,7 @@ final class StartupGuard {
   private static final Logger LOG = LoggerFactory.getLogger(StartupGuard.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(2);
-  private static final String CHROOT = "/lockstep-guard";
+  static final String CHROOT = "/lockstep-guard";
   private static final String CATALOG_ID_PATH = "/catalog-id";
 
   private final CatalogServerConfig config;
@@ -66,12 +66,17 @@ final class StartupGuard {
     }
   }
 
-  /** Blocks until the running server has caught up, then records which catalog it belongs to. */
+  /**
+   * Blocks until the running server has caught up, then registers its witness and records which
+   * catalog it belongs to.
+   */
   void completeStartup() throws IOException, InterruptedException {
     try (Catalog catalog = connect(List.of(config.getOwnAddress()))) {
       Optional<Entry> catalogId = Optional.empty();
-      while (catalogId.isEmpty()) {
+      boolean isRegistered = false;
+      while (catalogId.isEmpty() || !isRegistered) {
         try {
+          isRegistered = WitnessRegistry.registerMember(catalog, config);
           catalogId = catalog.read(CATALOG_ID_PATH);
           if (catalogId.isEmpty()) {
             // Members race for this; the next read returns the winner's value.

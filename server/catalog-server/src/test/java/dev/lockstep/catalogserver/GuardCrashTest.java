@@ -105,7 +105,12 @@ final class GuardCrashTest extends EnsembleTest {
     DataDirectory dataDirectory = new DataDirectory(config.dataDirectory(), _ -> {});
     dataDirectory.recover();
     GuardServer guard =
-        new GuardServer(config, new MemberSecurity(config), dataDirectory, () -> false);
+        new GuardServer(
+            config,
+            new MemberSecurity(config),
+            dataDirectory,
+            () -> false,
+            new WitnessServer(config));
     guard.start();
     return guard;
   }

@@ -31,7 +31,13 @@ final class TlsTest extends EnsembleTest {
     assertRecoversAllWrites();
 
     ZooKeeperCatalogConfig config = ensemble.createClientConfig();
-    for (TlsFiles trusted : Arrays.asList(null, generateIdentity("other"))) {
+    List<TlsFiles> wrongIdentities = Arrays.asList(null, generateIdentity("other"));
+    try (ZooKeeperCatalog catalog = ZooKeeperCatalog.connect(config)) {
+      Fixtures.waitUntil(() -> WitnessTest.discoverWitnesses(catalog, config) == 3);
+      assertThat(WitnessTest.discoverWitnesses(catalog, config.withTls(wrongIdentities.getLast())))
+          .isZero();
+    }
+    for (TlsFiles trusted : wrongIdentities) {
       try (Catalog client =
           ZooKeeperCatalog.connect(
               config

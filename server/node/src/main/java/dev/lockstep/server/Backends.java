@@ -1,6 +1,7 @@
 package dev.lockstep.server;
 
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.storage.ObjectStore;
 import java.net.URI;
 import java.util.List;
@@ -13,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record Backends(
     Catalog catalog,
+    WitnessTransport witnesses,
     ObjectStore store,
     List<URI> storeEndpoints,
     String storeRegion,
     @Nullable String storeKmsKeyId) {
-  /** Creates the backends for a bucket's default encryption. */
+  /** Creates the backends for a catalog without witnesses, and a bucket's default encryption. */
   public Backends(
       Catalog catalog, ObjectStore store, List<URI> storeEndpoints, String storeRegion) {
-    this(catalog, store, storeEndpoints, storeRegion, null);
+    this(catalog, WitnessTransport.NONE, store, storeEndpoints, storeRegion, null);
   }
 
   public Backends {

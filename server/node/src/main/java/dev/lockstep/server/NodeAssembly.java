@@ -250,6 +250,7 @@ final class NodeAssembly {
     NodeIdentity identity = new NodeIdentity(config.name(), membership.getSelf().rpcAddress());
     CommitConfig commitConfig =
         CommitConfig.of(identity, SequencerRpc.createTransport(rpcClient))
+            .withWitnesses(backends.witnesses())
             .withHooks(hooks)
             .withSequencerDuty(config.duties().contains(Duty.SEQUENCER));
     CommitService commits = CommitService.start(commitConfig, backends.catalog(), store, nodeCache);

@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.commit.witness.Witness;
+import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.storage.CountingObjectStore;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,20 @@ final class TestCluster implements AutoCloseable {
   private static final String CLUSTER_SECRET = "cluster-secret-for-tests";
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
 
+  private record LocalWitness(Witness witness) implements WitnessTransport {
+    @Override
+    public int discoverWitnesses() {
+      return 1;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendRequest(int witnessIndex, byte[] request) {
+      return CompletableFuture.completedFuture(witness.handleRequest(request));
+    }
+  }
+
   private final InMemoryCatalog catalog = new InMemoryCatalog();
+  private final WitnessTransport witness = new LocalWitness(new Witness(catalog));
   private volatile BooleanSupplier dataPutCondition = () -> true;
   private final ObjectStore store =
       new ForwardingObjectStore(new InMemoryObjectStore()) {
@@ -102,7 +118,9 @@ final class TestCluster implements AutoCloseable {
             new RpcSecurity(CLUSTER_SECRET, tls),
             tuning);
     Node node =
-        Node.start(config, new Backends(catalog.openSession(), counter, List.of(), "us-east-1"));
+        Node.start(
+            config,
+            new Backends(catalog.openSession(), witness, counter, List.of(), "us-east-1", null));
     nodes.add(node);
     storeCounters.add(counter);
     return new TestClient(client, node.getUrl(), ADMIN_TOKEN);

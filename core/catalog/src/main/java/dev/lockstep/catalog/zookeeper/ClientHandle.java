@@ -10,6 +10,7 @@ import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.StaticHostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.common.X509Util;
 import org.apache.zookeeper.common.ZKConfig;
 
 /** A ZooKeeper client for one server, which can disconnect without ending its session. */
@@ -63,6 +64,8 @@ final class ClientHandle extends ZooKeeper {
     TlsFiles tls = config.tls();
     if (tls != null) {
       clientConfig.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+      // Selects the JDK's check of host names, whatever the process has set for SASL.
+      clientConfig.setProperty(X509Util.FIPS_MODE_PROPERTY, "true");
       clientConfig.setProperty(
           ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
       clientConfig.setProperty(

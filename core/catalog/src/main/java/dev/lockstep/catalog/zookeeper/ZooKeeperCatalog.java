@@ -70,6 +70,13 @@ public final class ZooKeeperCatalog implements Catalog {
     return readReplica(new ReadRequest.GetEntry(path));
   }
 
+  /** Like {@link #readStale}, for an entry of another catalog on the same ensemble. */
+  public Optional<Entry> readStaleInChroot(String chroot, String path) {
+    return readWithRetries(
+        path,
+        connection -> new ReadRequest.GetEntry(path).send(connection, new ZnodeLayout(chroot)));
+  }
+
   @Override
   public List<String> list(String directory) {
     return readBehindBarrier(new ReadRequest.ListNames(directory));

@@ -195,7 +195,7 @@ public final class Retention {
         || !record.settings().isBackedUp()) {
       return record;
     }
-    long latestVersion = heads.readLatest().version();
+    long latestVersion = heads.readFromCatalog().version();
     return record.rotate(
         policy,
         Intents.listIntents(catalog).stream()
@@ -227,7 +227,7 @@ public final class Retention {
   /** Returns the record of a new warehouse, or of one whose catalog was restored. */
   private RetentionRecord createInitialRecord() {
     RetentionSettings settings = SettingsBackups.readLatest(store);
-    RootPointer pointer = heads.readLatest();
+    RootPointer pointer = heads.readFromCatalog();
     if (pointer.version() == 0) {
       return RetentionRecord.createPinned(
           VersionSet.from(0),

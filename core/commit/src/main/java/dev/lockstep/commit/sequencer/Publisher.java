@@ -7,6 +7,8 @@ import dev.lockstep.commit.outcome.OutcomeUpdate;
 import dev.lockstep.commit.runtime.Signal;
 import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.commit.warehouse.WitnessSet;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
@@ -22,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores packs concurrently and publishes them in order. One transaction covers all consecutive
  * batches that are stored: it checks the epoch, swaps the root pointer and deletes their intents.
- * Nothing is acknowledged before that transaction is known to have been applied. Thread-safe.
+ * Nothing is acknowledged before that transaction is known to have been applied and a majority of
+ * the witnesses has its pointer. Thread-safe.
  */
 final class Publisher {
   /** What a batch with outcomes adds to the warehouse. */
@@ -36,6 +39,7 @@ final class Publisher {
   private static final int MAX_INTENTS_PER_TRANSACTION = 1024;
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);
 
   private final SequencerContext context;
   private final TermFence fence;
@@ -46,6 +50,7 @@ final class Publisher {
 
   private volatile RootEntry published;
   private volatile RootPointer sealedPointer;
+  private volatile @Nullable WitnessSet witnesses;
   private volatile Runnable progressListener = () -> {};
 
   Publisher(
@@ -60,6 +65,7 @@ final class Publisher {
     this.outcomes = outcomes;
     this.changed = new Signal(context.scheduler());
     this.published = root;
+    this.witnesses = root.witnesses();
     this.sealedPointer = root.pointer();
     fence.addEndListener(changed::wakeWaiters);
   }
@@ -89,8 +95,10 @@ final class Publisher {
   /** Appends {@code batch} to the pipeline, which must have capacity. */
   void addBatch(Batch batch, @Nullable Content content) {
     Pending pending = new Pending(batch, content, new AtomicBoolean(content == null));
+    RootPointer previous;
     synchronized (this) {
       fence.checkActive();
+      previous = sealedPointer;
       if (content != null) {
         context
             .nodeCache()
@@ -107,6 +115,7 @@ final class Publisher {
     fence.startTask(
         "storing a pack",
         () -> {
+          context.witnesses().sendDelta(previous, content.pack());
           content.pack().encodeObjects().forEach(context.store()::putIfAbsent);
           batch.getUploads().forEach(context.scheduler()::getResult);
           pending.isStored().set(true);
@@ -114,13 +123,30 @@ final class Publisher {
         });
   }
 
+  /** Blocks until the term ends, or the next root swap will name the witnesses. */
+  void enableWitnesses() {
+    while (witnesses == null && !fence.hasEnded()) {
+      try {
+        witnesses = context.witnesses().discoverWitnesses().orElse(null);
+      } catch (LockstepException e) {
+        LOG.debug("cannot discover the witnesses", e);
+      }
+      if (witnesses == null) {
+        fence.waitForEnd(DISCOVERY_INTERVAL);
+      }
+    }
+    changed.wakeWaiters();
+  }
+
   /** Blocks until the term ends. */
   void runPublications() {
     try {
       while (!fence.hasEnded()) {
-        changed.waitUntil(() -> fence.hasEnded() || !listPublishable().isEmpty(), IDLE_TIMEOUT);
+        changed.waitUntil(
+            () -> fence.hasEnded() || hasNewWitnesses() || !listPublishable().isEmpty(),
+            IDLE_TIMEOUT);
         List<Pending> group = listPublishable();
-        if (!group.isEmpty()) {
+        if (!group.isEmpty() || hasNewWitnesses()) {
           swapRoot(group);
           group.forEach(this::acknowledgeBatch);
           progressListener.run();
@@ -130,6 +156,10 @@ final class Publisher {
       fence.endTerm("publication stopped");
       releasePipeline();
     }
+  }
+
+  private boolean hasNewWitnesses() {
+    return witnesses != null && published.witnesses() == null;
   }
 
   private synchronized List<Pending> listPublishable() {
@@ -157,9 +187,12 @@ final class Publisher {
           .getResolutions()
           .forEach(resolution -> operations.add(resolution.intent().createDeletion()));
     }
-    operations.add(published.createSwap(next));
+    WitnessSet nextWitnesses = witnesses;
+    operations.add(published.createSwap(next, nextWitnesses));
     Applied applied = fence.transact(operations);
-    published = new RootEntry(next, applied.getRevision(RootEntry.PATH));
+    RootEntry swapped = new RootEntry(next, nextWitnesses, applied.getRevision(RootEntry.PATH));
+    var _ = context.witnesses().revealPointer(swapped);
+    published = swapped;
   }
 
   private void acknowledgeBatch(Pending pending) {

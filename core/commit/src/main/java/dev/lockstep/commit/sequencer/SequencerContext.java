@@ -4,12 +4,14 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.outcome.OutcomePolicy;
 import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.witness.WitnessQuorum;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.storage.ObjectStore;
 
 /** What a sequencer depends on. All of it outlives a {@link Term}. */
 public record SequencerContext(
     Catalog catalog,
+    WitnessQuorum witnesses,
     ObjectStore store,
     NodeCache nodeCache,
     Scheduler scheduler,
@@ -18,6 +20,6 @@ public record SequencerContext(
     SequencerHooks hooks) {
   SequencerContext withStore(ObjectStore newStore) {
     return new SequencerContext(
-        catalog, newStore, nodeCache, scheduler, clusterClock, outcomePolicy, hooks);
+        catalog, witnesses, newStore, nodeCache, scheduler, clusterClock, outcomePolicy, hooks);
   }
 }

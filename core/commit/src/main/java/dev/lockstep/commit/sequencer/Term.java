@@ -103,6 +103,7 @@ final class Term {
     fence.startDedicatedTask("the serial section", serial::runBatches);
     recovery.resolveInheritedIntents();
     fence.startTask("the recovery scan", recovery::runScans);
+    fence.startTask("witness discovery", publisher::enableWitnesses);
     return term;
   }
 

@@ -4,12 +4,20 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Revision;
+import dev.lockstep.commit.proto.WitnessSetRecord;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.Messages;
 import dev.lockstep.format.root.RootPointer;
+import org.jspecify.annotations.Nullable;
 
-/** The root pointer as the catalog holds it. */
-public record RootEntry(RootPointer pointer, Revision revision) {
+/**
+ * The root pointer as the catalog holds it.
+ *
+ * @param witnesses null until a sequencer enables them; every later swap keeps them. Since they are
+ *     part of this entry, no node can read or swap the pointer without learning of them.
+ */
+public record RootEntry(RootPointer pointer, @Nullable WitnessSet witnesses, Revision revision) {
   public static final String PATH = "/root";
 
   /** Reads the root pointer linearizably. */
@@ -22,11 +30,24 @@ public record RootEntry(RootPointer pointer, Revision revision) {
                     new LockstepException(
                         ErrorCode.UNAVAILABLE,
                         "the catalog has no root pointer; run `lockstep catalog restore`"));
-    return new RootEntry(RootPointer.fromBytes(entry.value()), entry.revision());
+    WitnessSetRecord record = Messages.parse(WitnessSetRecord.parser(), entry.value());
+    return new RootEntry(
+        RootPointer.fromBytes(entry.value()),
+        record.getWitnessCount() == 0
+            ? null
+            : new WitnessSet(record.getIncarnation(), record.getWitnessCount()),
+        entry.revision());
   }
 
   /** Returns the compare-and-swap from this entry to {@code next}. */
-  public Operation createSwap(RootPointer next) {
-    return new Operation.Update(PATH, revision, next.toBytes());
+  public Operation createSwap(RootPointer next, @Nullable WitnessSet nextWitnesses) {
+    WitnessSetRecord.Builder record = WitnessSetRecord.newBuilder();
+    if (nextWitnesses != null) {
+      record
+          .setIncarnation(nextWitnesses.incarnation())
+          .setWitnessCount(nextWitnesses.witnessCount());
+    }
+    return new Operation.Update(
+        PATH, revision, next.toBytes().concat(record.build().toByteString()));
   }
 }

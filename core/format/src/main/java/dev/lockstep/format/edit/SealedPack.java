@@ -13,6 +13,7 @@ import dev.lockstep.format.root.PackSummary;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,11 @@ public final class SealedPack {
 
   public NodeBatch getNodes() {
     return pack.getNodes();
+  }
+
+  /** Returns the datasets that differ from the previous pack, by key; empty if dropped. */
+  public Map<String, Optional<Dataset>> getChangedDatasets() {
+    return Collections.unmodifiableMap(changedDatasets);
   }
 
   /** Returns one update for each dataset that differs from the previous pack. */

@@ -46,7 +46,7 @@ public final class Checkpointer {
       packAge = rotationInterval;
       timeline = new PointerTimeline(context.scheduler(), packAge);
     }
-    RootPointer pointer = context.heads().readLatest();
+    RootPointer pointer = context.heads().readFromCatalog();
     timeline.record(pointer);
     LedgerSummary ledger = context.openLedger(pointer).getSummary();
     advanceTargets(pointer.head(), ledger);
@@ -57,7 +57,7 @@ public final class Checkpointer {
         i++) {
       context.commitChange(new Change.Checkpoint(packsBefore, checkpointsBefore), "checkpoint");
       metrics.checkpointCount.increment();
-      pointer = context.heads().readLatest();
+      pointer = context.heads().readFromCatalog();
       hasPacksToDrop = false;
     }
   }

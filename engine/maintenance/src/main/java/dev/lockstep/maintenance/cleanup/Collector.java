@@ -52,12 +52,12 @@ public final class Collector {
   /** Deletes all current garbage. */
   public CleanupReport runStep() {
     VersionSet retained = context.retention().readRetainedVersions();
-    RootPointer pointer = context.heads().readLatest();
+    RootPointer pointer = context.heads().readFromCatalog();
     metrics.ledgerObjectCount.set(context.openLedger(pointer).getSummary().objectCount());
     while (Head.read(context.nodes(), pointer).droppedTables() != null) {
       context.commitChange(
           new Change.ReleaseDroppedTables(), "release the files of dropped tables");
-      pointer = context.heads().readLatest();
+      pointer = context.heads().readFromCatalog();
     }
     // Later drops are after the watermark, so only a new retained set adds garbage.
     if (retained.equals(completed)) {
@@ -101,7 +101,9 @@ public final class Collector {
    * indexed.
    */
   private List<Range<Long>> listExpiredVersions(VersionSet retained) {
-    VersionIndex index = context.snapshots().readVersionIndex();
+    VersionIndex index =
+        new VersionIndex(
+            context.nodes(), Head.read(context.nodes(), context.heads().readFromCatalog()));
     List<Range<Long>> versions = new ArrayList<>();
     for (Range<Long> gap : retained.listGaps()) {
       long start = index.listSnapshots(gap.lowerEndpoint(), 1).getFirst().getVersion();
@@ -120,7 +122,7 @@ public final class Collector {
 
   private List<ObjectRecord> listGarbagePage(VersionSet retained, @Nullable ObjectRecord previous) {
     return context
-        .openLedger(context.heads().readLatest())
+        .openLedger(context.heads().readFromCatalog())
         .listDropped(
             previous,
             retained.getLastRangeStart(),

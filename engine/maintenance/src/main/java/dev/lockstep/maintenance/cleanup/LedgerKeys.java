@@ -27,7 +27,8 @@ final class LedgerKeys {
 
   LedgerKeys(MaintenanceContext context) {
     this.context = context;
-    long objectCount = context.openLedger(context.heads().readLatest()).getSummary().objectCount();
+    long objectCount =
+        context.openLedger(context.heads().readFromCatalog()).getSummary().objectCount();
     long salt = context.scheduler().getRandom().nextLong();
     this.filter =
         BloomFilter.create(
@@ -38,7 +39,7 @@ final class LedgerKeys {
 
   /** Adds the keys of the latest ledger, and returns its pointer. After an error, it continues. */
   RootPointer updateKeys() {
-    RootPointer pointer = context.heads().readLatest();
+    RootPointer pointer = context.heads().readFromCatalog();
     // The lease keeps this head's packs for the whole walk. The walk bypasses the cache, which it
     // would flush.
     try (SnapshotLease _ = context.snapshots().openConfirmed(pointer)) {

@@ -79,7 +79,7 @@ public final class Verifier {
 
   public VerificationReport verify() {
     VersionSet retained = context.retention().readRetainedVersions();
-    RootPointer pointer = context.heads().readLatest();
+    RootPointer pointer = context.heads().readFromCatalog();
     enqueue(pointer.head(), new Visit(NodeKind.OTHER, pointer.version()));
     checkReference(pointer.version(), () -> enqueueVersions(pointer, retained));
     while (!frontier.isEmpty()) {

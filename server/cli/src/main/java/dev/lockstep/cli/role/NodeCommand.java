@@ -4,8 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
+import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
+import dev.lockstep.catalogserver.WitnessClient;
 import dev.lockstep.cli.option.BackendOptions;
 import dev.lockstep.cli.option.ByteSizeConverter;
 import dev.lockstep.cli.option.ConfigFileOption;
@@ -138,7 +139,9 @@ public final class NodeCommand implements Callable<Integer> {
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
     S3Config storeConfig = backends.createStoreConfig();
     ObjectStore store = S3ObjectStore.open(storeConfig);
-    Catalog catalog = ZooKeeperCatalog.connect(backends.createCatalogConfig(tlsFiles));
+    ZooKeeperCatalogConfig catalogConfig = backends.createCatalogConfig(tlsFiles);
+    ZooKeeperCatalog catalog = ZooKeeperCatalog.connect(catalogConfig);
+    WitnessClient witnesses = new WitnessClient(catalog, catalogConfig);
     // Bound first, so that the port accepts connections as soon as the node reports readiness.
     PostgresServer postgres = PostgresServer.bind(nodeConfig.network());
     Node node =
@@ -146,6 +149,7 @@ public final class NodeCommand implements Callable<Integer> {
             nodeConfig,
             new Backends(
                 catalog,
+                witnesses,
                 store,
                 storeConfig.endpoints(),
                 storeConfig.region(),
@@ -155,7 +159,8 @@ public final class NodeCommand implements Callable<Integer> {
     ServerProcess.runUntilShutdown(
         () -> {
           try (store;
-              catalog) {
+              catalog;
+              witnesses) {
             node.getServices().admission().startDraining(); // Fails /ready at once.
             postgres.close();
             node.close();

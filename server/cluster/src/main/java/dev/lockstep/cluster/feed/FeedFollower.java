@@ -9,6 +9,7 @@ import dev.lockstep.cluster.proto.ReadHeadRequest;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.HeadTracker;
+import dev.lockstep.commit.witness.ConfirmedRoot;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.pack.NodeBatch;
@@ -35,8 +36,8 @@ import java.util.function.Supplier;
  * Receives the feed, and finds the latest version without reading shared metadata. Thread-safe.
  *
  * <p>An owner hears only of the versions that change its datasets, so it cannot tell from a root
- * pointer alone whether it is up to date. It therefore asks the sequencer, which reads the pointer
- * behind one catalog barrier for all concurrent callers and adds each dataset's reference. That
+ * pointer alone whether it is up to date. The witnesses therefore add each dataset's reference.
+ * Without witnesses the sequencer does, behind one catalog barrier for all concurrent callers. That
  * read is linearizable even on a deposed sequencer, and references are facts about an immutable
  * root, so lost, late or reordered messages only cause cache misses.
  */
@@ -97,6 +98,16 @@ public final class FeedFollower {
 
   /** Like {@link HeadTracker#readLatest}, and also learns the references of {@code datasets}. */
   public RootPointer readLatest(List<String> datasets) {
+    if (!heads.hasWitnesses()) {
+      return readBehindBarrier(datasets);
+    }
+    ConfirmedRoot root = heads.readLatest(datasets);
+    root.datasets()
+        .forEach((key, dataset) -> hints.put(new HintKey(root.pointer().root(), key), dataset));
+    return root.pointer();
+  }
+
+  private RootPointer readBehindBarrier(List<String> datasets) {
     long startNanos = clock.getNanos();
     Optional<RootPointer> pointer =
         sequencerAddress
@@ -125,12 +136,11 @@ public final class FeedFollower {
   private Optional<RootPointer> readHeadFromSequencer(String address, List<String> datasets) {
     ReadHeadRequest request = ReadHeadRequest.newBuilder().addAllDatasets(datasets).build();
     try {
-      return Optional.of(
-          rpcClient
-              .startCall(address, FeedMethods.READ_HEAD, request, READ_TIMEOUT)
-              // A response that loses to the direct barrier still supplies its hints.
-              .thenApply(message -> applyUpdates(message).pointer())
-              .get(HEDGE_DELAY.toNanos(), TimeUnit.NANOSECONDS));
+      return rpcClient
+          .startCall(address, FeedMethods.READ_HEAD, request, READ_TIMEOUT)
+          // A response that loses to the direct barrier still supplies its hints.
+          .thenApply(this::applyHeadResponse)
+          .get(HEDGE_DELAY.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException | ExecutionException e) {
       return Optional.empty();
     } catch (InterruptedException e) {
@@ -139,10 +149,19 @@ public final class FeedFollower {
     }
   }
 
+  /** Returns empty if this node should read the catalog, to learn of the witnesses. */
+  private Optional<RootPointer> applyHeadResponse(HeadMessage message) {
+    RootPointer pointer = applyUpdates(message).pointer();
+    return message.getHasWitnesses() ? Optional.empty() : Optional.of(pointer);
+  }
+
   private HeadMessage readHeadLocally(ReadHeadRequest request) {
     RootPointer pointer = heads.readLatest();
     Snapshot snapshot = Snapshot.open(nodeCache, pointer);
-    HeadMessage.Builder message = HeadMessage.newBuilder().setRootPointer(pointer.toBytes());
+    HeadMessage.Builder message =
+        HeadMessage.newBuilder()
+            .setRootPointer(pointer.toBytes())
+            .setHasWitnesses(heads.hasWitnesses());
     for (String name : request.getDatasetsList()) {
       message.addDatasetUpdates(
           new DatasetUpdate(

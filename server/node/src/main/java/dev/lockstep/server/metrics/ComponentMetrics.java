@@ -109,5 +109,9 @@ public final class ComponentMetrics {
                 .map(head -> head.pointer().version())
                 .orElse(0L));
     metrics.addGauge("sequencer", "1 on the sequencer", () -> commits.isSequencer() ? 1 : 0);
+    metrics.addGauge(
+        "witnesses_enabled",
+        "1 if latest reads ask the witnesses instead of the catalog",
+        () -> commits.getHeadTracker().hasWitnesses() ? 1 : 0);
   }
 }

@@ -1,0 +1,203 @@
+package dev.lockstep.commit.witness;
+
+import dev.lockstep.commit.proto.DatasetReference;
+import dev.lockstep.commit.proto.PackDelta;
+import dev.lockstep.commit.proto.PublishedDatasets;
+import dev.lockstep.commit.proto.WitnessRequest;
+import dev.lockstep.commit.proto.WitnessResponse;
+import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.commit.warehouse.WitnessSet;
+import dev.lockstep.common.Backoff;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.edit.SealedPack;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Identifiers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's client of the witnesses. Blocking and thread-safe. Without a majority, {@link
+ * #revealPointer} and {@link #readLatest} throw {@code UNAVAILABLE}. See journal/witnesses.md.
+ */
+public final class WitnessQuorum {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessQuorum.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RESEND_TIMEOUT = Duration.ofSeconds(1);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
+
+  // These bound the size of a request. Other datasets are found through the root manifest.
+  private static final int MAX_DATASETS_PER_READ = 16;
+  private static final int MAX_KEY_LENGTH = 255;
+
+  private static final int MAX_CONCURRENT_REFILLS = 4;
+
+  private final WitnessTransport transport;
+  private final NodeReader nodeReader;
+  private final Scheduler scheduler;
+  private final Semaphore refillPermits = new Semaphore(MAX_CONCURRENT_REFILLS);
+  private volatile @Nullable WitnessSet activeSet;
+
+  public WitnessQuorum(WitnessTransport transport, NodeReader nodeReader, Scheduler scheduler) {
+    this.transport = transport;
+    this.nodeReader = nodeReader;
+    this.scheduler = scheduler;
+  }
+
+  /** Returns whether this node has seen a root entry that names witnesses. */
+  public boolean isActive() {
+    return activeSet != null;
+  }
+
+  /** Returns a new incarnation, if the catalog has witnesses and this node reaches them all. */
+  public Optional<WitnessSet> discoverWitnesses() {
+    int witnessCount = transport.discoverWitnesses();
+    return witnessCount == 0
+        ? Optional.empty()
+        : Optional.of(new WitnessSet(scheduler.getRandom().nextLong(), witnessCount));
+  }
+
+  /**
+   * Returns the pointer of {@code root} once no later read can return an older one. Every pointer
+   * from a root swap or a catalog read passes through here before anything is answered from it.
+   */
+  public RootPointer revealPointer(RootEntry root) {
+    WitnessSet witnesses = root.witnesses();
+    if (witnesses != null) {
+      var _ =
+          runRounds(() -> QuorumRound.startMerge(transport, witnesses, root.pointer().toBytes()));
+      activeSet = witnesses;
+    }
+    return root.pointer();
+  }
+
+  /** Returns a root at or after every revealed one, or empty unless {@link #isActive}. */
+  public Optional<ConfirmedRoot> readLatest(List<String> datasetNames) {
+    WitnessSet witnesses = activeSet;
+    if (witnesses == null) {
+      return Optional.empty();
+    }
+    List<String> keys = toKeys(datasetNames);
+    List<WitnessResponse> responses =
+        runRounds(() -> QuorumRound.startRead(transport, witnesses, keys));
+    RootPointer pointer = RootPointer.fromBytes(responses.getFirst().getPointer());
+    List<String> unknownKeys = new ArrayList<>(keys);
+    Map<String, Dataset> datasets = new HashMap<>();
+    for (WitnessResponse response : responses) {
+      for (DatasetReference dataset : response.getDatasetsList()) {
+        if (unknownKeys.remove(dataset.getKey()) && !dataset.getName().isEmpty()) {
+          datasets.put(
+              dataset.getKey(),
+              new Dataset(dataset.getName(), NodeRef.decode(dataset.getRelationsList())));
+        }
+      }
+    }
+    if (!unknownKeys.isEmpty() && refillPermits.tryAcquire()) {
+      scheduler.execute(() -> refillDatasets(witnesses, pointer, unknownKeys));
+    }
+    return Optional.of(new ConfirmedRoot(pointer, datasets));
+  }
+
+  /** Tells the witnesses which datasets {@code pack} changes, should it be published. */
+  public void sendDelta(RootPointer previous, SealedPack pack) {
+    WitnessSet witnesses = activeSet;
+    if (witnesses != null) {
+      PackDelta.Builder delta =
+          PackDelta.newBuilder()
+              .setPointer(pack.getPointer().toBytes())
+              .setPreviousPointer(previous.toBytes());
+      pack.getChangedDatasets()
+          .forEach((key, dataset) -> delta.addDatasets(encodeDataset(key, dataset)));
+      broadcastRequest(witnesses, WitnessRequest.newBuilder().setDelta(delta));
+    }
+  }
+
+  private List<WitnessResponse> runRounds(Supplier<CompletableFuture<QuorumRound.Result>> starter) {
+    Deadline deadline = Deadline.createAfter(scheduler, TIMEOUT);
+    for (int retryCount = 0; ; retryCount++) {
+      CompletableFuture<QuorumRound.Result> round = starter.get();
+      QuorumRound.Result result =
+          scheduler.waitFor(round, RESEND_TIMEOUT)
+              ? round.resultNow()
+              : new QuorumRound.Failed("no response within " + RESEND_TIMEOUT);
+      switch (result) {
+        case QuorumRound.Confirmed(List<WitnessResponse> responses) -> {
+          return responses;
+        }
+        case QuorumRound.Obsolete _ -> {
+          activeSet = null;
+          throw new LockstepException(
+              ErrorCode.UNAVAILABLE, "the catalog was restored while this node was running");
+        }
+        case QuorumRound.Failed(String cause) -> {
+          // After a pause of this process, the first round alone says nothing about the witnesses.
+          if (retryCount > 0 && deadline.hasPassed()) {
+            throw new LockstepException(
+                ErrorCode.UNAVAILABLE, "no majority of the catalog's witnesses answers: " + cause);
+          }
+          scheduler.sleep(BACKOFF.getDelay(retryCount, scheduler.getRandom()));
+        }
+      }
+    }
+  }
+
+  /** Supplies datasets that have not changed since the witnesses started, or missed a delta. */
+  private void refillDatasets(WitnessSet witnesses, RootPointer pointer, List<String> keys) {
+    try {
+      Snapshot snapshot = Snapshot.open(nodeReader, pointer);
+      PublishedDatasets.Builder published =
+          PublishedDatasets.newBuilder().setSequence(pointer.getSequence());
+      keys.forEach(key -> published.addDatasets(encodeDataset(key, snapshot.findDataset(key))));
+      broadcastRequest(witnesses, WitnessRequest.newBuilder().setPublishedDatasets(published));
+    } catch (RuntimeException e) {
+      LOG.debug("cannot read datasets={} for the witnesses", keys, e);
+    } finally {
+      refillPermits.release();
+    }
+  }
+
+  /** Ignores the responses: a lost request only leaves datasets unknown. */
+  private void broadcastRequest(WitnessSet witnesses, WitnessRequest.Builder request) {
+    byte[] encoded = request.setIncarnation(witnesses.incarnation()).build().toByteArray();
+    for (int index = 0; index < witnesses.witnessCount(); index++) {
+      var _ = transport.sendRequest(index, encoded);
+    }
+  }
+
+  private static List<String> toKeys(List<String> datasetNames) {
+    List<String> keys = new ArrayList<>();
+    for (String name : datasetNames) {
+      String key = Identifiers.normalize(name);
+      if (keys.size() < MAX_DATASETS_PER_READ
+          && key.length() <= MAX_KEY_LENGTH
+          && !keys.contains(key)) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
+  private static DatasetReference encodeDataset(String key, Optional<Dataset> dataset) {
+    DatasetReference.Builder reference = DatasetReference.newBuilder().setKey(key);
+    dataset.ifPresent(
+        found ->
+            reference.setName(found.name()).addAllRelations(NodeRef.encode(found.relations())));
+    return reference.build();
+  }
+}
