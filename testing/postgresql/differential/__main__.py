@@ -11,7 +11,7 @@ from differential.cases import Case, read_written_cases
 from differential.generator import Generator
 from differential.report import find_absent_names, write_report
 from differential.runner import Outcome, Runner
-from differential.servers import read_connection_string, start_lockstep, start_postgresql
+from differential.servers import read_nodes, start_lockstep, start_postgresql
 from differential.session import Session
 
 OUTPUT_DIRECTORY = Path(__file__).parents[1] / "target"
@@ -32,9 +32,7 @@ def main() -> int:
     with ExitStack() as stack:
         runner = Runner(
             stack.enter_context(start_postgresql(arguments.postgresql_bin)),
-            read_connection_string(arguments.cluster)
-            if arguments.cluster
-            else stack.enter_context(start_lockstep()),
+            read_nodes(arguments.cluster or stack.enter_context(start_lockstep(1)))[0].uri,
         )
 
         def run_selected(cases: Iterable[Case]) -> list[Outcome]:

@@ -1,4 +1,4 @@
-"""Starts the two servers on loopback. Each context manager yields a connection string."""
+"""Starts the two servers on loopback."""
 
 import json
 import os
@@ -9,9 +9,15 @@ import subprocess
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 
 LAUNCHER = Path(__file__).parents[3] / "bin" / "lockstep"
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
 
 
 @contextmanager
@@ -19,8 +25,7 @@ def start_postgresql(binary_directory: Path) -> Iterator[str]:
     # PostgreSQL refuses to run as root.
     user = "nobody" if os.geteuid() == 0 else None
     password = secrets.token_hex()
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
+    port = find_free_port()
     with tempfile.TemporaryDirectory(prefix="lockstep-postgresql-data-") as directory:
         Path(directory, "password").write_text(password)
         if user:
@@ -42,20 +47,42 @@ def start_postgresql(binary_directory: Path) -> Iterator[str]:
             run_program("pg_ctl", "stop", "--mode=immediate")
 
 
+def run_cluster_command(command: str, cluster_directory: Path, *arguments: str) -> None:
+    subprocess.run(
+        [LAUNCHER, "cluster", command, "--dir", cluster_directory, *arguments],
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
+
+
 @contextmanager
-def start_lockstep() -> Iterator[str]:
+def start_lockstep(node_count: int) -> Iterator[Path]:
+    """Yields the directory of a new cluster."""
     with tempfile.TemporaryDirectory(prefix="lockstep-cluster-") as directory:
-        options = ["--nodes=1", "--catalog-nodes=1", "--jvm-option=-Xmx1g"]
+        options = [f"--nodes={node_count}", "--catalog-nodes=1", "--jvm-option=-Xmx1g"]
         try:
-            command = [str(LAUNCHER), "cluster", "up", "--dir", directory, *options]
-            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-            yield read_connection_string(Path(directory))
+            run_cluster_command("up", Path(directory), *options)
+            yield Path(directory)
         finally:
-            command = [str(LAUNCHER), "cluster", "down", "--dir", directory]
-            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            run_cluster_command("down", Path(directory))
 
 
-def read_connection_string(cluster_directory: Path) -> str:
+@dataclass(frozen=True)
+class Node:
+    name: str
+    pid: int
+    port: int
+    token: str
+
+    @property
+    def uri(self) -> str:
+        return f"postgresql://lockstep:{self.token}@127.0.0.1:{self.port}/lockstep"
+
+
+def read_nodes(cluster_directory: Path) -> list[Node]:
     cluster = json.loads((cluster_directory / "cluster.json").read_text())
-    port = next(process["pg_port"] for process in cluster["processes"] if process.get("pg_port"))
-    return f"host=127.0.0.1 port={port} user=lockstep password={cluster['token']} dbname=lockstep"
+    return [
+        Node(process["name"], process["pid"], process["pg_port"], cluster["token"])
+        for process in cluster["processes"]
+        if process["role"] == "node"
+    ]

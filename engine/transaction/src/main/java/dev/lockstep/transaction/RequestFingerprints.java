@@ -92,6 +92,10 @@ public final class RequestFingerprints {
     }
   }
 
+  void putRollback(int operationCount) {
+    putFields("rollback", operationCount);
+  }
+
   private void putList(List<?> elements) {
     putFields(elements.size()).putFields(elements.toArray());
   }

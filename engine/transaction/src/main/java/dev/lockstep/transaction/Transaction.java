@@ -31,6 +31,11 @@ public final class Transaction implements AutoCloseable {
   /** The fingerprint of generated keys, and of all interactive transactions in format 1. */
   private static final Fingerprint NO_FINGERPRINT = new Fingerprint(0);
 
+  /** A state to which a transaction can return. */
+  public record Savepoint(int operationCount, int changeCount) {
+    public static final Savepoint START = new Savepoint(0, 0);
+  }
+
   private final Dependencies dependencies;
   private final long baseVersion;
   private final boolean canCommit;
@@ -42,6 +47,7 @@ public final class Transaction implements AutoCloseable {
   private final OperationExecutor executor;
   private @Nullable Attempt attempt;
   private boolean ended;
+  private int operationCount;
 
   Transaction(
       Dependencies dependencies,
@@ -125,6 +131,7 @@ public final class Transaction implements AutoCloseable {
    */
   public OptionalLong apply(Operation operation) {
     checkState(!ended, "transaction %s has ended", key);
+    operationCount++;
     OptionalLong rowCount =
         isReplay()
             ? OptionalLong.empty()
@@ -144,6 +151,27 @@ public final class Transaction implements AutoCloseable {
     } finally {
       workspace.setCancellation(new Cancellation());
     }
+  }
+
+  public Savepoint createSavepoint() {
+    return new Savepoint(operationCount, workspace.getChangeCount());
+  }
+
+  /**
+   * Undoes the operations since {@code savepoint}. Their reads count, since the client saw them.
+   */
+  public void rollBackTo(Savepoint savepoint) {
+    if (operationCount > savepoint.operationCount()) {
+      operationCount = savepoint.operationCount();
+      writes.putRollback(operationCount);
+      workspace.discardChanges(savepoint.changeCount());
+      workspace.getReads().widenReads(workspace.getSnapshot());
+    }
+  }
+
+  /** Lets the commit succeed although rows have changed in tables that it has only read so far. */
+  public void discardSourceReads() {
+    workspace.discardSourceReads();
   }
 
   /** Returns a context for queries that see the operations so far. Get it anew after each one. */

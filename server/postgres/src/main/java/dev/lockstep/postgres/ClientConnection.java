@@ -138,16 +138,18 @@ final class ClientConnection {
     Principal principal = new ScramExchange(reader, writer, random).authenticate(services.tokens());
     writer.flush();
     startup.complete(true);
+    SessionRegistry.CancelKey key = sessions.generateKey();
     try (Session session =
         new Session(
             services,
             dialect,
             principal,
+            key.processId(),
             request.settings(),
             reader,
             writer,
             input::setReadTimeout)) {
-      SessionRegistry.CancelKey key = sessions.addSession(session);
+      sessions.addSession(key, session);
       try {
         writer.startMessage('K').putInt(key.processId()).putInt(key.secret()).finishMessage();
         session.serveMessages();

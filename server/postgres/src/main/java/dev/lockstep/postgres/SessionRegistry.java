@@ -15,22 +15,23 @@ final class SessionRegistry {
   private final int maxSessions;
   private final RandomGenerator random;
   private final Map<CancelKey, Session> sessions = new HashMap<>();
-  private int lastProcessId;
 
   SessionRegistry(int maxSessions, RandomGenerator random) {
     this.maxSessions = maxSessions;
     this.random = random;
   }
 
-  synchronized CancelKey addSession(Session session) {
+  /** The process id is random, because {@code pg_stat_activity} lists the sessions of all nodes. */
+  CancelKey generateKey() {
+    return new CancelKey(random.nextInt(1, Integer.MAX_VALUE), random.nextInt());
+  }
+
+  synchronized void addSession(CancelKey key, Session session) {
     if (sessions.size() == maxSessions) {
       throw SqlState.TOO_MANY_CONNECTIONS.createError(
           "the node has MAX_SESSIONS=%d connections; close some, or use another node", maxSessions);
     }
-    lastProcessId = lastProcessId % Integer.MAX_VALUE + 1;
-    CancelKey key = new CancelKey(lastProcessId, random.nextInt());
     sessions.put(key, session);
-    return key;
   }
 
   synchronized void removeSession(CancelKey key) {

@@ -187,6 +187,7 @@ class FuzzTest extends EndpointTestBase {
                         file,
                         List.of("a", "b", "c"),
                         CopyOptions.parse(Map.of("format", format)),
+                        false,
                         ZoneOffset.UTC)
                     .openReader(schema)) {
               for (Object[] row = reader.readRow(); row != null; row = reader.readRow()) {

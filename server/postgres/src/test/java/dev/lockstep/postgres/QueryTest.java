@@ -227,7 +227,7 @@ class QueryTest extends EndpointTestBase {
       23505 | INSERT INTO t VALUES (1)
       23502 | INSERT INTO t VALUES (NULL)
       42P07 | CREATE TABLE t (id BIGINT)
-      0A000 | SAVEPOINT a
+      25P01 | SAVEPOINT a
       0A000 | COPY t TO '/tmp/t.csv'
       42704 | SET lockstep.vesion = 1
       22023 | SET TIME ZONE 'Europe/Atlantis'

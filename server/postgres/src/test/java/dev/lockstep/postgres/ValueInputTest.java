@@ -2,12 +2,16 @@ package dev.lockstep.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.math.BigDecimal;
 import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Time;
+import java.sql.Timestamp;
+import java.sql.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,5 +94,41 @@ final class ValueInputTest extends EndpointTestBase {
         .unwrap(PGConnection.class)
         .getCopyAPI()
         .copyIn("COPY t FROM STDIN (FORMAT csv)", new StringReader(field));
+  }
+
+  @Test
+  @SuppressWarnings("JavaUtilDate")
+  void storesValueOfEachJdbcSetter() throws SQLException {
+    execute(
+        "CREATE TABLE setters (a bool, b int2, c int2, d int, e int8, f real, g float8, h numeric(5,2), i text, j bytea, k date, l text, m timestamp, n int, o text, p bytea)");
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO setters VALUES (?" + ", ?".repeat(15) + ")")) {
+      // From the fifth execution on, the driver uses a named statement and binary values.
+      for (int count = 0; count < 6; count++) {
+        insert.setBoolean(1, true);
+        insert.setByte(2, (byte) 1);
+        insert.setShort(3, (short) 2);
+        insert.setInt(4, 3);
+        insert.setLong(5, 4);
+        insert.setFloat(6, 0.5f);
+        insert.setDouble(7, 0.1);
+        insert.setBigDecimal(8, new BigDecimal("1.25"));
+        insert.setString(9, "a");
+        insert.setBytes(10, new byte[] {1});
+        insert.setDate(11, Date.valueOf("2026-07-01"));
+        insert.setTime(12, Time.valueOf("08:15:00"));
+        insert.setTimestamp(13, Timestamp.valueOf("2026-07-01 08:15:00.5"));
+        insert.setNull(14, Types.INTEGER);
+        insert.setCharacterStream(15, new StringReader("b"));
+        insert.setBinaryStream(16, new ByteArrayInputStream(new byte[] {2}));
+        insert.executeUpdate();
+      }
+    }
+    assertThat(
+            query(
+                "SELECT DISTINCT * EXCLUDE (l) FROM setters WHERE l LIKE '08:15:00%' AND d = ANY(?)",
+                connection.createArrayOf("int4", new Integer[] {3})))
+        .containsExactly(
+            "t|1|2|3|4|0.5|0.1|1.25|a|\\x01|2026-07-01|2026-07-01 08:15:00.5|null|b|\\x02");
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.postgres;
 
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Optional;
@@ -141,6 +142,14 @@ final class Casts {
       return value.withType(target);
     }
     Expression result = renderCast(value, target);
+    if (target.kind() == Kind.REAL && source.isInexact()) {
+      return Templates.expandTemplate(
+          target,
+          Templates.failIf(
+              "%1$s <> 0 AND CAST(%1$s AS FLOAT) = 0",
+              "22003: value out of range: underflow", "CAST(%1$s AS FLOAT)"),
+          value);
+    }
     return target.kind() == Kind.DOUBLE ? context.getFloatArithmetic().markWidened(result) : result;
   }
 

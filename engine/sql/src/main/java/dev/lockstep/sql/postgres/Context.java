@@ -24,6 +24,7 @@ public final class Context {
   private final FloatArithmetic floatArithmetic = new FloatArithmetic();
   private List<String> defaultQualifier = List.of();
   private int recursiveTableCount;
+  private boolean isInView;
 
   Context(
       Environment environment, Cache<String, SqlType> probedTypes, List<Expression> parameters) {
@@ -173,9 +174,37 @@ public final class Context {
     return parameterTypes;
   }
 
-  /** Resolves unqualified tables in the dataset {@code qualifier}, as the query of a view does. */
-  void setDefaultQualifier(List<String> qualifier) {
-    defaultQualifier = qualifier;
+  /** Makes later table names qualified, because readers of a view have other search paths. */
+  void startView(List<String> name) {
+    isInView = true;
+    defaultQualifier = name.subList(0, name.size() - 1);
+  }
+
+  /** Qualifies the name of an existing relation, unless the engine resolves it alike. */
+  List<String> resolveName(List<String> name) {
+    if (name.size() > 1 || (environment.getSearchPath().size() < 2 && !isInView)) {
+      return name;
+    }
+    return environment.getSearchPath().stream()
+        .map(dataset -> List.of(dataset, name.getFirst()))
+        .filter(environment::hasObject)
+        .findFirst()
+        .orElse(name);
+  }
+
+  /** Qualifies the name of a new relation with the first dataset of the search path that exists. */
+  List<String> resolveNewName(List<String> name) {
+    return name.size() > 1
+        ? name
+        : findCurrentDataset().map(dataset -> List.of(dataset, name.getFirst())).orElse(name);
+  }
+
+  /** Returns the first existing dataset of a search path that has several. */
+  public Optional<String> findCurrentDataset() {
+    List<String> path = environment.getSearchPath();
+    return path.stream()
+        .filter(dataset -> path.size() > 1 && environment.hasObject(List.of(dataset)))
+        .findFirst();
   }
 
   Scope.Relation createRelation(List<String> name) {

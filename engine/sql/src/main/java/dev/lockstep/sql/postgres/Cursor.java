@@ -209,6 +209,10 @@ final class Cursor {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
+  static String quotePath(List<String> path) {
+    return path.stream().map(Cursor::quoteName).collect(joining("."));
+  }
+
   /** Returns {@code (name, ...)}, or "" for an empty list. */
   static String quoteNames(List<String> names) {
     return names.isEmpty()

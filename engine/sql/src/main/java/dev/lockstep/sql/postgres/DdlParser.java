@@ -19,23 +19,28 @@ final class DdlParser {
 
   String readStatement() {
     int start = cursor.getPosition();
-    boolean isCreate = cursor.readName().equals("create");
+    String keyword = cursor.readName();
     cursor.accept("or", "replace");
-    if (!cursor.accept("table") && !cursor.accept("view")) {
+    if (!cursor.accept("table") && !cursor.accept("view") && !keyword.equals("truncate")) {
       return cursor.copyFrom(start) + cursor.copyUntil(Set.of());
     }
     if (!cursor.accept("if", "not", "exists")) {
       cursor.accept("if", "exists");
     }
-    boolean isView = cursor.copyFrom(start).contains("view");
-    List<String> name = cursor.readQualifiedName();
-    String header = cursor.copyFrom(start);
-    if (!isCreate) {
-      return header + String.join(",", cursor.readList(this::readAlteration));
+    String header = cursor.copyFrom(start) + " ";
+    if (keyword.equals("drop") || keyword.equals("truncate")) {
+      return header
+          + String.join(", ", cursor.readList(this::readExistingName))
+          + cursor.copyUntil(Set.of());
     }
-    if (isView) {
-      context.setDefaultQualifier(name.subList(0, name.size() - 1));
+    if (keyword.equals("alter")) {
+      return header + readExistingName() + String.join(",", cursor.readList(this::readAlteration));
     }
+    List<String> name = context.resolveNewName(cursor.readQualifiedName());
+    if (header.contains("view")) {
+      context.startView(name);
+    }
+    header += Cursor.quotePath(name);
     String columns =
         cursor.accept("(")
             ? " (" + String.join(",", cursor.readListUntil(")", this::readColumn)).strip() + ")"
@@ -43,6 +48,10 @@ final class DdlParser {
     String options = cursor.copyUntil(Set.of("as"));
     String query = cursor.accept("as") ? " AS " + readStoredQuery() : "";
     return header + columns + options + query + cursor.copyUntil(Set.of());
+  }
+
+  private String readExistingName() {
+    return Cursor.quotePath(context.resolveName(cursor.readQualifiedName()));
   }
 
   /** Each numeric column becomes a DECIMAL, so that later statements read it as a numeric. */

@@ -42,8 +42,8 @@ final class DmlParser {
             + cursor.copyOptional("into")
             + cursor.copyOptional("from");
     cursor.accept("only");
+    List<String> name = context.resolveName(cursor.readQualifiedName());
     int start = cursor.getPosition();
-    List<String> name = cursor.readQualifiedName();
     Supplier<List<Column>> columns = Suppliers.memoize(() -> context.describeTarget(name));
     targetColumns = columns;
     Scope.Relation table =
@@ -52,7 +52,7 @@ final class DmlParser {
         cursor.accept("as")
             || (!keyword.equals("insert") && cursor.isAtName() && !cursor.isAt("set"));
     target = hasAlias ? table.withAlias(cursor.readName(), List.of()) : table;
-    header = prefix + cursor.copyFrom(start);
+    header = prefix + " " + Cursor.quotePath(name) + cursor.copyFrom(start);
     scope.addRelation(target);
   }
 

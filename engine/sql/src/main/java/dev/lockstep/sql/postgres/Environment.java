@@ -7,6 +7,11 @@ import java.util.List;
 public interface Environment {
   ZoneId getTimeZone();
 
+  List<String> getSearchPath();
+
+  /** Returns whether the dataset, or the table or view, with the qualified {@code name} exists. */
+  boolean hasObject(List<String> name);
+
   /** Returns the columns of the table or view with the qualified {@code name}, or throws. */
   List<Column> describeRelation(List<String> name);
 

@@ -147,8 +147,10 @@ final class FromParser {
     if (!cursor.isAt("(")) {
       Optional<Scope.Relation> commonTable =
           path.size() == 1 ? scope.findCommonTable(path.getFirst()) : Optional.empty();
+      List<String> resolved = commonTable.isPresent() ? path : context.resolveName(path);
       return readAlias(
-          cursor.copyFrom(start).strip(), commonTable.orElse(context.createRelation(path)));
+          resolved.equals(path) ? cursor.copyFrom(start).strip() : Cursor.quotePath(resolved),
+          commonTable.orElse(context.createRelation(resolved)));
     }
     cursor.setPosition(start);
     Source function = readFunction(path.getLast());

@@ -140,7 +140,7 @@ final class Scope {
             : findRelation(path.get(path.size() - 2))
                 .flatMap(relation -> findColumn(relation.columns().get(), name));
     return Expression.of(
-            path.stream().map(Cursor::quoteName).collect(joining(".")),
+            Cursor.quotePath(path),
             () ->
                 column
                     .orElseThrow(

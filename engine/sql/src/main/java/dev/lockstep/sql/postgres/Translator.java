@@ -41,10 +41,8 @@ public final class Translator {
     List<Expression> outputs = List.of();
     if (cursor.isAtAny(DmlParser.KEYWORDS)) {
       output.append(new DmlParser(cursor, context, scope).readStatement());
-    } else if (cursor.isAt("create") || cursor.isAt("alter")) {
+    } else if (cursor.isAtAny(Set.of("create", "alter", "drop", "truncate"))) {
       output.append(new DdlParser(cursor, context).readStatement());
-    } else if (cursor.isAt("drop") || cursor.isAt("truncate")) {
-      output.append(cursor.copyUntil(Set.of()));
     } else {
       Query query = queries.readQuery(scope);
       output.append(query.render());

@@ -46,6 +46,16 @@ class TranslatorTest {
     final List<String> queries = new ArrayList<>();
 
     @Override
+    public List<String> getSearchPath() {
+      return List.of();
+    }
+
+    @Override
+    public boolean hasObject(List<String> name) {
+      return true;
+    }
+
+    @Override
     public ZoneId getTimeZone() {
       return ZoneId.of("Europe/Berlin");
     }

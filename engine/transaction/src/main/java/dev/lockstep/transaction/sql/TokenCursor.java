@@ -177,6 +177,13 @@ public final class TokenCursor {
     return getFragmentSince(start);
   }
 
+  /** Like {@link #readFragment}, but returns the part of {@code sql}, the source of the tokens. */
+  public String readSource(String sql, String description, String... terminators) {
+    int start = getOffset();
+    readFragment(description, terminators);
+    return sql.substring(start, tokens.get(position - 1).getEndOffset());
+  }
+
   int getPosition() {
     return position;
   }

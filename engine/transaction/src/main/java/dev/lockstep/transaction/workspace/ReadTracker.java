@@ -93,6 +93,42 @@ public final class ReadTracker {
     }
   }
 
+  /**
+   * Covers all rows of the tables that were looked up by name, or whose written keys were read. A
+   * failed statement records no scans, and an undone write leaves no keys.
+   */
+  public void widenReads(Snapshot snapshot) {
+    readsByTableId.values().stream()
+        .filter(reads -> reads.coversWrittenKeys)
+        .forEach(reads -> reads.predicates.add(RowPredicate.ALL_ROWS));
+    for (Definition definition : List.copyOf(definitions)) {
+      if (definition instanceof Definition.RelationName(TableName name)) {
+        snapshot
+            .findTable(name)
+            .ifPresent(table -> recordRead(BoundTable.of(table), RowPredicate.ALL_ROWS));
+      }
+    }
+  }
+
+  /** Forgets the reads of the tables that {@code undoneChanges} created. */
+  void discardCreatedTables(List<Change> undoneChanges) {
+    for (Change change : undoneChanges) {
+      if (change instanceof Change.CreateTable creation) {
+        readsByTableId.remove(creation.tableId());
+      }
+    }
+  }
+
+  void retainChangedTables(List<Change> changes) {
+    Set<Long> changedIds = new HashSet<>();
+    for (Change change : changes) {
+      if (change instanceof Change.OnTable onTable) {
+        changedIds.add(onTable.target().tableId());
+      }
+    }
+    readsByTableId.keySet().retainAll(changedIds);
+  }
+
   public boolean isEmpty() {
     return readsByTableId.isEmpty() && definitions.isEmpty();
   }

@@ -224,11 +224,26 @@ public final class Workspace {
     try {
       return operation.get();
     } catch (RuntimeException e) {
-      changes.subList(changeCount, changes.size()).clear();
-      resolvedTables.clear();
-      overlay.reset();
+      discardChanges(changeCount);
       throw e;
     }
+  }
+
+  public int getChangeCount() {
+    return changes.size();
+  }
+
+  /** Undoes all changes after the first {@code changeCount}. */
+  public void discardChanges(int changeCount) {
+    reads.discardCreatedTables(changes.subList(changeCount, changes.size()));
+    changes.subList(changeCount, changes.size()).clear();
+    resolvedTables.clear();
+    overlay.reset();
+  }
+
+  /** Forgets which rows were read from the tables that have no change. */
+  public void discardSourceReads() {
+    reads.retainChangedTables(changes);
   }
 
   public boolean hasChanges() {

@@ -108,6 +108,7 @@ public final class StatementRegistry implements AutoCloseable {
   private StatementInfo describeStatement(RunningStatement statement) {
     return StatementInfo.newBuilder()
         .setId(formatId(statement))
+        .setProcessId(statement.getCaller().processId())
         .setNode(statement.getNodeName())
         .setTokenId(statement.getCaller().principal().tokenId())
         .setElapsedMillis(statement.getElapsedTime().toMillis())

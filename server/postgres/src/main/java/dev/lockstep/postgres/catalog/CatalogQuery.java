@@ -4,14 +4,21 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.sql.ResultColumn;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * A query that uses system relations or functions.
  *
  * @param objectNames the views and macros of {@code pg_catalog.sql} that it names
+ * @param sideEffectCount the number of calls of functions that change a session
+ * @param oidParameterTypes the types of the parameters that are cast to OIDs, by number
  */
-public record CatalogQuery(String sql, Set<String> objectNames) {
+public record CatalogQuery(
+    String sql,
+    Set<String> objectNames,
+    int sideEffectCount,
+    Map<Integer, String> oidParameterTypes) {
   public CatalogQuery {
     objectNames = Set.copyOf(objectNames);
   }
@@ -29,8 +36,14 @@ public record CatalogQuery(String sql, Set<String> objectNames) {
     objectNames.forEach(session::exposeRelation);
   }
 
-  /** Labels an unaliased call of a macro with the name of its function, as PostgreSQL does. */
-  public static ResultColumn restoreLabel(ResultColumn column) {
+  /** Returns {@code column} with the label and the array type that it has in PostgreSQL. */
+  public static ResultColumn restoreColumn(ResultColumn column) {
+    // A driver can decode only these array types before it has looked up the others.
+    if (column.type().equals("VARCHAR[]")) {
+      column = new ResultColumn(column.name(), "TEXT[]");
+    } else if (column.type().equals("INTEGER[]") && column.name().endsWith("oids")) {
+      column = new ResultColumn(column.name(), "OID[]");
+    }
     return column.name().startsWith(Definitions.MACRO_PREFIX)
             && Definitions.isDefined(column.name())
         ? new ResultColumn(

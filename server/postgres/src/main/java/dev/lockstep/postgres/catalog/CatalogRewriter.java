@@ -55,6 +55,8 @@ public final class CatalogRewriter {
   private final Map<Integer, List<String>> prefixes = new HashMap<>();
   private final Deque<Scope> scopes = new ArrayDeque<>(List.of(new Scope(0, "")));
   private final Set<String> objectNames = new HashSet<>();
+  private final Map<Integer, String> oidParameterTypes = new HashMap<>();
+  private int sideEffectCount;
   private boolean usesCatalog;
   private int operandStart;
 
@@ -70,7 +72,12 @@ public final class CatalogRewriter {
       rewriter.visitToken(index);
     }
     return rewriter.usesCatalog
-        ? Optional.of(new CatalogQuery(rewriter.renderSql(), rewriter.objectNames))
+        ? Optional.of(
+            new CatalogQuery(
+                rewriter.renderSql(),
+                rewriter.objectNames,
+                rewriter.sideEffectCount,
+                rewriter.oidParameterTypes))
         : Optional.empty();
   }
 
@@ -116,6 +123,12 @@ public final class CatalogRewriter {
       operandStart = scopes.pop().start;
     } else if (token.isIdentifier()) {
       visitIdentifier(index, getName(tokens, index));
+    } else if (token.text().equals("0")
+        && Stream.of("=", ">", "!=", "<>").anyMatch(symbol -> isAt(index - 1, symbol))
+        && Stream.of(index - 2, index - 3)
+            .anyMatch(operand -> getName(tokens, operand).matches("typreceive|typsend"))) {
+      // These columns hold the name of a function, and "-" is the name of the OID 0.
+      pieces[index] = "'-'";
     }
   }
 
@@ -144,6 +157,7 @@ public final class CatalogRewriter {
     } else if (isAt(index + 1, "(") && Definitions.isDefined(Definitions.MACRO_PREFIX + name)) {
       usesCatalog = true;
       pieces[index] = useMacro(name);
+      sideEffectCount += name.equals("set_config") || name.equals("pg_cancel_backend") ? 1 : 0;
     } else if (isTablePosition(index)
         && name.startsWith("pg_")
         && !isAt(index + 1, ".")
@@ -168,6 +182,11 @@ public final class CatalogRewriter {
   }
 
   private void rewriteType(int index, String name) {
+    if (name.equals("oid") && index >= 2 && tokens.get(index - 2).text().matches("\\$\\d{1,5}")) {
+      oidParameterTypes.put(
+          Integer.valueOf(tokens.get(index - 2).text().substring(1)),
+          isAt(index + 1, "[") ? "OID[]" : "OID");
+    }
     if (!OID_ALIAS_TYPES.contains(name)) {
       // Without quotes, char is character(1) and not the type of catalog columns.
       pieces[index] = tokens.get(index).matches("char") ? name : ENGINE_TYPES.get(name);
@@ -218,7 +237,20 @@ public final class CatalogRewriter {
           Objects.requireNonNullElse(
               pieces[index], token.kind() == Kind.WORD ? getName(tokens, index) : token.text()));
     }
-    return sql.toString();
+    return sql + (needsColumnOrder() ? " ORDER BY attnum" : "");
+  }
+
+  /** Some drivers list columns without ORDER BY, and rely on the order of PostgreSQL's index. */
+  private boolean needsColumnOrder() {
+    return objectNames.contains("pg_attribute")
+        && tokens.stream().filter(token -> token.matches("pg_attribute")).count() == 1
+        && tokens.stream()
+            .skip(1)
+            .noneMatch(
+                token ->
+                    Stream.of(
+                            "(", "select", "distinct", "group", "order", "limit", "offset", "fetch")
+                        .anyMatch(token::matches));
   }
 
   private boolean isAt(int index, String text) {

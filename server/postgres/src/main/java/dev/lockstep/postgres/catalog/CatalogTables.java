@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -23,6 +24,7 @@ import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -63,7 +65,10 @@ final class CatalogTables {
     }
     ObjectNode settings = Json.createObject();
     environment.settings().forEach((name, value) -> settings.put(Ascii.toLowerCase(name), value));
-    return definition.sql().replace("$settings", SqlLiterals.quote(settings.toString()));
+    return definition
+        .sql()
+        .replace("$process_id", Integer.toString(environment.processId()))
+        .replace("$settings", SqlLiterals.quote(settings.toString()));
   }
 
   /** One JSON literal spares the engine from parsing and binding an expression for each value. */
@@ -71,6 +76,17 @@ final class CatalogTables {
     ArrayNode rows = Json.MAPPER.createArrayNode();
     switch (table.name()) {
       case "lockstep_types" -> addTypes(rows);
+      case "lockstep_statements" ->
+          environment
+              .runningStatements()
+              .get()
+              .forEach(
+                  statement ->
+                      rows.addArray()
+                          .add(statement.getProcessId())
+                          .add(statement.getTokenId())
+                          .add(Instant.now().minusMillis(statement.getElapsedMillis()).toString())
+                          .add(statement.getSql()));
       case "lockstep_schemas" -> listDatasets().forEach(dataset -> addSchema(rows, dataset));
       case "lockstep_relations" -> listDatasets().forEach(dataset -> addRelations(rows, dataset));
       case "lockstep_columns" -> listDatasets().forEach(dataset -> addColumns(rows, dataset));
@@ -108,15 +124,15 @@ final class CatalogTables {
   }
 
   private void addSchema(ArrayNode rows, Dataset dataset) {
-    String defaultDataset = environment.context().defaultDataset();
+    List<String> path = Lists.transform(environment.searchPath(), Identifiers::normalize);
     rows.addArray()
         .add(assignOid(Identifiers.quote(dataset.name())))
         .add(dataset.name())
         .add(environment.grants().canWrite(dataset.name()))
         .add(
-            defaultDataset == null
+            path.isEmpty()
                 ? null
-                : Boolean.valueOf(Ascii.equalsIgnoreCase(defaultDataset, dataset.name())));
+                : Integer.valueOf(path.indexOf(Identifiers.normalize(dataset.name())) + 1));
   }
 
   private void addRelations(ArrayNode rows, Dataset dataset) {
@@ -139,7 +155,8 @@ final class CatalogTables {
                 rows,
                 table.getName(),
                 ++position,
-                new ResultColumn(column.name(), column.type().toString()))
+                new ResultColumn(column.name(), column.type().toString()),
+                column.maxLength())
             .add(column.nullable())
             .add(schema.primaryKey().indexOf(column.id()) + 1);
       }
@@ -149,14 +166,14 @@ final class CatalogTables {
         TableName view = new TableName(dataset.name(), relation.name());
         int position = 0;
         for (ResultColumn column : describeView(view)) {
-          addColumn(rows, view, ++position, column).add(true).add(0);
+          addColumn(rows, view, ++position, column, 0).add(true).add(0);
         }
       }
     }
   }
 
   private ArrayNode addColumn(
-      ArrayNode rows, TableName relation, int position, ResultColumn column) {
+      ArrayNode rows, TableName relation, int position, ResultColumn column, int maxLength) {
     checkRowCount(rows);
     PostgresType type = PostgresType.fromEngineName(column.type());
     return rows.addArray()
@@ -164,7 +181,7 @@ final class CatalogTables {
         .add(position)
         .add(column.name())
         .add(type.getOid())
-        .add(type.modifier());
+        .add(maxLength > 0 ? maxLength + PostgresType.MODIFIER_OFFSET : type.modifier());
   }
 
   /** Returns no columns for a broken or unreadable view, which must not hide everything else. */

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 /** The statements of {@code pg_catalog.sql}. Each creates one temporary table, view or macro. */
 final class Definitions {
   /** Starts the name of each macro, so that none is mistaken for one of the engine's functions. */
-  static final String MACRO_PREFIX = "lockstep_";
+  static final String MACRO_PREFIX = "postgres_";
 
   /** One statement, and the names of the earlier objects that it uses. */
   record Definition(String name, boolean isTable, String sql, Set<String> dependencies) {}

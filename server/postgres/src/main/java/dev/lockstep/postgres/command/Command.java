@@ -32,7 +32,12 @@ public sealed interface Command {
    * @param dataset null for the session's default
    * @param columns empty for all columns in the table's order
    */
-  record Copy(@Nullable String dataset, String table, List<String> columns, CopyOptions options)
+  record Copy(
+      @Nullable String dataset,
+      String table,
+      List<String> columns,
+      CopyOptions options,
+      boolean isBinary)
       implements Command {}
 
   /** BEGIN. {@code isReadOnly} is null for the session's default. */
@@ -52,4 +57,28 @@ public sealed interface Command {
   record Deallocate(@Nullable String name) implements Command {}
 
   record DiscardAll() implements Command {}
+
+  /** COPY TO STDOUT of the result of {@code query}. */
+  record CopyOut(String query, CopyOptions options, boolean isBinary) implements Command {}
+
+  record Savepoint(String name) implements Command {}
+
+  record ReleaseSavepoint(String name) implements Command {}
+
+  record RollbackToSavepoint(String name) implements Command {}
+
+  record DeclareCursor(String name, String query) implements Command {}
+
+  record Fetch(String cursorName, long maxRowCount) implements WithRows {}
+
+  /** MOVE, which skips the rows of {@code fetch}. */
+  record Move(Fetch fetch) implements Command {}
+
+  /** CLOSE of one cursor, or of all if {@code name} is null. */
+  record CloseCursor(@Nullable String name) implements Command {}
+
+  /** CREATE INDEX without UNIQUE. {@code query} selects the indexed columns. */
+  record CreateIndex(String query) implements Command {}
+
+  record Unlisten() implements Command {}
 }

@@ -2,7 +2,9 @@ package dev.lockstep.postgres.command;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Longs;
 import dev.lockstep.postgres.catalog.CatalogRewriter;
+import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
@@ -11,6 +13,7 @@ import dev.lockstep.transaction.sql.StatementKind;
 import dev.lockstep.transaction.sql.TokenCursor;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses session and transaction statements. The SQL of queries and writes is parsed elsewhere. */
@@ -38,6 +41,9 @@ public final class CommandParser {
     List<Token> tokens = Lexer.tokenize(sql);
     CommandParser parser = new CommandParser(tokens);
     StatementKind kind = SqlStatements.classify(sql);
+    if (parser.cursor.accept("CREATE INDEX")) {
+      return parser.readIndex(sql);
+    }
     if (kind.isWrite()) {
       return new Command.Write(kind, sql);
     }
@@ -66,17 +72,78 @@ public final class CommandParser {
     } else if (cursor.accept("RESET")) {
       return new Command.Reset(cursor.accept("ALL") ? null : readSettingName());
     } else if (cursor.accept("DEALLOCATE PREPARE") || cursor.accept("DEALLOCATE")) {
-      return new Command.Deallocate(cursor.accept("ALL") ? null : readStatementName());
+      return new Command.Deallocate(cursor.accept("ALL") ? null : readObjectName());
     } else if (cursor.accept("DISCARD ALL")) {
       return new Command.DiscardAll();
     } else if (cursor.accept("COPY")) {
-      return new CopyParser(cursor).readCopy();
-    } else if (cursor.isAt("SAVEPOINT", "RELEASE", "ROLLBACK")) {
-      throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-          "savepoints and prepared transactions are not supported");
+      return new CopyParser(cursor, sql).readCopy();
+    } else if (cursor.accept("SAVEPOINT")) {
+      return new Command.Savepoint(readObjectName());
+    } else if (cursor.accept("RELEASE SAVEPOINT") || cursor.accept("RELEASE")) {
+      return new Command.ReleaseSavepoint(readObjectName());
+    } else if (Stream.of("ROLLBACK TO", "ROLLBACK WORK TO", "ROLLBACK TRANSACTION TO")
+        .anyMatch(cursor::accept)) {
+      cursor.accept("SAVEPOINT");
+      return new Command.RollbackToSavepoint(readObjectName());
+    } else if (cursor.accept("DECLARE")) {
+      return readDeclaration(sql);
+    } else if (cursor.accept("FETCH")) {
+      return readFetch();
+    } else if (cursor.accept("MOVE")) {
+      return new Command.Move(readFetch());
+    } else if (cursor.accept("CLOSE")) {
+      return new Command.CloseCursor(cursor.accept("ALL") ? null : readObjectName());
+    } else if (cursor.accept("UNLISTEN *")) {
+      return new Command.Unlisten();
     }
     throw SqlState.SYNTAX_ERROR.createError(
         "unknown or unsupported statement: %s", Ascii.truncate(sql, 40, "..."));
+  }
+
+  private Command readDeclaration(String sql) {
+    String name = readObjectName();
+    Stream.of("INSENSITIVE", "ASENSITIVE", "NO SCROLL", "CURSOR", "WITHOUT HOLD")
+        .forEach(cursor::accept);
+    if (cursor.isAt("BINARY", "SCROLL", "WITH HOLD")) {
+      throw createCursorError();
+    }
+    cursor.expect("FOR");
+    return new Command.DeclareCursor(name, cursor.readSource(sql, "a query"));
+  }
+
+  private Command.Fetch readFetch() {
+    if (cursor.isAt("PRIOR", "FIRST", "LAST", "ABSOLUTE", "RELATIVE", "BACKWARD", "-")) {
+      throw createCursorError();
+    }
+    Stream.of("NEXT", "FORWARD").forEach(cursor::accept);
+    Long count =
+        cursor.accept("ALL")
+            ? Long.valueOf(Long.MAX_VALUE)
+            : Longs.tryParse(cursor.acceptToken(Token.Kind.NUMBER).map(Token::text).orElse("1"));
+    if (count == null || count == 0) {
+      throw createCursorError();
+    }
+    Stream.of("FROM", "IN").forEach(cursor::accept);
+    return new Command.Fetch(readObjectName(), count);
+  }
+
+  private static PostgresException createCursorError() {
+    return SqlState.FEATURE_NOT_SUPPORTED.createError(
+        "a cursor only moves forward within its transaction; write DECLARE name CURSOR FOR query, and FETCH with NEXT, ALL or a positive count");
+  }
+
+  private Command readIndex(String sql) {
+    if (!cursor.isAt("ON")) {
+      cursor.readSource(sql, "an index name", "ON");
+    }
+    cursor.expect("ON");
+    String table = cursor.readSource(sql, "a table name", "(", "USING");
+    cursor.accept("USING btree");
+    cursor.expect("(");
+    String keys = cursor.readSource(sql, "a column");
+    cursor.expect(")");
+    cursor.expectEnd();
+    return new Command.CreateIndex("SELECT 1 FROM " + table + " ORDER BY " + keys);
   }
 
   private Command readTransactionCommand(StatementKind kind) {
@@ -150,12 +217,12 @@ public final class CommandParser {
     return cursor.accept(".") ? name + "." + cursor.readIdentifier("the name of a setting") : name;
   }
 
-  private String readStatementName() {
+  private String readObjectName() {
     return cursor
         .acceptToken(Token.Kind.WORD)
         .map(word -> Ascii.toLowerCase(word.text()))
         .or(cursor::acceptIdentifier)
-        .orElseThrow(() -> cursor.createSyntaxError("the name of a prepared statement"));
+        .orElseThrow(() -> cursor.createSyntaxError("a name"));
   }
 
   private String readValue() {

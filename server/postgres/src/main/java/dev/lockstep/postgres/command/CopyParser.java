@@ -3,6 +3,9 @@ package dev.lockstep.postgres.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.copy.BackslashEscapes;
 import dev.lockstep.postgres.copy.CopyOptions;
 import dev.lockstep.postgres.wire.PostgresException;
@@ -16,16 +19,20 @@ import java.util.Map;
 /** Parses COPY, with its options in parentheses or in the older syntax without them. */
 final class CopyParser {
   private final TokenCursor cursor;
+  private final String sql;
   private final Map<String, String> options = new HashMap<>();
 
-  CopyParser(TokenCursor cursor) {
+  CopyParser(TokenCursor cursor, String sql) {
+    this.sql = sql;
     this.cursor = cursor;
   }
 
   /** Reads the statement after its first keyword. */
-  Command.Copy readCopy() {
-    if (cursor.isAt("(")) {
-      throw createUnsupportedError();
+  Command readCopy() {
+    if (cursor.accept("(")) {
+      String query = cursor.readSource(sql, "a query");
+      cursor.expect(")");
+      return readDestination(query);
     }
     String dataset = null;
     String table = cursor.readIdentifier("a table name");
@@ -35,8 +42,33 @@ final class CopyParser {
     }
     List<String> columns = cursor.isAt("(") ? cursor.readColumnList() : List.of();
     if (!cursor.accept("FROM STDIN")) {
+      return readDestination(
+          "SELECT %s FROM %s"
+              .formatted(
+                  columns.isEmpty()
+                      ? "*"
+                      : String.join(", ", Lists.transform(columns, Identifiers::quote)),
+                  dataset == null
+                      ? Identifiers.quote(table)
+                      : new TableName(dataset, table).toSql()));
+    }
+    readOptions();
+    return new Command.Copy(dataset, table, columns, CopyOptions.parse(options), isBinary());
+  }
+
+  private Command readDestination(String query) {
+    if (!cursor.accept("TO STDOUT")) {
       throw createUnsupportedError();
     }
+    readOptions();
+    return new Command.CopyOut(query, CopyOptions.parse(options), isBinary());
+  }
+
+  private boolean isBinary() {
+    return Ascii.equalsIgnoreCase(options.getOrDefault("format", ""), "binary");
+  }
+
+  private void readOptions() {
     cursor.accept("WITH");
     if (cursor.accept("(")) {
       do {
@@ -47,7 +79,6 @@ final class CopyParser {
     } else {
       readLegacyOptions();
     }
-    return new Command.Copy(dataset, table, columns, CopyOptions.parse(options));
   }
 
   private void readLegacyOptions() {
@@ -90,6 +121,6 @@ final class CopyParser {
 
   private static PostgresException createUnsupportedError() {
     return SqlState.FEATURE_NOT_SUPPORTED.createError(
-        "only COPY table FROM STDIN is supported; load a file with psql's \\copy, and export with SELECT");
+        "COPY supports only FROM STDIN and TO STDOUT; use psql's \\copy for a file");
   }
 }

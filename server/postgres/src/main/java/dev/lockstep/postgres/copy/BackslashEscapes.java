@@ -4,8 +4,8 @@ import dev.lockstep.postgres.wire.Message;
 
 /** Decodes the backslash sequences of COPY's text format, which escape strings share. */
 public final class BackslashEscapes {
-  private static final String CONTROL_NAMES = "bfnrtv";
-  private static final String CONTROL_CHARACTERS = "\b\f\n\r\t\013";
+  static final String CONTROL_NAMES = "bfnrtv";
+  static final String CONTROL_CHARACTERS = "\b\f\n\r\t\013";
 
   private BackslashEscapes() {}
 

@@ -40,9 +40,9 @@ public record CopyOptions(
       }
     }
     String format = Ascii.toLowerCase(options.getOrDefault("format", "text"));
-    if (!format.equals("text") && !format.equals("csv")) {
+    if (!List.of("text", "csv", "binary").contains(format)) {
       throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-          "COPY format %s is not supported; use text or csv", format);
+          "COPY format %s is not supported; use text, csv or binary", format);
     }
     if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8")) {
       throw SqlState.FEATURE_NOT_SUPPORTED.createError("the only COPY encoding is UTF8");

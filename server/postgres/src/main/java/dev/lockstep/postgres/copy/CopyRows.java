@@ -9,6 +9,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.wire.PostgresException;
@@ -32,10 +33,13 @@ public final class CopyRows implements RowSource {
   private final Path file;
   private final List<String> columnNames;
   private final CopyOptions options;
+  private final boolean isBinary;
   private final ZoneId zone;
   private long rowCount;
 
-  public CopyRows(Path file, List<String> columnNames, CopyOptions options, ZoneId zone) {
+  public CopyRows(
+      Path file, List<String> columnNames, CopyOptions options, boolean isBinary, ZoneId zone) {
+    this.isBinary = isBinary;
     this.file = file;
     this.columnNames = List.copyOf(columnNames);
     this.options = options;
@@ -67,12 +71,17 @@ public final class CopyRows implements RowSource {
     }
   }
 
+  /** Returns the next record's fields as strings or as bytes, or null at the end. */
+  private interface RecordSource {
+    @Nullable List<? extends @Nullable Object> readRecord(int fieldCount) throws IOException;
+  }
+
   private final class Reader implements RowReader {
     private final List<Column> columns;
     private final List<PostgresType> types;
     private final int[] columnIndexes;
     private final InputStream input;
-    private final CopyRecords records;
+    private final RecordSource records;
     private long recordNumber;
 
     Reader(TableSchema schema) throws IOException {
@@ -83,16 +92,19 @@ public final class CopyRows implements RowSource {
               .toList();
       columnIndexes = new ColumnMatcher(schema).matchColumns(columnNames);
       input = Files.newInputStream(file);
-      records = new CopyRecords(input, options);
+      records =
+          isBinary
+              ? new BinaryRecords(input)::readRecord
+              : new CopyRecords(input, options)::readRecord;
     }
 
     @Override
     public @Nullable Object @Nullable [] readRow() {
       try {
-        if (recordNumber == 0 && options.hasHeader()) {
+        if (recordNumber == 0 && options.hasHeader() && !isBinary) {
           readRecord();
         }
-        List<@Nullable String> fields = readRecord();
+        List<? extends @Nullable Object> fields = readRecord();
         return fields == null ? null : convertFields(fields);
       } catch (PostgresException e) {
         throw e.getState().createError("%s: %s", describePosition(), e.getMessage());
@@ -104,32 +116,35 @@ public final class CopyRows implements RowSource {
       }
     }
 
-    private @Nullable List<@Nullable String> readRecord() throws IOException {
+    private @Nullable List<? extends @Nullable Object> readRecord() throws IOException {
       recordNumber++;
       return records.readRecord(columnIndexes.length);
     }
 
-    private @Nullable Object[] convertFields(List<@Nullable String> fields) {
+    private @Nullable Object[] convertFields(List<? extends @Nullable Object> fields) {
       if (fields.size() < columnIndexes.length) {
         throw new InvalidInputException(
             "missing data for column '%s'".formatted(columnNames.get(fields.size())));
       }
       @Nullable Object[] row = new Object[columns.size()];
       for (int index = 0; index < columnIndexes.length; index++) {
-        String text = fields.get(index);
-        if (text != null) {
-          row[columnIndexes[index]] = parseValue(text, columnIndexes[index]);
+        Object field = fields.get(index);
+        if (field != null) {
+          row[columnIndexes[index]] = parseValue(field, columnIndexes[index]);
         }
       }
       rowCount++;
       return row;
     }
 
-    private Object parseValue(String text, int columnIndex) {
+    private Object parseValue(Object field, int columnIndex) {
       Column column = columns.get(columnIndex);
       PostgresType type = types.get(columnIndex);
       try {
-        Object value = TextDecoder.decode(type, text, zone);
+        Object value =
+            field instanceof byte[] bytes
+                ? BinaryCodec.decode(type, bytes)
+                : TextDecoder.decode(type, (String) field, zone);
         if (value instanceof String && type.scalar().getCategory() == 'D') {
           throw SqlState.FEATURE_NOT_SUPPORTED.createError(
               "%s cannot be stored; write NULL or a finite value", value);

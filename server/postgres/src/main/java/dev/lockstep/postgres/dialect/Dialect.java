@@ -2,6 +2,7 @@ package dev.lockstep.postgres.dialect;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -29,7 +30,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Translates the statements of all sessions of a node. Thread-safe. */
 public final class Dialect {
@@ -40,7 +40,7 @@ public final class Dialect {
       String sql,
       List<Expression> parameters,
       ZoneId zone,
-      @Nullable String defaultDataset,
+      List<String> searchPath,
       Principal principal) {
     TableName qualifyName(List<String> path) {
       if (path.size() > 3 || (path.size() == 3 && !path.getFirst().equals("lockstep"))) {
@@ -48,7 +48,8 @@ public final class Dialect {
             ErrorCode.INVALID_SQL,
             "table name %s is not of the form dataset.table".formatted(String.join(".", path)));
       }
-      String dataset = path.size() > 1 ? path.get(path.size() - 2) : defaultDataset;
+      String dataset =
+          path.size() > 1 ? path.get(path.size() - 2) : Iterables.getFirst(searchPath, null);
       if (dataset == null) {
         throw new LockstepException(
             ErrorCode.TABLE_NOT_FOUND,
@@ -95,7 +96,8 @@ public final class Dialect {
         statement.sql(),
         statement.parameters(),
         new SessionEnvironment(
-            statement.zone(),
+            statement,
+            () -> context,
             relationDescriber,
             relationDescriber.andThen(SessionEnvironment::convertColumns),
             queryDescriber));
@@ -109,7 +111,8 @@ public final class Dialect {
         statement.sql(),
         statement.parameters(),
         new SessionEnvironment(
-            statement.zone(),
+            statement,
+            context,
             path -> {
               TableName name = statement.qualifyName(path);
               if (!Identifiers.normalize(name.dataset()).equals("information_schema")) {

@@ -1,6 +1,10 @@
 package dev.lockstep.postgres.dialect;
 
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.postgres.type.TextDecoder;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.server.auth.Grants;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.postgres.Column;
 import dev.lockstep.sql.postgres.Environment;
@@ -10,17 +14,37 @@ import dev.lockstep.sql.postgres.SqlType;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The environment of one translation: a session's zone, and the sources of its types. */
 record SessionEnvironment(
-    ZoneId zone,
+    Dialect.Statement statement,
+    Supplier<QueryContext> context,
     Function<List<String>, List<ResultColumn>> relationDescriber,
     Function<List<String>, List<Column>> targetDescriber,
     Function<String, List<ResultColumn>> queryDescriber)
     implements Environment {
   @Override
   public ZoneId getTimeZone() {
-    return zone;
+    return statement.zone();
+  }
+
+  @Override
+  public List<String> getSearchPath() {
+    return statement.searchPath();
+  }
+
+  @Override
+  public boolean hasObject(List<String> name) {
+    String dataset = Identifiers.normalize(name.getFirst());
+    Grants grants = statement.principal().grants();
+    if (!grants.canRead(dataset) && !grants.canWrite(dataset)) {
+      return false;
+    }
+    Snapshot snapshot = context.get().snapshot();
+    return name.size() == 1
+        ? snapshot.findDataset(dataset).isPresent()
+        : snapshot.findRelation(statement.qualifyName(name)).isPresent();
   }
 
   @Override
@@ -40,7 +64,7 @@ record SessionEnvironment(
 
   @Override
   public Expression parseLiteral(String text, SqlType type) {
-    return Constants.parseLiteral(text, type, zone);
+    return Constants.parseLiteral(text, type, statement.zone());
   }
 
   @Override

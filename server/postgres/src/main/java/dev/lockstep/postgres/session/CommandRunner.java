@@ -15,9 +15,11 @@ import dev.lockstep.transaction.CommitResult;
 import dev.lockstep.transaction.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the commands that return no rows. */
@@ -63,10 +65,42 @@ final class CommandRunner {
             + runRegistered(
                 statement,
                 cancellation,
-                () ->
-                    copyReceiver.copyRows(
-                        copy, queries.openContext(cancellation), settings.getTimeZone()));
+                () -> copyReceiver.copyRows(copy, queries.openContext(cancellation), settings));
       }
+      case Command.CopyOut copy -> "COPY " + copyOut(copy, statement, parameters, cancellation);
+      case Command.DeclareCursor declare ->
+          declareCursor(declare, statement, parameters, cancellation);
+      case Command.Move(Command.Fetch fetch) ->
+          "MOVE "
+              + Stream.generate(queries.openCursorRows(fetch).reader())
+                  .takeWhile(Objects::nonNull)
+                  .count();
+      case Command.CreateIndex(String query) -> {
+        block.checkWritable();
+        queries.describe(statement.parseNestedQuery(query), cancellation);
+        writer.sendNotice("no index is stored; use CLUSTER BY to speed up lookups");
+        yield "CREATE INDEX";
+      }
+      default -> runSessionCommand(command);
+    };
+  }
+
+  private String runSessionCommand(Command command) {
+    return switch (command) {
+      case Command.Savepoint(String name) -> {
+        block.addSavepoint(name);
+        yield "SAVEPOINT";
+      }
+      case Command.ReleaseSavepoint(String name) -> {
+        block.releaseSavepoint(name);
+        yield "RELEASE";
+      }
+      case Command.RollbackToSavepoint(String name) -> {
+        block.rollBackToSavepoint(name);
+        yield "ROLLBACK";
+      }
+      case Command.CloseCursor close -> closeCursors(close.name());
+      case Command.Unlisten _ -> "UNLISTEN";
       case Command.Begin begin -> beginTransaction(begin.isReadOnly());
       case Command.Commit _ -> endTransaction(block.getState() != TransactionBlock.State.FAILED);
       case Command.Rollback _ -> endTransaction(false);
@@ -80,10 +114,11 @@ final class CommandRunner {
         yield "SET";
       }
       case Command.Reset reset -> {
-        resetSettings(
-            reset.name() == null
-                ? settings.listAssignedSettings()
-                : List.of(Setting.fromName(reset.name())));
+        if (reset.name() == null) {
+          resetAllSettings();
+        } else {
+          assignSetting(Setting.fromName(reset.name()), null, /* isLocal= */ false);
+        }
         yield "RESET";
       }
       case Command.Deallocate deallocate -> deallocateStatements(deallocate.name());
@@ -92,13 +127,64 @@ final class CommandRunner {
           throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
               "DISCARD ALL cannot run inside a transaction block");
         }
-        resetSettings(settings.listAssignedSettings());
+        resetAllSettings();
         objects.removeAllStatements();
         yield "DISCARD ALL";
       }
-      case Command.Empty _, Command.WithRows _ ->
-          throw new IllegalArgumentException("a portal runs " + command.getClass());
+      default -> throw new IllegalArgumentException("a portal runs " + command.getClass());
     };
+  }
+
+  private long copyOut(
+      Command.CopyOut copy,
+      ParsedStatement statement,
+      List<@Nullable Object> parameters,
+      Cancellation cancellation) {
+    Portal portal =
+        new Portal(
+            statement.parseNestedQuery(copy.query()),
+            parameters,
+            Formats.TEXT,
+            writer,
+            cancellation);
+    try {
+      return CopySender.sendRows(
+          copy, portal.openNextRows(queries, Long.MAX_VALUE), settings.getTimeZone(), writer);
+    } finally {
+      portal.close();
+    }
+  }
+
+  private String declareCursor(
+      Command.DeclareCursor declare,
+      ParsedStatement statement,
+      List<@Nullable Object> parameters,
+      Cancellation cancellation) {
+    if (block.getState() == TransactionBlock.State.IDLE) {
+      throw SqlState.NO_ACTIVE_SQL_TRANSACTION.createError(
+          "DECLARE CURSOR can only be used in transaction blocks");
+    }
+    Portal portal =
+        new Portal(
+            statement.parseNestedQuery(declare.query()),
+            parameters,
+            Formats.TEXT,
+            writer,
+            cancellation);
+    objects.addPortal(declare.name(), portal, declare.query().length());
+    // The query starts now, so that it does not see the later writes of its transaction.
+    portal.openNextRows(queries, 0);
+    return "DECLARE CURSOR";
+  }
+
+  private String closeCursors(@Nullable String name) {
+    if (name == null) {
+      objects.removePortals(_ -> true);
+      return "CLOSE CURSOR ALL";
+    }
+    objects.getPortal(name);
+    objects.removePortal(name);
+    return "CLOSE CURSOR";
   }
 
   private String runWrite(
@@ -107,6 +193,9 @@ final class CommandRunner {
       List<@Nullable Object> parameters,
       Cancellation cancellation) {
     block.checkWritable();
+    if (block.hasSnapshotReads()) {
+      block.beginImplicit();
+    }
     Operation operation =
         new Operation.Sql(
             write.sql(),
@@ -208,8 +297,13 @@ final class CommandRunner {
     return "ROLLBACK";
   }
 
-  private void resetSettings(List<Setting> targets) {
-    targets.forEach(setting -> assignSetting(setting, null, /* isLocal= */ false));
+  /**
+   * Pools send this after a query in one string, so the transaction may already have its version.
+   */
+  private void resetAllSettings() {
+    settings
+        .listAssignedSettings()
+        .forEach(setting -> settings.assignValue(setting, null, /* isLocal= */ false));
   }
 
   private void assignSetting(Setting setting, @Nullable String value, boolean isLocal) {

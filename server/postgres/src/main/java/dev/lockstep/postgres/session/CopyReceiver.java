@@ -29,7 +29,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.List;
 
 /** Runs COPY FROM STDIN: spools the data to a file, then loads it as one operation. */
@@ -54,8 +53,21 @@ final class CopyReceiver {
   }
 
   /** Returns the number of rows loaded. {@code context} is that of the session's transaction. */
-  long copyRows(Command.Copy copy, QueryContext context, ZoneId zone) {
-    String dataset = copy.dataset() == null ? context.defaultDataset() : copy.dataset();
+  long copyRows(Command.Copy copy, QueryContext context, Settings settings) {
+    String dataset =
+        copy.dataset() != null
+            ? copy.dataset()
+            : settings.getSearchPath().stream()
+                .filter(
+                    name -> principal.grants().canRead(name) || principal.grants().canWrite(name))
+                .filter(
+                    name ->
+                        context
+                            .snapshot()
+                            .findRelation(new TableName(name, copy.table()))
+                            .isPresent())
+                .findFirst()
+                .orElse(context.defaultDataset());
     if (dataset == null) {
       throw SqlState.UNDEFINED_TABLE.createError(
           "table %s does not exist; name a table as dataset.table", copy.table());
@@ -70,27 +82,21 @@ final class CopyReceiver {
     try {
       Path file = Files.createTempFile(services.uploadDirectory(), "copy-", null);
       try {
-        sendCopyInResponse(columnCount);
+        writer.sendCopyResponse('G', copy.isBinary(), columnCount);
+        writer.flush();
         receiveData(file, context.cancellation());
         return loadRows(
-            table, new CopyRows(file, columnNames, copy.options(), zone), copy.options(), context);
+            table,
+            new CopyRows(
+                file, columnNames, copy.options(), copy.isBinary(), settings.getTimeZone()),
+            copy.options(),
+            context);
       } finally {
         Files.delete(file);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private void sendCopyInResponse(int columnCount) {
-    // The overall format and that of each column are 0, for text.
-    writer
-        .startMessage('G')
-        .putByte(0)
-        .putShort(columnCount)
-        .putBytes(new byte[columnCount * Short.BYTES])
-        .finishMessage();
-    writer.flush();
   }
 
   private void receiveData(Path file, Cancellation cancellation) throws IOException {

@@ -6,6 +6,9 @@ import dev.lockstep.server.service.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The prepared statements and portals of a session, within limits. Not thread-safe. */
 final class NamedObjects {
@@ -86,8 +89,14 @@ final class NamedObjects {
     }
   }
 
-  void removeAllPortals() {
-    List.copyOf(portals.keySet()).forEach(this::removePortal);
+  Set<Portal> listPortals() {
+    return portals.values().stream().map(Entry::value).collect(Collectors.toSet());
+  }
+
+  void removePortals(Predicate<Portal> condition) {
+    List.copyOf(portals.keySet()).stream()
+        .filter(name -> condition.test(getPortal(name)))
+        .forEach(this::removePortal);
   }
 
   private <T> Entry<T> createEntry(T value, int sizeBytes) {

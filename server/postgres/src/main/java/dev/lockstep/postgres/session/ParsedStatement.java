@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.command.Command;
@@ -16,6 +17,7 @@ import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.transaction.sql.SqlStatements;
+import dev.lockstep.transaction.sql.StatementKind;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -37,17 +39,30 @@ final class ParsedStatement {
 
   /** Parses {@code text}. {@code declaredOids} may omit parameters at the end. */
   ParsedStatement(String text, int[] declaredOids) {
+    this(text, declaredOids, SelectorComments.parseSelector(text));
+  }
+
+  private ParsedStatement(String text, int[] declaredOids, VersionSelector selector) {
     List<String> statements = SqlStatements.split(text);
     if (statements.size() > 1) {
       throw SqlState.SYNTAX_ERROR.createError(
           "cannot insert multiple commands into a prepared statement");
     }
     sql = statements.isEmpty() ? "" : statements.getFirst();
-    selector = SelectorComments.parseSelector(text);
+    this.selector = selector;
     int parameterCount =
         Lexer.tokenize(sql).stream().mapToInt(ParsedStatement::getParameterNumber).max().orElse(0);
     parameterOids = Arrays.copyOf(declaredOids, Math.max(parameterCount, declaredOids.length));
     command = parseWithCasts();
+  }
+
+  /** Parses a {@code query} within this statement, with its parameters and version selector. */
+  ParsedStatement parseNestedQuery(String query) {
+    if (SqlStatements.classify(query) != StatementKind.QUERY) {
+      throw SqlState.SYNTAX_ERROR.createError(
+          "expected a query: %s", Ascii.truncate(query, 40, "..."));
+    }
+    return new ParsedStatement(query, parameterOids, selector);
   }
 
   /** Returns n for the token {@code $n}, and 0 for any other token. */

@@ -17,15 +17,18 @@ final class Portal {
   private final List<@Nullable Object> parameters;
   private final Formats resultFormats;
   private final MessageWriter writer;
-  private final Cancellation cancellation = new Cancellation();
+  private final Cancellation cancellation;
   private @Nullable Rows rows;
   private boolean hasRun;
+  private boolean hasFailed;
 
   Portal(
       ParsedStatement statement,
       List<@Nullable Object> parameters,
       Formats resultFormats,
-      MessageWriter writer) {
+      MessageWriter writer,
+      Cancellation cancellation) {
+    this.cancellation = cancellation;
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
@@ -76,6 +79,24 @@ final class Portal {
     return commands.runCommand(statement, parameters, cancellation);
   }
 
+  /** Starts the query if necessary, and returns a view of its next {@code maxRowCount} rows. */
+  Rows openNextRows(QueryRunner queries, long maxRowCount) {
+    if (!(getCommand() instanceof Command.WithRows command) || command instanceof Command.Fetch) {
+      throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.createError("the portal has no query");
+    }
+    Rows result = openRows(command, queries);
+    AtomicLong remainingCount = new AtomicLong(maxRowCount);
+    return new Rows(
+        result.columns(),
+        () -> remainingCount.getAndDecrement() > 0 ? result.reader().get() : null,
+        () -> {});
+  }
+
+  /** A portal can outlive its failure through a savepoint, and must not then skip rows. */
+  void markFailed() {
+    hasFailed = true;
+  }
+
   void close() {
     if (rows != null) {
       rows.closer().run();
@@ -87,6 +108,9 @@ final class Portal {
   }
 
   private Rows openRows(Command.WithRows command, QueryRunner queries) {
+    if (hasFailed) {
+      throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.createError("the portal has failed");
+    }
     if (rows == null) {
       rows =
           queries.openRows(command, bindStatement(queries), statement.getSelector(), cancellation);

@@ -78,7 +78,8 @@ final class QueryProtocol {
       if (statements.size() > 1) {
         block.beginImplicit();
       }
-      Portal portal = new Portal(statements.get(index), List.of(), Formats.TEXT, writer);
+      Portal portal =
+          new Portal(statements.get(index), List.of(), Formats.TEXT, writer, new Cancellation());
       objects.addPortal("", portal, 0);
       Runnable completion = runPortal(portal, Long.MAX_VALUE, /* sendsDescription= */ true);
       objects.removePortal("");
@@ -130,7 +131,9 @@ final class QueryProtocol {
     Formats resultFormats = Formats.read(message);
     message.expectEnd();
     objects.addPortal(
-        portalName, new Portal(statement, parameters, resultFormats, writer), message.getLength());
+        portalName,
+        new Portal(statement, parameters, resultFormats, writer, new Cancellation()),
+        message.getLength());
     writer.sendEmptyMessage(MessageWriter.BIND_COMPLETE);
   }
 
@@ -224,7 +227,14 @@ final class QueryProtocol {
   /** Runs {@code portal} and sends its rows. Returns the action that sends its last message. */
   private Runnable runPortal(Portal portal, long maxRowCount, boolean sendsDescription) {
     block.checkAllowed(portal.getCommand());
-    activateCancellation(portal.getCancellation());
+    Command.Fetch fetch =
+        switch (portal.getCommand()) {
+          case Command.Fetch own -> own;
+          case Command.Move move -> move.fetch();
+          default -> null;
+        };
+    Portal source = fetch == null ? portal : objects.getPortal(fetch.cursorName());
+    activateCancellation(source.getCancellation());
     try {
       return switch (portal.getCommand()) {
         case Command.Empty _ -> () -> writer.sendEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
@@ -235,10 +245,16 @@ final class QueryProtocol {
           long rowCount = portal.fetchRows(command, queries, maxRowCount, sendsDescription);
           yield rowCount == maxRowCount
               ? () -> writer.sendEmptyMessage(MessageWriter.PORTAL_SUSPENDED)
-              : createCompletion(command instanceof Command.Show ? "SHOW" : "SELECT " + rowCount);
+              : createCompletion(
+                  command instanceof Command.Show
+                      ? "SHOW"
+                      : (fetch == null ? "SELECT " : "FETCH ") + rowCount);
         }
         default -> createCompletion(portal.runCommand(commands));
       };
+    } catch (RuntimeException e) {
+      source.markFailed();
+      throw e;
     } finally {
       activeCancellation = null;
     }

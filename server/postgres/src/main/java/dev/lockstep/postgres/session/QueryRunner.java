@@ -3,6 +3,7 @@ package dev.lockstep.postgres.session;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.catalog.CatalogEnvironment;
 import dev.lockstep.postgres.catalog.CatalogQuery;
 import dev.lockstep.postgres.command.Command;
@@ -23,6 +24,7 @@ import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
 import dev.lockstep.server.query.SqlStatement;
+import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.Translation;
 import java.time.ZoneId;
@@ -44,6 +46,9 @@ final class QueryRunner {
   private final Settings settings;
   private final TransactionBlock block;
   private final ClientConnection connection;
+  private final NamedObjects objects;
+  private final int processId;
+  private final SessionCalls calls;
 
   QueryRunner(
       NodeServices services,
@@ -51,7 +56,12 @@ final class QueryRunner {
       Principal principal,
       Settings settings,
       TransactionBlock block,
-      ClientConnection connection) {
+      ClientConnection connection,
+      NamedObjects objects,
+      int processId) {
+    this.objects = objects;
+    this.processId = processId;
+    this.calls = new SessionCalls(services, principal, settings, block);
     this.services = services;
     this.dialect = dialect;
     this.principal = principal;
@@ -98,19 +108,24 @@ final class QueryRunner {
             settings.getDefaultDataset(),
             settings.getStatementTimeout(),
             schemas);
-    Page page = services.queries().openPage(createCaller(cancellation), request);
-    settings.recordVersion(Setting.READ_VERSION, page.getVersion());
-    return new Rows(page.readColumns(), page::readRow, page::close).restoreResult(translation);
+    try {
+      Page page = services.queries().openPage(createCaller(cancellation), request);
+      settings.recordVersion(Setting.READ_VERSION, page.getVersion());
+      return new Rows(page.readColumns(), page::readRow, page::close).restoreResult(translation);
+    } catch (LockstepException e) {
+      block.recordFailedRead(translation.sql());
+      throw e;
+    }
   }
 
   Caller createCaller(Cancellation cancellation) {
-    return new Caller(principal, connection, cancellation);
+    return new Caller(principal, connection, cancellation, processId);
   }
 
   /** Returns {@code sql} with the session state that determines its meaning. */
   Dialect.Statement createStatement(String sql, List<Expression> parameters) {
     return new Dialect.Statement(
-        sql, parameters, settings.getTimeZone(), settings.getDefaultDataset(), principal);
+        sql, parameters, settings.getTimeZone(), settings.getSearchPath(), principal);
   }
 
   /** Returns the function with which a transaction translates a write for its own snapshot. */
@@ -137,15 +152,22 @@ final class QueryRunner {
         QueryContext context = openContext(cancellation);
         InternalSession session = services.engine().openReadSession(context);
         try {
-          yield recordRead(
-              runSystemQuery(query, statement.parameters(), context, session), session::close);
+          yield calls.executeCalls(
+              query,
+              recordRead(
+                  runSystemQuery(query, statement.parameters(), context, session), session::close));
         } catch (RuntimeException e) {
           session.close();
           throw e;
         }
       }
+      case Command.Fetch fetch -> openCursorRows(fetch);
       case Command.Show show -> showSettings(show.name());
     };
+  }
+
+  Rows openCursorRows(Command.Fetch fetch) {
+    return objects.getPortal(fetch.cursorName()).openNextRows(this, fetch.maxRowCount());
   }
 
   private Rows openInTransaction(Dialect.Statement statement, Cancellation cancellation) {
@@ -190,7 +212,7 @@ final class QueryRunner {
   private Rows recordRead(QueryResult result, Runnable closer) {
     block.openTransaction().recordScans(result.getScans());
     return new Rows(
-        Lists.transform(result.getColumns(), CatalogQuery::restoreLabel),
+        Lists.transform(result.getColumns(), CatalogQuery::restoreColumn),
         result::readRow,
         () -> {
           result.close();
@@ -221,24 +243,57 @@ final class QueryRunner {
               statement, cancellation, context -> describeTranslation(statement, context));
       case Command.SystemQuery(CatalogQuery query) ->
           describeInContext(
-              statement,
-              cancellation,
-              context -> {
-                List<Expression> nulls =
-                    statement.bindParameters(
-                        Arrays.asList(new Object[statement.getParameterCount()]));
-                try (InternalSession session = services.engine().openReadSession(context);
-                    QueryResult result = runSystemQuery(query, nulls, context, session)) {
-                  return new StatementDescription(
-                      Lists.transform(result.getColumns(), CatalogQuery::restoreLabel),
-                      List.of(),
-                      Set.of());
-                }
-              });
+              statement, cancellation, context -> describeSystemQuery(statement, query, context));
+      case Command.Fetch fetch ->
+          new StatementDescription(openCursorRows(fetch).columns(), List.of(), Set.of());
+      case Command.DeclareCursor declare ->
+          describe(statement.parseNestedQuery(declare.query()), cancellation);
       case Command.Show show ->
           new StatementDescription(showSettings(show.name()).columns(), List.of(), Set.of());
       default -> new StatementDescription(List.of(), List.of(), Set.of());
     };
+  }
+
+  private StatementDescription describeSystemQuery(
+      ParsedStatement statement, CatalogQuery query, QueryContext context) {
+    List<Expression> nulls =
+        statement.bindParameters(Arrays.asList(new Object[statement.getParameterCount()]));
+    try (InternalSession session = services.engine().openReadSession(context)) {
+      List<ResultColumn> columns;
+      try (QueryResult result = runSystemQuery(query, nulls, context, session)) {
+        columns =
+            result.getColumns().stream()
+                .map(CatalogQuery::restoreColumn)
+                .map(SessionCalls::describeColumn)
+                .toList();
+      }
+      List<String> parameterTypes = List.of();
+      if (statement.hasUntypedParameter()) {
+        parameterTypes =
+            listParameterTypes(
+                statement,
+                List.of(),
+                dialect.translateInSession(
+                    createStatement(query.sql(), statement.listUnboundParameters()),
+                    context,
+                    session,
+                    query.objectNames()));
+        for (var entry : query.oidParameterTypes().entrySet()) {
+          parameterTypes.set(entry.getKey() - 1, entry.getValue());
+        }
+      }
+      return new StatementDescription(columns, parameterTypes, Set.of());
+    }
+  }
+
+  private static List<String> listParameterTypes(
+      ParsedStatement statement, List<String> engineTypes, Translation translation) {
+    List<String> types = new ArrayList<>(engineTypes);
+    types.addAll(Collections.nCopies(statement.getParameterCount() - types.size(), "VARCHAR"));
+    translation
+        .parameterTypes()
+        .forEach((number, type) -> types.set(number - 1, Constants.getWireTypeName(type)));
+    return types;
   }
 
   private StatementDescription describeTranslation(
@@ -250,12 +305,8 @@ final class QueryRunner {
         statement.getCommand() instanceof Command.Query
             ? services.engine().describe(context, translation.sql())
             : new StatementDescription(List.of(), List.of(), Set.of());
-    List<String> parameterTypes = new ArrayList<>(bound.parameterTypes());
-    parameterTypes.addAll(
-        Collections.nCopies(statement.getParameterCount() - parameterTypes.size(), "VARCHAR"));
-    translation
-        .parameterTypes()
-        .forEach((number, type) -> parameterTypes.set(number - 1, Constants.getWireTypeName(type)));
+    List<String> parameterTypes =
+        listParameterTypes(statement, bound.parameterTypes(), translation);
     return new StatementDescription(
         Rows.restoreColumns(bound.columns(), translation), parameterTypes, bound.tables());
   }
@@ -286,7 +337,13 @@ final class QueryRunner {
 
   private CatalogEnvironment createEnvironment(QueryContext context) {
     return new CatalogEnvironment(
-        services.engine(), context, principal.grants(), settings.getAllValues());
+        services.engine(),
+        context,
+        principal.grants(),
+        settings.getAllValues(),
+        settings.getSearchPath(),
+        processId,
+        calls::listStatements);
   }
 
   /** Opens the selected version at the first use, so that a warm translation reads nothing. */

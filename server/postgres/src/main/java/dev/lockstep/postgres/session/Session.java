@@ -48,6 +48,7 @@ public final class Session implements AutoCloseable {
       NodeServices services,
       Dialect dialect,
       Principal principal,
+      int processId,
       Map<String, String> startupSettings,
       MessageReader reader,
       MessageWriter writer,
@@ -59,9 +60,17 @@ public final class Session implements AutoCloseable {
     this.readTimeoutSetter = readTimeoutSetter;
     settings = new Settings(startupSettings);
     objects = new NamedObjects(services.admission().getMemoryBudget());
-    block = new TransactionBlock(services, principal, settings, objects::removeAllPortals);
+    block = new TransactionBlock(services, principal, settings, objects);
     QueryRunner queries =
-        new QueryRunner(services, dialect, principal, settings, block, reader.getConnection());
+        new QueryRunner(
+            services,
+            dialect,
+            principal,
+            settings,
+            block,
+            reader.getConnection(),
+            objects,
+            processId);
     CommandRunner commands =
         new CommandRunner(services, principal, settings, block, queries, objects, reader, writer);
     protocol = new QueryProtocol(reader, writer, block, objects, queries, commands);

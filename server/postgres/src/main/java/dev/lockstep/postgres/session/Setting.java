@@ -10,7 +10,9 @@ import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.sql.postgres.TimeZones;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +25,8 @@ enum Setting {
   VERSION("lockstep.version", "", Syntax.VERSION),
   MIN_VERSION("lockstep.min_version", "", Syntax.VERSION),
   TAG("lockstep.tag", "", Syntax.TEXT),
+  TIMESTAMP("lockstep.timestamp", "", Syntax.TIMESTAMP),
+  SNAPSHOT_READS("lockstep.snapshot_reads", "off", Syntax.BOOLEAN),
   IDEMPOTENCY_KEY("lockstep.idempotency_key", "", Syntax.TEXT),
   COMMIT_MESSAGE("lockstep.commit_message", "", Syntax.TEXT),
   READ_VERSION("lockstep.read_version", "", Syntax.READ_ONLY),
@@ -38,6 +42,7 @@ enum Setting {
   // Clients set these as a matter of course. No value changes any behavior.
   CLIENT_MIN_MESSAGES("client_min_messages", "notice", Syntax.TEXT),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", Syntax.TEXT),
+  JIT("jit", "off", Syntax.BOOLEAN),
   LOCK_TIMEOUT("lock_timeout", "0", Syntax.DURATION),
 
   // These have one value. The pattern matches the spellings that it satisfies.
@@ -91,6 +96,7 @@ enum Setting {
     BOOLEAN,
     VERSION,
     DURATION,
+    TIMESTAMP,
     TIME_ZONE,
     FIXED,
     READ_ONLY
@@ -150,6 +156,7 @@ enum Setting {
         yield Ascii.equalsIgnoreCase(value, "latest") ? "" : value;
       }
       case DURATION -> Long.toString(parseMillis(value));
+      case TIMESTAMP -> value.isEmpty() ? value : parseTimestamp(value);
       case TIME_ZONE -> parseTimeZone(value);
       case FIXED -> {
         checkValue(
@@ -160,6 +167,18 @@ enum Setting {
           throw SqlState.CANT_CHANGE_RUNTIME_PARAM.createError(
               "parameter \"%s\" cannot be changed", parameterName);
     };
+  }
+
+  private String parseTimestamp(String value) {
+    try {
+      return OffsetDateTime.parse(value).toInstant().toString();
+    } catch (DateTimeParseException _) {
+      throw createValueError(value, "a timestamp such as '2027-01-08T10:00:00Z'");
+    }
+  }
+
+  boolean isVersionSelector() {
+    return this == VERSION || this == MIN_VERSION || this == TAG || this == TIMESTAMP;
   }
 
   private String parseTimeZone(String value) {

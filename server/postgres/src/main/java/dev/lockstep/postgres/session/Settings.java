@@ -8,6 +8,7 @@ import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.sql.postgres.TimeZones;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.EnumMap;
 import java.util.List;
@@ -78,6 +79,17 @@ final class Settings {
         .toList();
   }
 
+  /** Returns an action that undoes the later assignments of this transaction. */
+  Runnable createRestorer() {
+    Map<Setting, String> savedUncommitted = Map.copyOf(uncommittedValues);
+    Map<Setting, String> savedLocal = Map.copyOf(localValues);
+    return () -> {
+      endTransaction(/* isCommitted= */ false);
+      uncommittedValues.putAll(savedUncommitted);
+      localValues.putAll(savedLocal);
+    };
+  }
+
   void endTransaction(boolean isCommitted) {
     if (isCommitted) {
       sessionValues.putAll(uncommittedValues);
@@ -115,13 +127,16 @@ final class Settings {
     return Duration.ofMillis(Long.parseLong(getValue(setting)));
   }
 
-  /** Returns the first dataset of the search path, the only one that is searched. */
-  @Nullable String getDefaultDataset() {
+  List<String> getSearchPath() {
     return PATH_SPLITTER
         .splitToStream(getValue(Setting.SEARCH_PATH))
         .filter(name -> !IMPLICIT_SCHEMAS.contains(name))
-        .findFirst()
-        .orElse(null);
+        .toList();
+  }
+
+  /** Returns the dataset of the names that a translation leaves unqualified. */
+  @Nullable String getDefaultDataset() {
+    return getSearchPath().stream().findFirst().orElse(null);
   }
 
   /** Returns the statement timeout, or null for the node's default. */
@@ -139,17 +154,19 @@ final class Settings {
         : merged;
   }
 
-  private VersionSelector getSelector() {
+  VersionSelector getSelector() {
     Optional<Long> version = findValue(Setting.VERSION).map(Long::valueOf);
     Optional<String> tag = findValue(Setting.TAG);
     Optional<Long> minVersion = findValue(Setting.MIN_VERSION).map(Long::valueOf);
-    if (Stream.of(version, tag, minVersion).filter(Optional::isPresent).count() > 1) {
+    Optional<Instant> timestamp = findValue(Setting.TIMESTAMP).map(Instant::parse);
+    if (Stream.of(version, tag, minVersion, timestamp).filter(Optional::isPresent).count() > 1) {
       throw SqlState.INVALID_PARAMETER_VALUE.createError(
-          "more than one of lockstep.version, lockstep.tag and lockstep.min_version is set; RESET the others");
+          "more than one of lockstep.version, lockstep.tag, lockstep.timestamp and lockstep.min_version is set; RESET the others");
     }
     return version
         .<VersionSelector>map(VersionSelector.Exact::new)
         .or(() -> tag.map(VersionSelector.Tagged::new))
+        .or(() -> timestamp.map(VersionSelector.AsOf::new))
         .or(() -> minVersion.map(VersionSelector.AtLeast::new))
         .orElse(new VersionSelector.Latest());
   }

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.session;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -16,6 +18,7 @@ import dev.lockstep.transaction.AlreadyCommittedException;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.Transaction;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -47,11 +50,18 @@ final class TransactionBlock {
 
   private static final int MAX_ROUTED_READ_LENGTH = 256 << 10;
 
+  private record Savepoint(
+      String name, Transaction.Savepoint writes, Runnable settingsRestorer, Set<Portal> portals) {}
+
+  private static final int MAX_SAVEPOINTS = 10_000;
+  private static final int MAX_NAME_LENGTH = 63;
+
   private final NodeServices services;
   private final Principal principal;
   private final Settings settings;
 
-  private final Runnable portalCloser;
+  private final NamedObjects objects;
+  private final List<Savepoint> savepoints = new ArrayList<>();
 
   /** Releases what the transaction holds, in reverse order of acquisition. */
   private final Deque<Runnable> cleanups = new ArrayDeque<>();
@@ -63,8 +73,8 @@ final class TransactionBlock {
   private boolean hasWritten;
 
   TransactionBlock(
-      NodeServices services, Principal principal, Settings settings, Runnable portalCloser) {
-    this.portalCloser = portalCloser;
+      NodeServices services, Principal principal, Settings settings, NamedObjects objects) {
+    this.objects = objects;
     this.services = services;
     this.principal = principal;
     this.settings = settings;
@@ -93,6 +103,7 @@ final class TransactionBlock {
     if (state == State.FAILED
         && !(command instanceof Command.Commit
             || command instanceof Command.Rollback
+            || command instanceof Command.RollbackToSavepoint
             || command instanceof Command.Empty)) {
       throw SqlState.IN_FAILED_SQL_TRANSACTION.createError(
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -101,8 +112,7 @@ final class TransactionBlock {
 
   /** Throws if the transaction has already used the value of {@code setting}. */
   void checkAssignable(Setting setting) {
-    boolean selectsVersion =
-        setting == Setting.VERSION || setting == Setting.MIN_VERSION || setting == Setting.TAG;
+    boolean selectsVersion = setting.isVersionSelector();
     if ((selectsVersion && transaction != null)
         || (setting == Setting.IDEMPOTENCY_KEY && hasWritten)) {
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
@@ -113,6 +123,10 @@ final class TransactionBlock {
 
   private boolean isReadOnly() {
     return settings.getValue(Setting.READ_ONLY).equals("on");
+  }
+
+  boolean hasSnapshotReads() {
+    return settings.getValue(Setting.SNAPSHOT_READS).equals("on");
   }
 
   void checkWritable() {
@@ -236,6 +250,9 @@ final class TransactionBlock {
     boolean isCommitted = false;
     try {
       if (transaction != null && hasWritten) {
+        if (hasSnapshotReads()) {
+          transaction.discardSourceReads();
+        }
         settings.recordVersion(
             Setting.COMMITTED_VERSION,
             transaction.commit(settings.getValue(Setting.COMMIT_MESSAGE)));
@@ -256,11 +273,77 @@ final class TransactionBlock {
     endTransaction(false);
   }
 
-  /** Discards the transaction after an error. An explicit one stays open until ROLLBACK. */
+  /** Handles an error. An explicit transaction stays open until ROLLBACK. */
   void fail() {
     State nextState = isExplicit() ? State.FAILED : State.IDLE;
-    rollBack();
+    if (savepoints.isEmpty()) {
+      rollBack();
+    }
     state = nextState;
+  }
+
+  void addSavepoint(String name) {
+    checkExplicit("SAVEPOINT");
+    if (savepoints.size() == MAX_SAVEPOINTS) {
+      throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+          "the transaction has MAX_SAVEPOINTS=%d savepoints; release some", MAX_SAVEPOINTS);
+    }
+    savepoints.add(
+        new Savepoint(
+            Ascii.truncate(name, MAX_NAME_LENGTH, ""),
+            transaction == null ? Transaction.Savepoint.START : transaction.createSavepoint(),
+            settings.createRestorer(),
+            objects.listPortals()));
+  }
+
+  void releaseSavepoint(String name) {
+    savepoints.subList(getSavepointIndex(name), savepoints.size()).clear();
+  }
+
+  void rollBackToSavepoint(String name) {
+    savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
+    Savepoint savepoint = savepoints.getLast();
+    objects.removePortals(portal -> !savepoint.portals().contains(portal));
+    findTransaction().ifPresent(current -> current.rollBackTo(savepoint.writes()));
+    savepoint.settingsRestorer().run();
+    state = State.EXPLICIT;
+  }
+
+  private int getSavepointIndex(String name) {
+    checkExplicit("a savepoint");
+    int index =
+        Lists.transform(savepoints, Savepoint::name)
+            .lastIndexOf(Ascii.truncate(name, MAX_NAME_LENGTH, ""));
+    if (index < 0) {
+      throw SqlState.INVALID_SAVEPOINT_SPECIFICATION.createError(
+          "savepoint \"%s\" does not exist", name);
+    }
+    return index;
+  }
+
+  private void checkExplicit(String feature) {
+    if (!isExplicit()) {
+      throw SqlState.NO_ACTIVE_SQL_TRANSACTION.createError(
+          "%s can only be used in transaction blocks", feature);
+    }
+  }
+
+  /** An error shows what {@code sql} has read, and a savepoint lets the client act on that. */
+  void recordFailedRead(String sql) {
+    if (savepoints.isEmpty()) {
+      return;
+    }
+    Transaction current = openTransaction();
+    QueryContext context =
+        current.getQueryContext().withDefaultDataset(settings.getDefaultDataset());
+    try {
+      current.recordScans(services.engine().listScans(context, sql, List.of()));
+    } catch (LockstepException e) {
+      // A query that cannot be bound has read no row.
+      if (e.getCode().isRetryable()) {
+        throw e;
+      }
+    }
   }
 
   private void endTransaction(boolean isCommitted) {
@@ -269,7 +352,8 @@ final class TransactionBlock {
     hasWritten = false;
     clearRoutedReads();
     settings.endTransaction(isCommitted);
-    portalCloser.run();
+    savepoints.clear();
+    objects.removePortals(_ -> true);
     while (!cleanups.isEmpty()) {
       cleanups.pop().run();
     }

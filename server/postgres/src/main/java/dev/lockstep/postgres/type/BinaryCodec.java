@@ -159,7 +159,10 @@ public final class BinaryCodec {
           case FLOAT4 -> buffer.getFloat();
           case FLOAT8 -> buffer.getDouble();
           case NUMERIC -> Numerics.decode(buffer);
-          case NAME, TEXT, BPCHAR, VARCHAR, JSON -> readText(buffer);
+          case NAME, TEXT, BPCHAR, VARCHAR -> readText(buffer);
+          case JSON ->
+              TextDecoder.decode(
+                  new PostgresType(type, false, -1), readText(buffer), ZoneOffset.UTC);
           case JSONB -> readJsonb(buffer);
           case DATE -> decodeDate(buffer.getInt());
           case TIME -> LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(buffer.getLong()));

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 public record PostgresType(ScalarType scalar, boolean isArray, int modifier) {
   public static final PostgresType TEXT = new PostgresType(ScalarType.TEXT, false, -1);
 
-  private static final int MODIFIER_OFFSET = 4;
+  public static final int MODIFIER_OFFSET = 4;
   private static final Pattern NESTED_TYPE = Pattern.compile("(?s)(STRUCT|MAP|TUPLE)\\(.*|.*]");
   private static final Pattern LIST_SUFFIX = Pattern.compile("\\[\\d*]$");
   private static final Map<Integer, PostgresType> TYPES_BY_OID =

@@ -60,6 +60,8 @@ public enum ScalarType {
       case "TIMESTAMPTZ" -> TIMESTAMPTZ;
       case "INTERVAL" -> INTERVAL;
       case "UUID" -> UUID;
+      case "OID" -> OID;
+      case "TEXT" -> TEXT;
       case "JSON" -> JSON;
       default -> type.startsWith("DECIMAL") ? NUMERIC : VARCHAR;
     };

@@ -82,6 +82,16 @@ public final class MessageWriter {
     startMessage(type).finishMessage();
   }
 
+  /** Sends CopyInResponse or CopyOutResponse, whose columns all have one format. */
+  public void sendCopyResponse(char type, boolean isBinary, int columnCount) {
+    int format = isBinary ? 1 : 0;
+    startMessage(type).putByte(format).putShort(columnCount);
+    for (int index = 0; index < columnCount; index++) {
+      putShort(format);
+    }
+    finishMessage();
+  }
+
   public void sendCommandComplete(String tag) {
     startMessage('C').putString(tag).finishMessage();
   }

@@ -1,6 +1,6 @@
 -- The system relations and functions of PostgreSQL 14 that clients use to list tables.
 -- A query gets only the objects that it needs, so each may use only objects above it.
--- The macro lockstep_f implements the function f. Its subqueries use prefixed column names,
+-- The macro postgres_f implements the function f. Its subqueries use prefixed column names,
 -- because an argument is substituted into the body and could otherwise bind to the wrong table.
 
 -- Base tables, which CatalogTables fills.
@@ -9,9 +9,9 @@ CREATE TEMP TABLE lockstep_types (
   type_oid INTEGER, type_array_oid INTEGER, type_short_name VARCHAR, type_sql_name VARCHAR,
   type_length SMALLINT, type_category VARCHAR);
 
--- nsp_is_default is NULL if the session has no search path.
+-- nsp_path_position is 0 outside the search path, and NULL if the session has none.
 CREATE TEMP TABLE lockstep_schemas (
-  nsp_oid INTEGER, nsp_name VARCHAR, nsp_is_writable BOOLEAN, nsp_is_default BOOLEAN);
+  nsp_oid INTEGER, nsp_name VARCHAR, nsp_is_writable BOOLEAN, nsp_path_position INTEGER);
 
 CREATE TEMP TABLE lockstep_relations (
   rel_oid INTEGER, rel_nsp_oid INTEGER, rel_name VARCHAR, rel_view_sql VARCHAR);
@@ -21,44 +21,61 @@ CREATE TEMP TABLE lockstep_columns (
   col_rel_oid INTEGER, col_position SMALLINT, col_name VARCHAR, col_type_oid INTEGER,
   col_type_modifier INTEGER, col_is_nullable BOOLEAN, col_key_position SMALLINT);
 
+CREATE TEMP TABLE lockstep_statements (
+  statement_pid INTEGER, statement_token VARCHAR, statement_start TIMESTAMPTZ, statement_sql VARCHAR);
+
 -- Identifiers and arrays.
 
-CREATE TEMP MACRO lockstep_quote_ident(word) AS
+CREATE TEMP MACRO postgres_quote_ident(word) AS
   CASE WHEN regexp_full_match(word, '[a-z_][a-z0-9_]*') AND word NOT IN (
       'all', 'and', 'as', 'by', 'case', 'check', 'column', 'default', 'desc', 'distinct', 'else',
       'end', 'from', 'group', 'having', 'in', 'join', 'limit', 'not', 'null', 'offset', 'on', 'or',
       'order', 'select', 'table', 'then', 'to', 'union', 'user', 'when', 'where', 'window', 'with')
     THEN word ELSE '"' || replace(word, '"', '""') || '"' END;
 
-CREATE TEMP MACRO lockstep_parse_ident(dotted) AS
+CREATE TEMP MACRO postgres_parse_ident(dotted) AS
   list_transform(regexp_extract_all(dotted::VARCHAR, '"(?:[^"]|"")*"|[^."]+'), lambda part:
     CASE WHEN part LIKE '"%' THEN replace(part[2:-2], '""', '"') ELSE lower(trim(part)) END);
 
-CREATE TEMP MACRO lockstep__pg_expandarray(items) AS
+CREATE TEMP MACRO postgres__pg_expandarray(items) AS
   unnest(list_transform(items, lambda item, ordinal: {'x': item, 'n': ordinal::INTEGER}));
 
 -- The session.
 
-CREATE TEMP MACRO lockstep_pg_get_userbyid(role_oid) AS 'lockstep';
-CREATE TEMP MACRO lockstep_pg_encoding_to_char(encoding_id) AS 'UTF8';
-CREATE TEMP MACRO lockstep_pg_is_in_recovery() AS false;
-CREATE TEMP MACRO lockstep_current_schemas(includes_implicit) AS
-  list_filter([CASE WHEN includes_implicit THEN 'pg_catalog' END,
-    (SELECT nsp_name FROM lockstep_schemas WHERE nsp_is_default)], lambda item: item IS NOT NULL);
+CREATE TEMP MACRO postgres_pg_get_userbyid(role_oid) AS 'lockstep';
+CREATE TEMP MACRO postgres_pg_encoding_to_char(encoding_id) AS 'UTF8';
+CREATE TEMP MACRO postgres_pg_is_in_recovery() AS false;
+CREATE TEMP MACRO postgres_current_schemas(includes_implicit) AS
+  list_concat(CASE WHEN includes_implicit THEN ['pg_catalog'] ELSE [] END,
+    (SELECT list(nsp_name ORDER BY nsp_path_position) FROM lockstep_schemas WHERE nsp_path_position > 0));
+CREATE TEMP MACRO postgres_pg_backend_pid() AS $process_id;
+
+-- SessionCalls recognizes these structs in a result, and executes them.
+CREATE TEMP MACRO postgres_set_config(key_text, value_text, is_local) AS
+  {'lockstep_setting': key_text::VARCHAR, 'new_value': value_text::VARCHAR, 'is_local': is_local::BOOLEAN};
+CREATE TEMP MACRO postgres_pg_cancel_backend(given_pid) AS {'lockstep_cancelled_pid': given_pid::INTEGER};
+
+CREATE TEMP VIEW pg_stat_activity AS
+  SELECT 1 AS datid, 'lockstep' AS datname, statement_pid AS pid, statement_token AS usename,
+    NULL::VARCHAR AS application_name, NULL::VARCHAR AS client_addr, NULL::TIMESTAMPTZ AS backend_start,
+    NULL::TIMESTAMPTZ AS xact_start, statement_start AS query_start, statement_start AS state_change,
+    NULL::VARCHAR AS wait_event_type, NULL::VARCHAR AS wait_event, 'active' AS state,
+    statement_sql AS query, 'client backend' AS backend_type
+  FROM lockstep_statements;
 
 -- A constant and not a table, because the arguments of generate_series cannot have a subquery.
-CREATE TEMP MACRO lockstep_session_settings() AS from_json($settings, '"MAP(VARCHAR, VARCHAR)"');
-CREATE TEMP MACRO lockstep_find_setting(key_text) AS lockstep_session_settings()[lower(key_text)];
-CREATE TEMP MACRO lockstep_current_setting
-  (key_text) AS CASE WHEN key_text IS NOT NULL THEN coalesce(lockstep_find_setting(key_text),
+CREATE TEMP MACRO postgres_session_settings() AS from_json($settings, '"MAP(VARCHAR, VARCHAR)"');
+CREATE TEMP MACRO postgres_find_setting(key_text) AS postgres_session_settings()[lower(key_text)];
+CREATE TEMP MACRO postgres_current_setting
+  (key_text) AS CASE WHEN key_text IS NOT NULL THEN coalesce(postgres_find_setting(key_text),
     error('unrecognized configuration parameter "' || key_text || '"')) END,
-  (key_text, allows_missing) AS lockstep_find_setting(key_text);
-CREATE TEMP MACRO lockstep_version() AS
-  'PostgreSQL ' || lockstep_find_setting('server_version') || ' (Lockstep)';
+  (key_text, allows_missing) AS postgres_find_setting(key_text);
+CREATE TEMP MACRO postgres_version() AS
+  'PostgreSQL ' || postgres_find_setting('server_version') || ' (Lockstep)';
 
 CREATE TEMP VIEW pg_settings AS
-  SELECT unnest(map_keys(lockstep_session_settings())) AS name,
-    unnest(map_values(lockstep_session_settings())) AS setting;
+  SELECT unnest(map_keys(postgres_session_settings())) AS name,
+    unnest(map_values(postgres_session_settings())) AS setting;
 
 CREATE TEMP VIEW pg_roles AS
   SELECT 10 AS oid, 'lockstep' AS rolname, false AS rolsuper, true AS rolinherit,
@@ -78,26 +95,34 @@ CREATE TEMP VIEW lockstep_all_types AS
   SELECT type_array_oid, 0, '_' || type_short_name, type_sql_name || '[]', -1::SMALLINT, 'A', type_oid
   FROM lockstep_types;
 
+CREATE TEMP MACRO postgres_function_prefix(short_name) AS
+  CASE WHEN starts_with(short_name, '_') THEN 'array_'
+    WHEN regexp_matches(short_name, '^(date|interval|json|numeric|time|uuid)') THEN short_name || '_'
+    ELSE short_name END;
+
 CREATE TEMP VIEW pg_type AS
   SELECT type_oid AS oid, type_short_name AS typname, 11 AS typnamespace, 10 AS typowner,
     type_length AS typlen, 'b' AS typtype, type_category AS typcategory, true AS typisdefined,
     ',' AS typdelim, 0 AS typrelid, type_element_oid AS typelem, type_array_oid AS typarray,
-    CASE WHEN type_element_oid = 0 THEN type_short_name || 'in' ELSE 'array_in' END AS typinput,
+    postgres_function_prefix(type_short_name) || 'in' AS typinput,
+    postgres_function_prefix(type_short_name) || 'recv' AS typreceive,
+    postgres_function_prefix(type_short_name) || 'send' AS typsend,
     false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0 AS typcollation,
     NULL::VARCHAR AS typdefault
   FROM lockstep_all_types;
 
-CREATE TEMP MACRO lockstep_from_regtype(given_oid) AS
+CREATE TEMP MACRO postgres_from_regtype(given_oid) AS
   (SELECT min(type_sql_name) FROM lockstep_all_types WHERE type_oid = given_oid);
-CREATE TEMP MACRO lockstep_to_regtype(given_name) AS
+CREATE TEMP MACRO postgres_to_regtype(given_name) AS
   (SELECT min(type_oid) FROM lockstep_all_types
     WHERE lower(given_name::VARCHAR) IN (type_short_name, type_sql_name, type_oid::VARCHAR));
-CREATE TEMP MACRO lockstep_decimal_precision(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) >> 16 END;
-CREATE TEMP MACRO lockstep_decimal_scale(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) & 65535 END;
-CREATE TEMP MACRO lockstep_format_type(given_oid, modifier) AS
-  replace(lockstep_from_regtype(given_oid), 'numeric', concat('numeric',
-    '(' || lockstep_decimal_precision(modifier) || ',' || lockstep_decimal_scale(modifier) || ')'));
-CREATE TEMP MACRO lockstep_pg_type_is_visible(given_oid) AS true;
+CREATE TEMP MACRO postgres_decimal_precision(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) >> 16 END;
+CREATE TEMP MACRO postgres_decimal_scale(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) & 65535 END;
+CREATE TEMP MACRO postgres_format_type(given_oid, modifier) AS
+  nullif(concat(postgres_from_regtype(given_oid), CASE
+    WHEN modifier > 0 AND given_oid = 1043 THEN '(' || (modifier - 4) || ')'
+    ELSE '(' || postgres_decimal_precision(modifier) || ',' || postgres_decimal_scale(modifier) || ')' END), '');
+CREATE TEMP MACRO postgres_pg_type_is_visible(given_oid) AS true;
 
 -- Schemas and relations. The index of a primary key has the OID of its table plus 1, and the
 -- constraint has that plus 2.
@@ -111,9 +136,9 @@ CREATE TEMP VIEW lockstep_named_relations AS
 
 CREATE TEMP VIEW lockstep_keys AS
   SELECT rel_oid AS key_rel_oid, rel_name || '_pkey' AS key_name, nsp_oid AS key_nsp_oid,
-    lockstep_quote_ident(nsp_name) || '.' || lockstep_quote_ident(rel_name) AS key_table_sql,
+    postgres_quote_ident(nsp_name) || '.' || postgres_quote_ident(rel_name) AS key_table_sql,
     list(col_position ORDER BY col_key_position) AS key_positions,
-    list(lockstep_quote_ident(col_name) ORDER BY col_key_position) AS key_columns
+    list(postgres_quote_ident(col_name) ORDER BY col_key_position) AS key_columns
   FROM lockstep_named_relations JOIN lockstep_columns ON col_rel_oid = rel_oid
   WHERE col_key_position > 0
   GROUP BY ALL;
@@ -154,7 +179,8 @@ CREATE TEMP VIEW pg_index AS
     true AS indisunique, true AS indisprimary, false AS indisexclusion, true AS indimmediate,
     false AS indisclustered, true AS indisvalid, true AS indisready, false AS indisreplident,
     key_positions AS indkey, list_transform(key_positions, lambda item: 0::SMALLINT) AS indoption,
-    NULL::VARCHAR AS indexprs, NULL::VARCHAR AS indpred
+    list_transform(key_positions, lambda item: 0) AS indclass,
+    list_transform(key_positions, lambda item: 0) AS indcollation, NULL::VARCHAR AS indexprs, NULL::VARCHAR AS indpred
   FROM lockstep_keys;
 
 CREATE TEMP VIEW pg_constraint AS
@@ -179,9 +205,9 @@ CREATE TEMP VIEW columns AS
     col_name AS column_name, col_position::INTEGER AS ordinal_position, NULL::VARCHAR AS column_default,
     CASE WHEN col_is_nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
     CASE WHEN type_element_oid = 0 THEN type_sql_name ELSE 'ARRAY' END AS data_type,
-    NULL::INTEGER AS character_maximum_length,
-    lockstep_decimal_precision(col_type_modifier) AS numeric_precision,
-    lockstep_decimal_scale(col_type_modifier) AS numeric_scale,
+    if(type_short_name = 'varchar', nullif(col_type_modifier, -1) - 4, NULL) AS character_maximum_length,
+    if(type_short_name = 'numeric', postgres_decimal_precision(col_type_modifier), NULL) AS numeric_precision,
+    if(type_short_name = 'numeric', postgres_decimal_scale(col_type_modifier), NULL) AS numeric_scale,
     CASE WHEN type_short_name LIKE 'time%' THEN 6 END AS datetime_precision,
     'lockstep' AS udt_catalog, 'pg_catalog' AS udt_schema, type_short_name AS udt_name,
     'NO' AS is_identity, 'NEVER' AS is_generated
@@ -191,66 +217,72 @@ CREATE TEMP VIEW columns AS
 
 -- Functions of schemas and relations.
 
+-- A relation hides its namesakes later in the search path.
+CREATE TEMP VIEW lockstep_visible_relations AS
+  FROM lockstep_named_relations WHERE nsp_path_position IS DISTINCT FROM 0
+  QUALIFY rank() OVER (PARTITION BY lower(rel_name) ORDER BY nsp_path_position) = 1;
+
 CREATE TEMP VIEW lockstep_relation_paths AS
   SELECT rel_oid AS path_oid, [lower(nsp_name), lower(rel_name)] AS path_parts FROM lockstep_named_relations
-  UNION ALL SELECT rel_oid, [lower(rel_name)] FROM lockstep_named_relations WHERE nsp_is_default
+  UNION ALL SELECT rel_oid, [lower(rel_name)] FROM lockstep_visible_relations WHERE nsp_path_position > 0
   UNION ALL VALUES (1259, ['pg_class']), (1259, ['pg_catalog', 'pg_class']);
 
-CREATE TEMP MACRO lockstep_to_regclass(given_name) AS
+CREATE TEMP MACRO postgres_to_regclass(given_name) AS
   coalesce(TRY_CAST(given_name AS INTEGER), (SELECT min(path_oid) FROM lockstep_relation_paths
-    WHERE path_parts = lockstep_parse_ident(lower(given_name::VARCHAR))));
-CREATE TEMP MACRO lockstep_from_regclass(given_oid) AS
-  (SELECT min(lockstep_quote_ident(nsp_name) || '.' || lockstep_quote_ident(rel_name))
+    WHERE path_parts = postgres_parse_ident(lower(given_name::VARCHAR))));
+CREATE TEMP MACRO postgres_from_regclass(given_oid) AS
+  (SELECT min(postgres_quote_ident(nsp_name) || '.' || postgres_quote_ident(rel_name))
     FROM lockstep_named_relations WHERE rel_oid = given_oid);
-CREATE TEMP MACRO lockstep_to_regnamespace(given_name) AS
+CREATE TEMP MACRO postgres_to_regnamespace(given_name) AS
   coalesce(TRY_CAST(given_name AS INTEGER), (SELECT min(nsp_oid) FROM lockstep_schemas
     WHERE lower(nsp_name) = lower(trim(given_name::VARCHAR, '"'))));
-CREATE TEMP MACRO lockstep_from_regnamespace(given_oid) AS
-  (SELECT min(lockstep_quote_ident(nsp_name)) FROM lockstep_schemas WHERE nsp_oid = given_oid);
+CREATE TEMP MACRO postgres_from_regnamespace(given_oid) AS
+  (SELECT min(postgres_quote_ident(nsp_name)) FROM lockstep_schemas WHERE nsp_oid = given_oid);
 
 -- Without a search path every relation counts as visible, so that \dt lists them all.
-CREATE TEMP MACRO lockstep_pg_table_is_visible(given_oid) AS
-  given_oid IN (SELECT unnest([rel_oid, rel_oid + 1]) FROM lockstep_named_relations
-    WHERE coalesce(nsp_is_default, true));
+CREATE TEMP MACRO postgres_pg_table_is_visible(given_oid) AS
+  given_oid IN (SELECT unnest([rel_oid, rel_oid + 1]) FROM lockstep_visible_relations);
 
-CREATE TEMP MACRO lockstep_find_table_right(relation, privilege) AS
+CREATE TEMP MACRO postgres_find_table_right(relation, privilege) AS
   (SELECT bool_or(nsp_is_writable OR contains(upper(privilege), 'SELECT'))
-    FROM lockstep_named_relations WHERE rel_oid = lockstep_to_regclass(relation));
-CREATE TEMP MACRO lockstep_has_table_privilege
-  (relation, privilege) AS lockstep_find_table_right(relation, privilege),
-  (role_name, relation, privilege) AS lockstep_find_table_right(relation, privilege);
-CREATE TEMP MACRO lockstep_has_any_column_privilege
-  (relation, privilege) AS lockstep_find_table_right(relation, privilege),
-  (role_name, relation, privilege) AS lockstep_find_table_right(relation, privilege);
-CREATE TEMP MACRO lockstep_find_schema_right(namespace, privilege) AS
+    FROM lockstep_named_relations WHERE rel_oid = postgres_to_regclass(relation));
+CREATE TEMP MACRO postgres_has_table_privilege
+  (relation, privilege) AS postgres_find_table_right(relation, privilege),
+  (role_name, relation, privilege) AS postgres_find_table_right(relation, privilege);
+CREATE TEMP MACRO postgres_has_any_column_privilege
+  (relation, privilege) AS postgres_find_table_right(relation, privilege),
+  (role_name, relation, privilege) AS postgres_find_table_right(relation, privilege);
+CREATE TEMP MACRO postgres_find_schema_right(namespace, privilege) AS
   (SELECT bool_or(nsp_is_writable OR contains(upper(privilege), 'USAGE'))
-    FROM lockstep_schemas WHERE nsp_oid = lockstep_to_regnamespace(namespace));
-CREATE TEMP MACRO lockstep_has_schema_privilege
-  (namespace, privilege) AS lockstep_find_schema_right(namespace, privilege),
-  (role_name, namespace, privilege) AS lockstep_find_schema_right(namespace, privilege);
+    FROM lockstep_schemas WHERE nsp_oid = postgres_to_regnamespace(namespace));
+CREATE TEMP MACRO postgres_has_schema_privilege
+  (namespace, privilege) AS postgres_find_schema_right(namespace, privilege),
+  (role_name, namespace, privilege) AS postgres_find_schema_right(namespace, privilege);
 
-CREATE TEMP MACRO lockstep_pg_get_viewdef(relation, is_pretty := false) AS
-  (SELECT min(rel_view_sql) FROM lockstep_relations WHERE rel_oid = lockstep_to_regclass(relation));
-CREATE TEMP MACRO lockstep_pg_get_constraintdef(given_oid, is_pretty := false) AS
+CREATE TEMP MACRO postgres_pg_get_viewdef(relation, is_pretty := false) AS
+  (SELECT min(rel_view_sql) FROM lockstep_relations WHERE rel_oid = postgres_to_regclass(relation));
+CREATE TEMP MACRO postgres_pg_get_constraintdef(given_oid, is_pretty := false) AS
   (SELECT min('PRIMARY KEY (' || array_to_string(key_columns, ', ') || ')')
     FROM lockstep_keys WHERE key_rel_oid + 2 = given_oid);
-CREATE TEMP MACRO lockstep_pg_get_indexdef(given_oid, key_position := 0, is_pretty := false) AS
+CREATE TEMP MACRO postgres_pg_get_indexdef(given_oid, key_position := 0, is_pretty := false) AS
   (SELECT min(CASE WHEN key_position > 0 THEN key_columns[key_position]
-      ELSE 'CREATE UNIQUE INDEX ' || lockstep_quote_ident(key_name) || ' ON ' || key_table_sql
+      ELSE 'CREATE UNIQUE INDEX ' || postgres_quote_ident(key_name) || ' ON ' || key_table_sql
         || ' USING btree (' || array_to_string(key_columns, ', ') || ')' END)
     FROM lockstep_keys WHERE key_rel_oid + 1 = given_oid);
 
 -- Lockstep has no defaults, comments, statistics objects or publications, and computes no sizes.
 
-CREATE TEMP MACRO lockstep_pg_get_expr(expression, relation, is_pretty := false) AS NULL::VARCHAR;
-CREATE TEMP MACRO lockstep_obj_description(object_oid, catalog_name := NULL) AS NULL::VARCHAR;
-CREATE TEMP MACRO lockstep_shobj_description(object_oid, catalog_name) AS NULL::VARCHAR;
-CREATE TEMP MACRO lockstep_col_description(relation, column_position) AS NULL::VARCHAR;
-CREATE TEMP MACRO lockstep_pg_get_statisticsobjdef_columns(object_oid) AS NULL::VARCHAR;
-CREATE TEMP MACRO lockstep_pg_partition_ancestors(relation) AS NULL::INTEGER;
-CREATE TEMP MACRO lockstep_pg_relation_is_publishable(relation) AS false;
-CREATE TEMP MACRO lockstep_pg_table_size(relation) AS NULL::BIGINT;
-CREATE TEMP MACRO lockstep_pg_total_relation_size(relation) AS NULL::BIGINT;
+CREATE TEMP MACRO postgres_pg_get_expr(expression, relation, is_pretty := false) AS NULL::VARCHAR;
+CREATE TEMP MACRO postgres_pg_get_serial_sequence(relation, column_name) AS NULL::VARCHAR;
+CREATE TEMP MACRO postgres_pg_collation_is_visible(given_oid) AS true;
+CREATE TEMP MACRO postgres_obj_description(object_oid, catalog_name := NULL) AS NULL::VARCHAR;
+CREATE TEMP MACRO postgres_shobj_description(object_oid, catalog_name) AS NULL::VARCHAR;
+CREATE TEMP MACRO postgres_col_description(relation, column_position) AS NULL::VARCHAR;
+CREATE TEMP MACRO postgres_pg_get_statisticsobjdef_columns(object_oid) AS NULL::VARCHAR;
+CREATE TEMP MACRO postgres_pg_partition_ancestors(relation) AS NULL::INTEGER;
+CREATE TEMP MACRO postgres_pg_relation_is_publishable(relation) AS false;
+CREATE TEMP MACRO postgres_pg_table_size(relation) AS NULL::BIGINT;
+CREATE TEMP MACRO postgres_pg_total_relation_size(relation) AS NULL::BIGINT;
 
 -- Relations for features that Lockstep lacks. They are always empty.
 
@@ -268,6 +300,7 @@ CREATE TEMP VIEW pg_extension AS
 CREATE TEMP VIEW pg_inherits AS
   SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending LIMIT 0;
 CREATE TEMP VIEW pg_matviews AS SELECT '' AS schemaname, '' AS matviewname, '' AS definition LIMIT 0;
+CREATE TEMP VIEW pg_opclass AS SELECT 0 AS oid, 0 AS opcmethod, '' AS opcname, true AS opcdefault LIMIT 0;
 CREATE TEMP VIEW pg_policy AS
   SELECT 0 AS oid, '' AS polname, 0 AS polrelid, '' AS polcmd, true AS polpermissive,
     [0] AS polroles, '' AS polqual, '' AS polwithcheck LIMIT 0;
@@ -275,8 +308,13 @@ CREATE TEMP VIEW pg_proc AS
   SELECT 0 AS oid, '' AS proname, 0 AS pronamespace, '' AS prokind, 0 AS prorettype LIMIT 0;
 CREATE TEMP VIEW pg_publication AS SELECT 0 AS oid, '' AS pubname, false AS puballtables LIMIT 0;
 CREATE TEMP VIEW pg_publication_rel AS SELECT 0 AS oid, 0 AS prpubid, 0 AS prrelid LIMIT 0;
+CREATE TEMP VIEW pg_range AS SELECT 0 AS rngtypid, 0 AS rngsubtype, 0 AS rngmultitypid LIMIT 0;
+CREATE TEMP VIEW pg_sequence AS
+  SELECT 0 AS seqrelid, 0 AS seqtypid, 0 AS seqstart, 0 AS seqincrement, 0 AS seqmax, 0 AS seqmin,
+    0 AS seqcache, false AS seqcycle LIMIT 0;
 CREATE TEMP VIEW pg_stat_user_tables AS
   SELECT 0 AS relid, '' AS schemaname, '' AS relname, 0::BIGINT AS n_live_tup LIMIT 0;
 CREATE TEMP VIEW pg_statistic_ext AS
   SELECT 0 AS oid, 0 AS stxrelid, '' AS stxname, 0 AS stxnamespace, 0 AS stxstattarget,
     [0] AS stxkeys, [''] AS stxkind LIMIT 0;
+CREATE TEMP VIEW pg_tablespace AS SELECT 0 AS oid, '' AS spcname LIMIT 0;

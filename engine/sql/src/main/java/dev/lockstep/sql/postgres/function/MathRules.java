@@ -155,6 +155,14 @@ final class MathRules {
               "2201F: a negative number needs an exponent of an integer type",
               power);
     }
+    if (isNumericCall(call)) {
+      // PostgreSQL rounds a small power to 16 decimals, and a large one magnifies the base's error.
+      power =
+          failIf(
+              "%1$s <> 0 AND isfinite(%1$s + %2$s) AND abs(pow(%1$s, %2$s)) NOT BETWEEN 1e-16 AND 1e38",
+              "22003: a numeric power must be between 1e-16 and 1e38; cast the base to double precision",
+              power);
+    }
     boolean isAlwaysDefined =
         call.getArgument(1)
             .findNumber()

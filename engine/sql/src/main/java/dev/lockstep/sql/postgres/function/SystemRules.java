@@ -14,7 +14,7 @@ final class SystemRules {
     rules.addEquivalent("gen_random_uuid");
     // The emulated system catalog defines these, or their value is the same for every object.
     rules.addEquivalent(
-        "col_description current_database current_schema current_schemas current_setting format_type has_any_column_privilege has_schema_privilege has_table_privilege obj_description pg_collation_is_visible pg_conversion_is_visible pg_function_is_visible pg_get_constraintdef pg_get_expr pg_get_viewdef pg_is_other_temp_schema pg_my_temp_schema pg_opclass_is_visible pg_operator_is_visible pg_opfamily_is_visible pg_table_is_visible pg_ts_config_is_visible pg_ts_dict_is_visible pg_ts_parser_is_visible pg_ts_template_is_visible pg_type_is_visible shobj_description version");
+        "col_description current_database current_schemas current_setting format_type has_any_column_privilege has_schema_privilege has_table_privilege obj_description pg_collation_is_visible pg_conversion_is_visible pg_function_is_visible pg_get_constraintdef pg_get_expr pg_get_viewdef pg_is_other_temp_schema pg_my_temp_schema pg_opclass_is_visible pg_operator_is_visible pg_opfamily_is_visible pg_table_is_visible pg_ts_config_is_visible pg_ts_dict_is_visible pg_ts_parser_is_visible pg_ts_template_is_visible pg_type_is_visible shobj_description version");
     rules.addRule(
         "pg_typeof",
         // The argument stays, because an aggregate in it determines the number of rows.
@@ -24,6 +24,15 @@ final class SystemRules {
                 "CASE WHEN %1$s IS NULL THEN %2$s ELSE %2$s END",
                 call.getArgument(0),
                 ofString(call.getArgumentType(0).getDisplayName())));
+    rules.addRule(
+        "current_schema",
+        call ->
+            call.context()
+                .findCurrentDataset()
+                .map(dataset -> call.context().cast(ofString(dataset), TEXT))
+                .orElse(call.render()));
+    // Connection pools call this. No session can hold an advisory lock.
+    rules.addTemplate("pg_advisory_unlock_all", TEXT, "''");
     rules.addTemplate("pg_size_pretty", TEXT, createSizeTemplate(), BIGINT);
     rules.addRefusal(
         "has_column_privilege has_database_privilege has_foreign_data_wrapper_privilege has_function_privilege has_language_privilege has_sequence_privilege has_server_privilege has_tablespace_privilege pg_has_role",

@@ -1,0 +1,36 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class ActivityTest extends EndpointTestBase {
+  @Test
+  @Timeout(60)
+  void listsAndCancelsStatementOfAnotherNode() throws Exception {
+    try (Connection other = nodes.startNode().connect(TestNodes.ADMIN_TOKEN, "");
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      String processId = query(other, "SELECT pg_backend_pid()").getFirst();
+      var outcome =
+          executor.submit(
+              () ->
+                  assertSqlState(
+                      "57014",
+                      () -> query(other, "SELECT max(md5(n::text)) FROM range(10000000000) r(n)")));
+      String cancel =
+          "SELECT pg_cancel_backend(pid), state FROM pg_stat_activity WHERE query LIKE '%md5%' AND pid = "
+              + processId;
+      List<String> rows;
+      do {
+        rows = query(cancel);
+      } while (rows.isEmpty() && !outcome.isDone());
+      assertThat(rows).containsExactly("t|active");
+      outcome.get();
+      assertThat(query("SELECT pg_cancel_backend(" + processId + ")")).containsExactly("f");
+    }
+  }
+}

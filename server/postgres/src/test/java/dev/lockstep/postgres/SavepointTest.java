@@ -1,0 +1,76 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SavepointTest extends EndpointTestBase {
+  @BeforeEach
+  void createTable() throws SQLException {
+    execute(
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE log (id int); INSERT INTO t VALUES (0)");
+  }
+
+  @Test
+  void undoesLaterWritesDefinitionsAndSettings() throws SQLException {
+    execute("BEGIN; INSERT INTO t VALUES (1); SAVEPOINT a; SET TimeZone = 'Asia/Tokyo'");
+    execute("INSERT INTO t VALUES (2); SAVEPOINT a; DROP TABLE t; ROLLBACK TO a");
+    assertThat(query("SELECT id FROM t ORDER BY 1")).containsExactly("0", "1", "2");
+    execute("RELEASE a; ROLLBACK TO SAVEPOINT a; COMMIT");
+    assertThat(query("SELECT id FROM t ORDER BY 1")).containsExactly("0", "1");
+    assertThat(query("SHOW TimeZone")).doesNotContain("Asia/Tokyo");
+  }
+
+  @Test
+  void recoversFromErrorOnlyThroughRollback() throws SQLException {
+    execute("BEGIN; INSERT INTO t VALUES (1); SAVEPOINT a");
+    assertSqlState("23505", () -> execute("INSERT INTO t VALUES (2), (0)"));
+    assertSqlState("25P02", () -> execute("RELEASE a"));
+    assertSqlState("3B001", () -> execute("ROLLBACK TO b"));
+    execute("ROLLBACK TO a");
+    execute("INSERT INTO t VALUES (3); COMMIT");
+    assertThat(query("SELECT id FROM t ORDER BY 1")).containsExactly("0", "1", "3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"23505, INSERT INTO t VALUES (0)", "22012, SELECT 1 / id FROM t"})
+  void validatesReadThatAnErrorRevealed(String state, String sql) throws SQLException {
+    execute("BEGIN; SAVEPOINT a");
+    assertSqlState(state, () -> execute(sql));
+    execute("ROLLBACK TO a");
+    execute("INSERT INTO log VALUES (1)");
+    try (Connection other = connect("")) {
+      execute(other, "DELETE FROM t WHERE id = 0");
+    }
+    assertSqlState("40001", () -> execute("COMMIT"));
+  }
+
+  @Test
+  void includesRollbackInIdempotencyFingerprint() throws SQLException {
+    String script =
+        "BEGIN; INSERT INTO log VALUES (1); SAVEPOINT a; INSERT INTO log VALUES (2); %s a; COMMIT";
+    execute("SET lockstep.idempotency_key = '" + dataset + "'");
+    execute(script.formatted("ROLLBACK TO"));
+    execute(script.formatted("ROLLBACK TO"));
+    assertSqlState("22023", () -> execute(script.formatted("RELEASE")));
+    assertThat(query("SELECT id FROM log")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE u AS SELECT 1 AS n; TABLE u",
+        "ALTER TABLE t RENAME TO u; TABLE u",
+        "ALTER TABLE t ADD n int; SELECT id FROM t WHERE n = 1"
+      })
+  void commitsAfterReadOfUndoneDefinition(String sql) throws SQLException {
+    execute("BEGIN; SAVEPOINT a; " + sql + "; ROLLBACK TO a; INSERT INTO t VALUES (1); COMMIT");
+    assertThat(query("SELECT * FROM t ORDER BY 1")).containsExactly("0", "1");
+  }
+}

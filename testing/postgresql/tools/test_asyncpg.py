@@ -1,0 +1,44 @@
+"""asyncpg, which prepares every statement and uses binary formats."""
+
+import asyncio
+import io
+
+import asyncpg
+import pytest
+
+from differential.servers import Node
+
+
+def test_pool_binds_parameters_and_resets_connections(node: Node, dataset: str) -> None:
+    async def run_queries() -> None:
+        async with asyncpg.create_pool(node.uri) as pool:
+            insert = f"INSERT INTO {dataset}.vehicles VALUES ($1, $2)"
+            await pool.executemany(insert, [(1, "a"), (2, None)])
+            update = f"UPDATE {dataset}.vehicles SET depot = $1 WHERE vehicle_id = ANY($2)"
+            assert await pool.execute(update, "b", [2, 3]) == "UPDATE 1"
+            select = f"SELECT array_agg(vehicle_id) FROM {dataset}.vehicles WHERE depot = ANY($1)"
+            assert await pool.fetchval(select, ["b"]) == [2]
+            version = await pool.fetchval("SELECT lockstep_version()")
+            await pool.execute(f"SET lockstep.version = {version}")
+            assert await pool.fetchval("SHOW lockstep.version") == ""
+
+    asyncio.run(run_queries())
+
+
+def test_copies_and_nests_transactions(node: Node, dataset: str) -> None:
+    async def run_queries() -> None:
+        connection = await asyncpg.connect(node.uri, server_settings={"search_path": dataset})
+        async with connection.transaction():
+            await connection.copy_records_to_table("vehicles", records=[(1, "a,b"), (2, None)])
+            with pytest.raises(asyncpg.UniqueViolationError):
+                async with connection.transaction():
+                    await connection.copy_records_to_table("vehicles", records=[(3, ""), (1, "")])
+            cursor = connection.cursor("SELECT vehicle_id FROM vehicles ORDER BY 1", prefetch=3)
+            assert [row[0] async for row in cursor] == [1, 2, 7, 8]
+        output = io.BytesIO()
+        query = "SELECT * FROM vehicles WHERE vehicle_id < $1 ORDER BY 1"
+        await connection.copy_from_query(query, 7, output=output, format="csv")
+        assert output.getvalue() == b'1,"a,b"\n2,\n'
+        await connection.close()
+
+    asyncio.run(run_queries())
