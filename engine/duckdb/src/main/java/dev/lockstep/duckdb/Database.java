@@ -59,10 +59,16 @@ public final class Database implements AutoCloseable {
 
   /** Starts the clock of a unit of work. The caller must close it. */
   public Execution openExecution(Duration timeout) {
+    return openExecution(timeout, Duration.ZERO);
+  }
+
+  /** Opens the execution of a statement that has already used {@code elapsed} of its timeout. */
+  public Execution openExecution(Duration timeout, Duration elapsed) {
     Execution execution = new Execution(this, lastExecutionId.incrementAndGet(), timeout);
     executions.add(execution);
     execution.register(() -> executions.remove(execution));
-    Future<?> expiry = timer.schedule(execution::expire, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    Future<?> expiry =
+        timer.schedule(execution::expire, timeout.minus(elapsed).toMillis(), TimeUnit.MILLISECONDS);
     execution.register(() -> expiry.cancel(false));
     return execution;
   }

@@ -260,7 +260,8 @@ public final class Execution implements AutoCloseable {
     return Duration.ofNanos(cpuNanos);
   }
 
-  void expire() {
+  /** Ends this execution with the error of its timeout. */
+  public void expire() {
     abort(
         new LockstepException(
             ErrorCode.LIMIT_EXCEEDED,

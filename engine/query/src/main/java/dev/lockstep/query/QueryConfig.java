@@ -13,6 +13,8 @@ import java.util.function.Consumer;
  * @param threadCount the cores that statements may use
  * @param memoryLimitBytes DuckDB's memory; larger operators spill
  * @param decodedFileBytes heap for small files and for everything decoded from files
+ * @param executorMemoryBytes heap for the running statements of the Java executor; 0 leaves all
+ *     statements to DuckDB
  * @param pruningEnabled false reads every file; only for checking that pruning changes no result
  */
 public record QueryConfig(
@@ -21,6 +23,7 @@ public record QueryConfig(
     long memoryLimitBytes,
     long diskCacheBytes,
     long decodedFileBytes,
+    long executorMemoryBytes,
     Duration defaultTimeout,
     boolean pruningEnabled) {
 
@@ -40,6 +43,7 @@ public record QueryConfig(
         2L << 30,
         8L << 30,
         Runtime.getRuntime().maxMemory() / 4,
+        Runtime.getRuntime().maxMemory() / 6,
         Duration.ofMinutes(5),
         true);
   }
@@ -60,6 +64,10 @@ public record QueryConfig(
     return copyWith(draft -> draft.decodedFileBytes = bytes);
   }
 
+  public QueryConfig withExecutorMemoryBytes(long bytes) {
+    return copyWith(draft -> draft.executorMemoryBytes = bytes);
+  }
+
   public QueryConfig withPruningEnabled(boolean enabled) {
     return copyWith(draft -> draft.pruningEnabled = enabled);
   }
@@ -73,6 +81,7 @@ public record QueryConfig(
         draft.memoryLimitBytes,
         draft.diskCacheBytes,
         draft.decodedFileBytes,
+        draft.executorMemoryBytes,
         defaultTimeout,
         draft.pruningEnabled);
   }
@@ -83,6 +92,7 @@ public record QueryConfig(
     long memoryLimitBytes = memoryLimitBytes();
     long diskCacheBytes = diskCacheBytes();
     long decodedFileBytes = decodedFileBytes();
+    long executorMemoryBytes = executorMemoryBytes();
     boolean pruningEnabled = pruningEnabled();
   }
 }

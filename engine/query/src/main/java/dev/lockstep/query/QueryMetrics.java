@@ -3,6 +3,9 @@ package dev.lockstep.query;
 /** Counters since the engine was opened, followed by the current sizes of its caches. */
 public record QueryMetrics(
     long statementCount,
+    long javaStatementCount,
+    long fallbackCount,
+    long planCount,
     long scanCount,
     long coldScanCount,
     long cacheHitCount,

@@ -1,6 +1,7 @@
 package dev.lockstep.query;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one statement cost.
@@ -8,6 +9,7 @@ import java.time.Duration;
  * @param fileCount the data and delta files of the version that remain after pruning, cached or not
  * @param prunedFileCount the other data and delta files of the tables read
  * @param cacheMissCount the files, or row groups of large files, that came from the object store
+ * @param fallbackReason why DuckDB ran the statement, or null if the Java executor did
  */
 public record QueryStats(
     long fileCount,
@@ -15,7 +17,12 @@ public record QueryStats(
     long cacheHitCount,
     long cacheMissCount,
     long fetchedBytes,
-    Timings timings) {
+    Timings timings,
+    @Nullable String fallbackReason) {
+  /** Returns {@code java} or {@code duckdb}. */
+  public String getExecutor() {
+    return fallbackReason == null ? "java" : "duckdb";
+  }
 
   /**
    * Elapsed time by stage.

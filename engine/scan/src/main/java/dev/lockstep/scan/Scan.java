@@ -10,7 +10,9 @@ import java.util.function.Supplier;
 
 /** The rows of a {@link ScanRequest}, in no defined order. Only {@link #narrow} is thread-safe. */
 public interface Scan extends BatchSource {
-  /** Returns an upper bound of the row count. Call it before reading; it fetches no data file. */
+  /**
+   * Returns an upper bound of the row count, rows already read included. It fetches no data file.
+   */
   long estimateRowCount();
 
   /** Returns bounds that cover a column in all rows. Call it before reading. */

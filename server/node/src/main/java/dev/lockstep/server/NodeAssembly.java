@@ -131,7 +131,14 @@ final class NodeAssembly {
             new ConcurrentRangeReader(
                 new SequencerRangeReader(recentPacks, rpcClient, this::findFeedSource), SCHEDULER),
             NODE_CACHE_BYTES);
-    engine = shutdown.add(new DuckDbQueryEngine(createQueryConfig(), store));
+    QueryConfig queryConfig = createQueryConfig();
+    engine =
+        shutdown.add(
+            new DuckDbQueryEngine(
+                isEnabled(Optimization.JAVA_EXECUTOR)
+                    ? queryConfig
+                    : queryConfig.withExecutorMemoryBytes(0),
+                store));
   }
 
   NodeServices startServices() throws IOException {

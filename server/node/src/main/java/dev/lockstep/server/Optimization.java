@@ -13,6 +13,8 @@ public enum Optimization {
   FILE_PUSH,
   /** Filters and merges decoded columns in Java, for queries and for compaction. */
   HEAP_SCANS,
+  /** Runs statements on cached plans in Java instead of in DuckDB. */
+  JAVA_EXECUTOR,
   /** Compiles code and fills caches before a starting node gets its share of the queries. */
   WARM_UP
 }

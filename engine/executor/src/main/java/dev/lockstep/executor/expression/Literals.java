@@ -3,6 +3,7 @@ package dev.lockstep.executor.expression;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ValueType.Kind;
 import dev.lockstep.format.schema.ColumnType;
@@ -18,14 +19,23 @@ public final class Literals {
   private static final String CAST_PREFIX = "CAST(";
   private static final String CAST_SEPARATOR = " AS ";
 
+  private static final String BLOB_PREFIX = "unhex('";
+
   private Literals() {}
 
-  /** Reads a number, string, boolean or NULL, or a {@code CAST} of one. A string is a VARCHAR. */
+  /**
+   * Reads a number, string, BLOB, boolean or NULL, or a {@code CAST} of one. A string is a VARCHAR.
+   */
   public static Constant parse(String sql) {
     if (sql.length() > 1 && sql.startsWith("'") && sql.endsWith("'")) {
       String quoted = sql.substring(1, sql.length() - 1);
       checkSupported(quoted.replace("''", "").indexOf('\'') < 0, "literal");
       return new Constant(quoted.replace("''", "'"), ValueType.VARCHAR);
+    }
+    if (sql.startsWith(BLOB_PREFIX) && sql.endsWith("')")) {
+      return new Constant(
+          ByteString.fromHex(sql.substring(BLOB_PREFIX.length(), sql.length() - 2)),
+          ValueType.of(Kind.BLOB));
     }
     int separatorIndex = sql.lastIndexOf(CAST_SEPARATOR);
     if (sql.startsWith(CAST_PREFIX) && sql.endsWith(")") && separatorIndex > 0) {

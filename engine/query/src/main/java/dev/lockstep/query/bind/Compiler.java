@@ -11,13 +11,15 @@ import dev.lockstep.sql.ResultColumn;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The caches that the binders of all statements share. Thread-safe. */
 public final class Compiler {
   private static final long MAX_CACHED_CHARACTERS = 4 << 20;
 
-  final StatementParser parser = new StatementParser();
+  private final PlanCache plans = new PlanCache(this);
+  private final StatementParser parser = new StatementParser();
   final ConstantEvaluator constants = new ConstantEvaluator();
   final InstantSource clock;
   final boolean pruningEnabled;
@@ -41,6 +43,15 @@ public final class Compiler {
   /** Returns a folder that gives {@code now()} the value {@code now}, or none if it is null. */
   public ConstantFolder createFolder(Execution execution, @Nullable Instant now) {
     return new ConstantFolder(constants, execution, now);
+  }
+
+  /** Calls {@code execution} only for a statement of a new shape. */
+  public StatementParser.Parsed parseStatement(Supplier<Execution> execution, String sql) {
+    return parser.parse(execution, sql);
+  }
+
+  public PlanCache getPlans() {
+    return plans;
   }
 
   public Instant readClock() {

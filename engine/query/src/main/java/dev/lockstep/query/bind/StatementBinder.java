@@ -41,6 +41,7 @@ public final class StatementBinder {
   private final Instant now;
   private final FilterBinder filters;
   private final Set<String> exposedRelations = new HashSet<>();
+  private boolean hasShadowedKeywords;
 
   /** What binding one statement finds, in its views too. */
   private static final class Findings {
@@ -74,7 +75,14 @@ public final class StatementBinder {
   }
 
   public StatementParser.Parsed parse(String sql) {
-    return compiler.parser.parse(execution, sql);
+    StatementParser.Parsed parsed = compiler.parseStatement(() -> execution, sql);
+    execution.setShape(parsed.shape());
+    return parsed;
+  }
+
+  /** Returns whether a bound statement had a session keyword that is also a column's name. */
+  boolean hasShadowedKeywords() {
+    return hasShadowedKeywords;
   }
 
   /** Binds a statement to {@code parameters}, which are SQL literals. */
@@ -87,7 +95,8 @@ public final class StatementBinder {
   }
 
   public List<ResultColumn> describeRelation(TableName name) {
-    Table table = canRead(name.dataset()) ? context.snapshot().findTable(name).orElse(null) : null;
+    Table table =
+        canRead(name.dataset(), context) ? context.snapshot().findTable(name).orElse(null) : null;
     if (table != null) {
       return ResultColumn.listColumns(table.getSchema());
     }
@@ -105,6 +114,7 @@ public final class StatementBinder {
     Template template = parsed.template();
     Set<String> shadowed = findShadowedKeywords(template, defaultDataset, findings);
     if (!shadowed.isEmpty()) {
+      hasShadowedKeywords = true;
       template = parse(SessionKeywords.quoteAll(parsed.sql(), shadowed)).template();
     }
     Arguments arguments =
@@ -144,7 +154,7 @@ public final class StatementBinder {
       Findings findings) {
     String defaultDataset = arguments.defaultDataset();
     findings.deterministic &= template.deterministic();
-    prefetchTables(template, defaultDataset);
+    prefetchTables(template, defaultDataset, context);
     List<BoundStatement.Renderer> relations = new ArrayList<>();
     for (Scan scan : template.scans()) {
       if (++findings.relationCount > MAX_RELATION_COUNT) {
@@ -171,7 +181,7 @@ public final class StatementBinder {
       return Set.of();
     }
     Set<String> columnNames = new HashSet<>(keywords.aliased());
-    for (TableName name : listReadableNames(template, defaultDataset)) {
+    for (TableName name : listReadableNames(template, defaultDataset, context)) {
       Table table = context.snapshot().findTable(name).orElse(null);
       if (table != null) {
         table
@@ -187,11 +197,12 @@ public final class StatementBinder {
     return columnNames;
   }
 
-  private List<TableName> listReadableNames(Template template, @Nullable String defaultDataset) {
+  private static List<TableName> listReadableNames(
+      Template template, @Nullable String defaultDataset, QueryContext context) {
     List<TableName> names = new ArrayList<>();
     for (Scan scan : template.scans()) {
       String dataset = scan.dataset() == null ? defaultDataset : scan.dataset();
-      if (dataset != null && canRead(dataset)) {
+      if (dataset != null && canRead(dataset, context)) {
         names.add(new TableName(dataset, scan.name()));
       }
     }
@@ -199,8 +210,9 @@ public final class StatementBinder {
   }
 
   /** On a cold node, fetches the metadata of all tables together instead of one after another. */
-  private void prefetchTables(Template template, @Nullable String defaultDataset) {
-    List<TableName> names = listReadableNames(template, defaultDataset);
+  static void prefetchTables(
+      Template template, @Nullable String defaultDataset, QueryContext context) {
+    List<TableName> names = listReadableNames(template, defaultDataset, context);
     if (names.size() > 1) {
       context.snapshot().prefetchTables(names);
     }
@@ -241,7 +253,7 @@ public final class StatementBinder {
     return subqueries -> subqueries.apply(bound);
   }
 
-  private static TableName qualifyName(Scan scan, @Nullable String defaultDataset) {
+  static TableName qualifyName(Scan scan, @Nullable String defaultDataset) {
     String dataset = scan.dataset() == null ? defaultDataset : scan.dataset();
     if (dataset == null) {
       throw new LockstepException(
@@ -282,7 +294,7 @@ public final class StatementBinder {
         bindView(name, FilterBinder.Restriction.NONE, findings).render(BoundScan::renderEmpty));
   }
 
-  private boolean canRead(String dataset) {
+  private static boolean canRead(String dataset, QueryContext context) {
     return context.accessPolicy().canRead(Identifiers.normalize(dataset));
   }
 

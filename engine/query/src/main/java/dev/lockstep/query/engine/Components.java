@@ -10,6 +10,7 @@ import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Objects;
 
@@ -44,10 +45,16 @@ record Components(
         new TemporaryFiles(directory.resolve("temporary"), config.diskCacheBytes()));
   }
 
+  Duration getTimeout(QueryContext context) {
+    return Objects.requireNonNullElse(context.timeout(), config.defaultTimeout());
+  }
+
   Execution openExecution(QueryContext context) {
-    Execution execution =
-        database.openExecution(
-            Objects.requireNonNullElse(context.timeout(), config.defaultTimeout()));
+    return openExecution(context, Duration.ZERO);
+  }
+
+  Execution openExecution(QueryContext context, Duration elapsed) {
+    Execution execution = database.openExecution(getTimeout(context), elapsed);
     Runnable listener = () -> execution.abort(context.cancellation().getCause());
     execution.register(() -> context.cancellation().removeListener(listener));
     context.cancellation().addListener(listener);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.duckdb.ArrowRowWriter;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.Workload;
 import dev.lockstep.format.filter.Filter;
@@ -49,8 +50,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs SQL on DuckDB. Java owns names, versions, access control, pruning and all remote I/O; DuckDB
- * sees only generated SQL over local files and row sources.
+ * Runs SQL on the Java executor, or else on DuckDB. Java owns names, versions, access control,
+ * pruning and all remote I/O; DuckDB sees only generated SQL over local files and row sources.
  */
 public final class DuckDbQueryEngine implements QueryEngine {
   private static final Logger LOG = LoggerFactory.getLogger(DuckDbQueryEngine.class);
@@ -59,6 +60,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
 
   private final Components components;
+  private final ExecutorResources executorResources;
   private final LongAdder statementCount = new LongAdder();
 
   public DuckDbQueryEngine(QueryConfig config, ObjectStore store) {
@@ -69,6 +71,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
   public DuckDbQueryEngine(
       QueryConfig config, ObjectStore store, MonotonicClock clock, InstantSource wallClock) {
     Path directory = prepareDirectory(config.directory());
+    this.executorResources = new ExecutorResources(config);
     this.components = Components.create(config, directory, store, clock, wallClock);
   }
 
@@ -117,25 +120,34 @@ public final class DuckDbQueryEngine implements QueryEngine {
   @Override
   public QueryResult execute(
       QueryContext context, String sql, List<? extends @Nullable Object> parameters) {
-    Execution execution = components.openExecution(context);
+    LazyExecution execution = new LazyExecution(components, context);
     try {
       Optional<Explain> explain = Explain.parse(sql);
-      StatementRun run =
+      JavaRun run =
           createRun(execution, context, explain.map(Explain::statement).orElse(sql), parameters);
-      return explain.isPresent() ? explain.get().run(run) : run.openResult();
+      if (explain.isPresent()) {
+        return explain.get().run(run);
+      }
+      Optional<QueryResult> result = run.computeResult();
+      if (result.isEmpty()) {
+        return run.createFallback().openResult();
+      }
+      execution.close();
+      return result.get();
     } catch (RuntimeException | Error e) {
       execution.close();
       throw e;
     }
   }
 
-  private StatementRun createRun(
-      Execution execution,
+  private JavaRun createRun(
+      LazyExecution execution,
       QueryContext context,
       String sql,
       List<? extends @Nullable Object> parameters) {
     statementCount.increment();
-    return new StatementRun(components, execution, context, sql, SqlLiterals.renderAll(parameters));
+    return new JavaRun(
+        components, executorResources, execution, context, sql, SqlLiterals.renderAll(parameters));
   }
 
   @Override
@@ -151,10 +163,17 @@ public final class DuckDbQueryEngine implements QueryEngine {
       return writeArrow(
           context, "SELECT unnest(CAST($1 AS VARCHAR[])) AS plan", List.of(lines), output);
     }
-    try (Execution execution = components.openExecution(context)) {
-      StatementRun run = createRun(execution, context, sql, parameters);
-      run.start(execution::startArrowQuery).writeTo(output);
-      return run.getStats();
+    try (LazyExecution execution = new LazyExecution(components, context)) {
+      JavaRun run = createRun(execution, context, sql, parameters);
+      try (QueryResult result = run.computeResult().orElse(null)) {
+        if (result != null) {
+          ArrowRowWriter.writeRows(result.getColumns(), result::readRow, output);
+          return result.getStats();
+        }
+      }
+      StatementRun fallback = run.createFallback();
+      fallback.start(execution.get()::startArrowQuery).writeTo(output);
+      return fallback.getStats();
     }
   }
 
@@ -260,6 +279,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
     ScanCounters totals = components.scanner().getTotals();
     return new QueryMetrics(
         statementCount.sum(),
+        executorResources.statementCount.sum(),
+        executorResources.fallbackCount.sum(),
+        components.compiler().getPlans().getPlanCount(),
         totals.get(ScanCounters.Counter.SCANS),
         totals.get(ScanCounters.Counter.COLD_SCANS),
         totals.get(ScanCounters.Counter.CACHE_HITS),

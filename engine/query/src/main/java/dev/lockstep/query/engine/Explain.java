@@ -9,7 +9,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
-import dev.lockstep.query.bind.BoundScan;
+import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.sql.ResultColumn;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,8 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * EXPLAIN: what pruning keeps and where it is cached. DuckDB's operator tree is left out, because
- * it is in terms of cache files.
+ * EXPLAIN: what pruning keeps, and which executor runs the statement.
  *
  * @param analyze whether to run the statement and report its cost
  */
@@ -40,24 +39,30 @@ record Explain(String statement, boolean analyze) {
         : Optional.empty();
   }
 
-  QueryResult run(StatementRun run) {
+  QueryResult run(JavaRun javaRun) {
+    Optional<List<ScanRequest>> scans = javaRun.planScans();
+    StatementRun run = javaRun.createFallback();
     run.validate();
-    List<String> lines = new ArrayList<>(run.explainScans());
+    List<String> lines =
+        new ArrayList<>(Lists.transform(scans.orElse(run.listScans()), Explain::describeScan));
     if (analyze) {
       long rowCount = 0;
-      try (QueryResult result = run.openResult()) {
+      Optional<QueryResult> computed = javaRun.computeResult();
+      try (QueryResult result = computed.isPresent() ? computed.get() : run.openResult()) {
         while (result.readRow() != null) {
           rowCount++;
         }
+        lines.addAll(describeCost(rowCount, result.getStats()));
       }
-      lines.addAll(describeCost(rowCount, run.getStats()));
     }
+    String reason = javaRun.getFallbackReason();
+    lines.add(reason == null ? "executor java" : "executor duckdb fallback_reason=" + reason);
     List<List<@Nullable Object>> rows = new ArrayList<>();
     lines.forEach(line -> rows.add(Collections.singletonList(line)));
     return run.wrapRows(new RowBatch(COLUMNS, rows, true));
   }
 
-  static String describeScan(BoundScan scan) {
+  private static String describeScan(ScanRequest scan) {
     List<FileEntry> entries = scan.table().listEntries(scan.filter());
     List<DataFile> files =
         entries.stream().flatMap(entry -> entry.content().findFile().stream()).toList();

@@ -71,7 +71,7 @@ final class ScanSources {
                 subqueries.computeIfAbsent(bound, _ -> bound.render(openSource(statement, bound))));
   }
 
-  private static ScanRequest createRequest(BoundScan bound) {
+  static ScanRequest createRequest(BoundScan bound) {
     return ScanRequest.of(bound.table(), bound.columns(), bound.filter());
   }
 
@@ -151,7 +151,7 @@ final class ScanSources {
         .toList();
   }
 
-  QueryStats getStats(QueryStats.Timings timings) {
+  QueryStats getStats(QueryStats.Timings timings, String fallbackReason) {
     ScanCounters counters = context.getCounters();
     return new QueryStats(
         counters.get(ScanCounters.Counter.FILES),
@@ -159,7 +159,8 @@ final class ScanSources {
         counters.get(ScanCounters.Counter.CACHE_HITS),
         counters.get(ScanCounters.Counter.CACHE_MISSES),
         counters.get(ScanCounters.Counter.FETCHED_BYTES),
-        timings);
+        timings,
+        fallbackReason);
   }
 
   private record ProjectedSource(BatchSource input, List<Integer> columnIndexes)

@@ -152,7 +152,11 @@ final class Session implements InternalSession {
             Duration.ZERO,
             Duration.ZERO);
     return new BatchedResult(
-        firstBatch, execution::readBatch, () -> {}, getScans(), () -> sources.getStats(untimed));
+        firstBatch,
+        execution::readBatch,
+        () -> {},
+        getScans(),
+        () -> sources.getStats(untimed, "internal session"));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.query.QueryContext;
@@ -9,6 +10,7 @@ import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.sql.StatementParser;
+import dev.lockstep.scan.ScanRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -21,6 +23,7 @@ final class StatementRun {
   private final QueryContext context;
   private final BoundStatement statement;
   private final ScanSources sources;
+  private final String fallbackReason;
   private final Duration parseTime;
   private final Duration planTime;
   private Duration fetchTime = Duration.ZERO;
@@ -32,7 +35,9 @@ final class StatementRun {
       Execution execution,
       QueryContext context,
       String sql,
-      List<String> parameters) {
+      List<String> parameters,
+      String fallbackReason) {
+    this.fallbackReason = fallbackReason;
     this.components = components;
     this.execution = execution;
     this.context = context;
@@ -79,15 +84,15 @@ final class StatementRun {
     return result;
   }
 
-  /** Returns one line for each scan, as things stand before the statement runs. */
-  List<String> explainScans() {
-    return statement.scans().stream().map(Explain::describeScan).toList();
+  List<ScanRequest> listScans() {
+    return Lists.transform(statement.scans(), ScanSources::createRequest);
   }
 
   QueryStats getStats() {
     return sources.getStats(
         new QueryStats.Timings(
-            parseTime, planTime, fetchTime, Duration.ZERO, executeTime, execution.getCpuTime()));
+            parseTime, planTime, fetchTime, Duration.ZERO, executeTime, execution.getCpuTime()),
+        fallbackReason);
   }
 
   /** Has DuckDB check names and types, over empty tables. */

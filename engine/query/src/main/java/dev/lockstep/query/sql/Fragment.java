@@ -1,6 +1,7 @@
 package dev.lockstep.query.sql;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** SQL text that DuckDB generated from a validated syntax tree, with slots for what varies. */
@@ -22,8 +23,19 @@ public record Fragment(List<Part> parts) {
 
   /** Renders the fragment with the subquery that {@code relations} returns for each scan index. */
   public String render(Arguments arguments, IntFunction<String> relations) {
+    return render(arguments, relations, variable -> variable.render(arguments));
+  }
+
+  /** Like {@link #render(Arguments, IntFunction)}, with other text for each variable. */
+  public String render(
+      Arguments arguments, IntFunction<String> relations, Function<Variable, String> variables) {
     StringBuilder sql = new StringBuilder();
-    parts.forEach(part -> sql.append(part.render(arguments, relations)));
+    for (Part part : parts) {
+      sql.append(
+          part instanceof Variable variable
+              ? variables.apply(variable)
+              : part.render(arguments, relations));
+    }
     return sql.toString();
   }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.SqlLiterals;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -21,6 +22,8 @@ enum SessionValue {
   SCHEMA("current_schema", Set.of("current_schema")),
   CATALOG("current_catalog", Set.of("current_catalog", "current_database")),
   VERSION(null, Set.of("lockstep_version"));
+
+  static final List<SessionValue> ALL = List.of(values());
 
   private final @Nullable String keyword;
 

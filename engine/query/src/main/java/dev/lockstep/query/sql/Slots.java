@@ -1,5 +1,6 @@
 package dev.lockstep.query.sql;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The tokens that stand for the variable parts of one statement while DuckDB formats it. */
 final class Slots {
@@ -22,7 +24,7 @@ final class Slots {
           case DECIMAL -> (FIRST_NUMBER_PLACEHOLDER + index) + ".5";
           case INTEGER -> Integer.toString(FIRST_NUMBER_PLACEHOLDER + index);
         };
-    partsByToken.put(placeholder, (arguments, _) -> arguments.literals().get(index));
+    partsByToken.put(placeholder, new Variable(Variable.Source.LITERAL, index));
     return placeholder;
   }
 
@@ -34,7 +36,32 @@ final class Slots {
   }
 
   void addParameter(int number) {
-    partsByToken.put("$" + number, (arguments, _) -> arguments.parameters().get(number - 1));
+    partsByToken.put("$" + number, new Variable(Variable.Source.PARAMETER, number - 1));
+  }
+
+  /** Returns the variable for which {@code node} of a syntax tree stands, if any. */
+  Optional<Variable> findVariable(JsonNode node) {
+    String text = Ast.getText(node.path("literal"), "text");
+    String token =
+        switch (Ast.getText(node, "class")) {
+          case "PARAMETER" -> "$" + Ast.getText(node, "identifier");
+          case "COLUMN_REF" -> node.path("column_names").path(0).asText();
+          case "CONSTANT" ->
+              Ast.getText(node.path("literal"), "kind").equals("STRING")
+                  ? "'" + text + "'"
+                  : text.replace("-", "");
+          default -> "";
+        };
+    return partsByToken.get(token) instanceof Variable variable
+        ? Optional.of(variable)
+        : Optional.empty();
+  }
+
+  List<Variable> listVariables() {
+    return partsByToken.values().stream()
+        .filter(Variable.class::isInstance)
+        .map(Variable.class::cast)
+        .toList();
   }
 
   /** Splits generated SQL at its placeholders. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Turns untrusted SQL into a {@link Template} and its literals. Statements that differ only in
@@ -24,8 +26,12 @@ public final class StatementParser {
   private static final long MAX_CACHED_CHARACTERS = 8 << 20;
   private static final int MIN_TEMPLATE_WEIGHT = 1 << 10;
 
-  /** A template, and the literals of one statement that fits it. */
-  public record Parsed(String sql, Template template, List<String> literals) {}
+  /**
+   * A template, and the literals of one statement that fits it.
+   *
+   * @param shape the text without its literals
+   */
+  public record Parsed(String sql, String shape, Template template, List<String> literals) {}
 
   /** Keyed by the text without its literals, or by the whole text if they cannot be separated. */
   private final Cache<String, Template> templates =
@@ -34,30 +40,41 @@ public final class StatementParser {
           .weigher((String key, Template _) -> Math.max(MIN_TEMPLATE_WEIGHT, key.length()))
           .build();
 
-  public Parsed parse(Execution execution, String sql) {
+  private final SharedLoads<String, Template> loads = new SharedLoads<>(templates);
+
+  /** Calls {@code execution} only for a statement of a new shape. */
+  public Parsed parse(Supplier<Execution> execution, String sql) {
     checkText(sql);
     List<Literal> literals = Literal.findAll(sql);
     String key =
         "\0" + Literal.replaceAll(sql, literals, literal -> "\0" + literal.kind().name().charAt(0));
-    execution.setShape(key);
+
     Template template = templates.getIfPresent(key);
     if (template == null) {
       template = templates.getIfPresent(sql);
     }
     if (template == null) {
-      ObjectNode query = Ast.parse(execution, sql);
-      Slots slots = new Slots();
-      Optional<ObjectNode> generalized =
-          literals.isEmpty()
-              ? Optional.of(query)
-              : generalize(execution, query, sql, literals, slots);
-      template =
-          new TemplateCompiler(execution, generalized.isPresent() ? slots : new Slots())
-              .compile(generalized.orElse(query));
-      templates.put(generalized.isPresent() ? key : sql, template);
+      Execution opened = execution.get();
+      opened.setShape(key);
+      template = loads.loadValue(key, opened, () -> compileTemplate(opened, sql, key, literals));
     }
     return new Parsed(
-        sql, template, literals.stream().map(literal -> literal.token().text()).toList());
+        sql, key, template, Lists.transform(literals, literal -> literal.token().text()));
+  }
+
+  private Template compileTemplate(
+      Execution execution, String sql, String key, List<Literal> literals) {
+    ObjectNode query = Ast.parse(execution, sql);
+    Slots slots = new Slots();
+    Optional<ObjectNode> generalized =
+        literals.isEmpty()
+            ? Optional.of(query)
+            : generalize(execution, query, sql, literals, slots);
+    Template template =
+        new TemplateCompiler(execution, generalized.isPresent() ? slots : new Slots())
+            .compile(generalized.orElse(query));
+    templates.put(generalized.isPresent() ? key : sql, template);
+    return template;
   }
 
   static void checkText(String sql) {

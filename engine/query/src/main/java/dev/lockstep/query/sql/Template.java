@@ -13,4 +13,5 @@ public record Template(
     List<Scan> scans,
     int parameterCount,
     boolean deterministic,
-    SessionKeywords keywords) {}
+    SessionKeywords keywords,
+    SlotAnalysis slots) {}

@@ -39,7 +39,10 @@ final class TemplateCompiler {
           .ifPresent(
               value ->
                   Ast.replaceWithColumn(
-                      node, slots.addIdentifier((arguments, _) -> value.render(arguments))));
+                      node,
+                      slots.addIdentifier(
+                          new Variable(
+                              Variable.Source.SESSION_VALUE, SessionValue.ALL.indexOf(value)))));
     }
     TableReferences references = new TableReferences(query, slots);
     ColumnUsage usage = new ColumnUsage(query);
@@ -57,7 +60,12 @@ final class TemplateCompiler {
                         pushdown.getCondition(table.node())))
             .toList();
     return new Template(
-        slots.split(formatChecked(query)), scans, parameterCount, deterministic, keywords);
+        slots.split(formatChecked(query)),
+        scans,
+        parameterCount,
+        deterministic,
+        keywords,
+        new SlotAnalysis(query, slots));
   }
 
   /** Returns the highest parameter number. */

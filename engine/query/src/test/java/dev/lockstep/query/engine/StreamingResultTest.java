@@ -69,7 +69,7 @@ class StreamingResultTest extends EngineTestBase {
 
     assertThat(countArrowRows("SELECT v, range FROM f.t, range(100000)")).isEqualTo(100_000);
     assertThat(countArrowRows("FROM f.t WHERE v = 'b'")).isZero();
-    assertThat(countArrowRows("EXPLAIN FROM f.t")).isOne();
+    assertThat(countArrowRows("EXPLAIN FROM f.t")).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -149,6 +149,12 @@ public final class ScanService implements TableScanner, AutoCloseable {
     return new RawFileReader(context, store, columns, entries);
   }
 
+  /** Returns whether {@code table} was scanned recently, so that its commits are followed. */
+  public boolean isFollowed(Table table) {
+    CommitFollower follower = followers.get(Identifiers.normalize(table.getName().dataset()));
+    return follower != null && follower.getWatches().containsKey(table.getName());
+  }
+
   /** Fetches the first packed files of several scans, with one request for those of one pack. */
   public void loadPackedFiles(ScanContext context, List<ScanRequest> requests) {
     Set<FileRange> ranges = new LinkedHashSet<>();

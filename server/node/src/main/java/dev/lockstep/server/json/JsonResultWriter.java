@@ -52,6 +52,10 @@ public final class JsonResultWriter {
 
   private void writeStats(QueryStats stats) throws IOException {
     json.writeObjectFieldStart("stats");
+    json.writeStringField("executor", stats.getExecutor());
+    if (stats.fallbackReason() != null) {
+      json.writeStringField("fallback_reason", stats.fallbackReason());
+    }
     json.writeNumberField("file_count", stats.fileCount());
     json.writeNumberField("pruned_file_count", stats.prunedFileCount());
     json.writeNumberField("cache_hit_count", stats.cacheHitCount());

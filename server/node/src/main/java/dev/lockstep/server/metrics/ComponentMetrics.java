@@ -53,6 +53,16 @@ public final class ComponentMetrics {
         "CPU time of the DuckDB processes",
         Supervisor.getInstance()::readCpuSeconds);
     metrics.addCounter("statements", "Statements run", () -> engine.getMetrics().statementCount());
+    metrics.addCounter(
+        "executor.statements",
+        "Statements that the Java executor answered",
+        () -> engine.getMetrics().javaStatementCount());
+    metrics.addCounter(
+        "executor.fallbacks",
+        "Statements that the Java executor left to DuckDB",
+        () -> engine.getMetrics().fallbackCount());
+    metrics.addCounter(
+        "executor.plans", "Misses of the plan cache", () -> engine.getMetrics().planCount());
     metrics.addCounter("scans", "Table scans", () -> engine.getMetrics().scanCount());
     metrics.addCounter(
         "cold_scans",

@@ -583,6 +583,8 @@ components:
                 type: object
                 additionalProperties: false
                 properties:
+                  executor: {type: string, enum: [java, duckdb]}
+                  fallback_reason: {type: string}
                   file_count: {type: integer}
                   pruned_file_count: {type: integer}
                   cache_hit_count: {type: integer}

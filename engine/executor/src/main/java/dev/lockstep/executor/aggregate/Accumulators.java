@@ -1,0 +1,109 @@
+package dev.lockstep.executor.aggregate;
+
+import com.google.common.collect.Lists;
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.expression.ValueType.Kind;
+import dev.lockstep.executor.plan.AggregateCall;
+import dev.lockstep.executor.rows.MemoryAccount;
+import dev.lockstep.scan.vector.Layout;
+import org.jspecify.annotations.Nullable;
+
+/** The closed list of aggregate functions. */
+public final class Accumulators {
+  private Accumulators() {}
+
+  /** Returns the accumulator of {@code call}, or throws {@link UnsupportedPlanException}. */
+  public static Accumulator create(AggregateCall call, MemoryAccount memory) {
+    Accumulator accumulator = createFunction(call, memory);
+    if (!call.sortKeys().isEmpty()) {
+      accumulator = new SortingAccumulator(call, accumulator, memory);
+    }
+    if (call.distinct()) {
+      accumulator = new DistinctAccumulator(accumulator, memory);
+    }
+    return call.filter() == null ? accumulator : new FilteringAccumulator(accumulator);
+  }
+
+  private static Accumulator createFunction(AggregateCall call, MemoryAccount memory) {
+    Accumulator accumulator =
+        switch (call.arguments().size()) {
+          case 0 -> call.name().equals("count") ? new CountAccumulator() : null;
+          case 1 -> createUnaryFunction(call, call.arguments().getFirst().type(), memory);
+          case 2 ->
+              switch (call.name()) {
+                case "arg_min", "argmin", "min_by" ->
+                    createChoice(call, ChoiceAccumulator.Rule.LEAST_KEY, memory);
+                case "arg_max", "argmax", "max_by" ->
+                    createChoice(call, ChoiceAccumulator.Rule.GREATEST_KEY, memory);
+                default -> null;
+              };
+          default -> null;
+        };
+    if (accumulator == null) {
+      throw new UnsupportedPlanException(
+          "aggregate " + call.name() + Lists.transform(call.arguments(), Expression::type));
+    }
+    return accumulator;
+  }
+
+  private static @Nullable Accumulator createUnaryFunction(
+      AggregateCall call, ValueType input, MemoryAccount memory) {
+    Constant option = call.option();
+    return switch (call.name()) {
+      case "count" -> new CountAccumulator();
+      case "sum", "count_if", "countif" -> createSum(input, call.type(), /* isAverage= */ false);
+      case "avg", "mean" -> createSum(input, call.type(), /* isAverage= */ true);
+      case "min", "bool_and" -> createChoice(call, ChoiceAccumulator.Rule.LEAST_KEY, memory);
+      case "max", "bool_or" -> createChoice(call, ChoiceAccumulator.Rule.GREATEST_KEY, memory);
+      case "first", "arbitrary" -> createChoice(call, ChoiceAccumulator.Rule.FIRST, memory);
+      case "last" -> createChoice(call, ChoiceAccumulator.Rule.LAST, memory);
+      case "any_value" -> createChoice(call, ChoiceAccumulator.Rule.FIRST_NOT_NULL, memory);
+      case "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop" ->
+          input.kind() == Kind.DOUBLE
+              ? new VarianceAccumulator(
+                  !call.name().endsWith("_pop"), call.name().startsWith("stddev"))
+              : null;
+      case "median", "quantile_cont" ->
+          option != null && (input.isFloating() || (input.isExact() && !input.isWide()))
+              ? new QuantileAccumulator(call, /* interpolates= */ true, memory)
+              : null;
+      case "quantile", "quantile_disc" ->
+          option != null && input.getLayout() != Layout.OBJECTS && input.equals(call.type())
+              ? new QuantileAccumulator(call, /* interpolates= */ false, memory)
+              : null;
+      case "string_agg", "group_concat", "listagg" ->
+          option != null && option.value() instanceof String separator && input.isText()
+              ? new StringAccumulator(separator, memory)
+              : null;
+      case "approx_count_distinct" ->
+          HyperLogLogAccumulator.supportsType(input)
+              ? new HyperLogLogAccumulator(input, memory)
+              : null;
+      default -> null;
+    };
+  }
+
+  private static @Nullable Accumulator createSum(
+      ValueType input, ValueType result, boolean isAverage) {
+    if (input.kind() == Kind.DOUBLE) {
+      return new DoubleSumAccumulator(isAverage);
+    }
+    boolean hasExpectedResult =
+        isAverage
+            ? result.kind() == Kind.DOUBLE
+            : result.isExact() && result.scale() == input.scale();
+    return hasExpectedResult && (input.isExact() || input.kind() == Kind.BOOLEAN)
+        ? new ExactSumAccumulator(input.scale(), result)
+        : null;
+  }
+
+  private static @Nullable Accumulator createChoice(
+      AggregateCall call, ChoiceAccumulator.Rule rule, MemoryAccount memory) {
+    return call.type().equals(call.arguments().getFirst().type())
+        ? new ChoiceAccumulator(call, rule, memory)
+        : null;
+  }
+}

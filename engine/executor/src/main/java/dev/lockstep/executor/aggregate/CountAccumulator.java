@@ -1,0 +1,43 @@
+package dev.lockstep.executor.aggregate;
+
+import dev.lockstep.executor.rows.Capacity;
+import dev.lockstep.scan.vector.Vector;
+import java.util.List;
+
+/** Counts rows, or the values of one argument that are not NULL. */
+final class CountAccumulator implements Accumulator {
+  private long[] counts = {};
+
+  @Override
+  public void ensureGroups(int groupCount) {
+    counts = Capacity.ensureLength(counts, groupCount);
+  }
+
+  @Override
+  public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
+    if (!inputs.isEmpty() && inputs.getFirst().mayHaveNulls()) {
+      Vector input = inputs.getFirst();
+      for (int i = start; i < end; i++) {
+        counts[groups[i]] += input.isNull(i) ? 0 : 1;
+      }
+    } else if (counts.length == 1) {
+      counts[0] += end - start;
+    } else {
+      for (int i = start; i < end; i++) {
+        counts[groups[i]]++;
+      }
+    }
+  }
+
+  @Override
+  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+    for (int group = 0; group < groupCount; group++) {
+      counts[targets[group]] += ((CountAccumulator) other).counts[group];
+    }
+  }
+
+  @Override
+  public Long getResult(int group) {
+    return counts[group];
+  }
+}

@@ -1,0 +1,49 @@
+package dev.lockstep.executor.aggregate;
+
+import dev.lockstep.executor.rows.Capacity;
+import dev.lockstep.scan.vector.Vector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The sum or average of doubles. */
+final class DoubleSumAccumulator implements Accumulator {
+  private final boolean isAverage;
+  private long[] counts = {};
+  private double[] sums = {};
+
+  DoubleSumAccumulator(boolean isAverage) {
+    this.isAverage = isAverage;
+  }
+
+  @Override
+  public void ensureGroups(int groupCount) {
+    counts = Capacity.ensureLength(counts, groupCount);
+    sums = Capacity.ensureLength(sums, groupCount);
+  }
+
+  @Override
+  public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
+    Vector input = inputs.getFirst();
+    double[] values = input.getDoubles();
+    for (int i = start; i < end; i++) {
+      if (!input.isNull(i)) {
+        sums[groups[i]] += values[i];
+        counts[groups[i]]++;
+      }
+    }
+  }
+
+  @Override
+  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+    DoubleSumAccumulator source = (DoubleSumAccumulator) other;
+    for (int group = 0; group < groupCount; group++) {
+      sums[targets[group]] += source.sums[group];
+      counts[targets[group]] += source.counts[group];
+    }
+  }
+
+  @Override
+  public @Nullable Object getResult(int group) {
+    return counts[group] == 0 ? null : (Object) (sums[group] / (isAverage ? counts[group] : 1));
+  }
+}

@@ -1,0 +1,109 @@
+package dev.lockstep.executor.aggregate;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.executor.expression.Constants;
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.expression.ValueType.Kind;
+import dev.lockstep.executor.rows.Capacity;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.scan.vector.Layout;
+import dev.lockstep.scan.vector.Vector;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The sum of integers or decimals, or their average if the result is a DOUBLE. */
+final class ExactSumAccumulator implements Accumulator {
+
+  private final int scale;
+  private final ValueType resultType;
+  private long[] sums = {};
+  private long[] counts = {};
+
+  /** For each group whose sum has exceeded 64 bits, the part that {@link #sums} lacks. */
+  private final Map<Integer, BigInteger> overflows = new HashMap<>();
+
+  ExactSumAccumulator(int scale, ValueType resultType) {
+    this.scale = scale;
+    this.resultType = resultType;
+  }
+
+  @Override
+  public void ensureGroups(int groupCount) {
+    sums = Capacity.ensureLength(sums, groupCount);
+    counts = Capacity.ensureLength(counts, groupCount);
+  }
+
+  @Override
+  public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
+    Vector input = inputs.getFirst();
+    if (input.getLayout() == Layout.OBJECTS) {
+      for (int i = start; i < end; i++) {
+        if (!input.isNull(i)) {
+          addOverflow(groups[i], (BigInteger) input.getObjects()[i]);
+          counts[groups[i]]++;
+        }
+      }
+      return;
+    }
+    long[] values = input.getLongs();
+    for (int i = start; i < end; i++) {
+      if (!input.isNull(i)) {
+        addValue(groups[i], values[i]);
+        counts[groups[i]]++;
+      }
+    }
+  }
+
+  private void addValue(int group, long value) {
+    long previous = sums[group];
+    long sum = previous + value;
+    if (((previous ^ sum) & (value ^ sum)) < 0) {
+      addOverflow(group, BigInteger.valueOf(previous));
+      sum = value;
+    }
+    sums[group] = sum;
+  }
+
+  private void addOverflow(int group, BigInteger value) {
+    overflows.merge(group, value, BigInteger::add);
+  }
+
+  @Override
+  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+    ExactSumAccumulator source = (ExactSumAccumulator) other;
+    source.overflows.forEach((group, value) -> addOverflow(targets[group], value));
+    for (int group = 0; group < groupCount; group++) {
+      addValue(targets[group], source.sums[group]);
+      counts[targets[group]] += source.counts[group];
+    }
+  }
+
+  @Override
+  public @Nullable Object getResult(int group) {
+    if (counts[group] == 0) {
+      return null;
+    }
+    BigInteger overflow = overflows.isEmpty() ? null : overflows.get(group);
+    ValueType sumType =
+        resultType.isExact()
+            ? resultType
+            : new ValueType(Kind.DECIMAL, ColumnType.MAX_DECIMAL_PRECISION, scale);
+    Object sum =
+        overflow == null
+            ? (Object) sums[group]
+            : Vector.narrowInteger(
+                sumType.checkRange(overflow.add(BigInteger.valueOf(sums[group]))));
+    if (resultType.isExact()) {
+      return sum;
+    }
+    // DuckDB's optimizer rewrites a plain average to this quotient.
+    return (Double)
+            requireNonNull(Constants.cast(new Constant(sum, sumType), ValueType.DOUBLE).value())
+        / counts[group];
+  }
+}

@@ -1,0 +1,29 @@
+package dev.lockstep.executor.aggregate;
+
+import dev.lockstep.scan.vector.Vector;
+import java.util.List;
+
+/** FILTER: passes on the rows whose last input is true, without that input. */
+final class FilteringAccumulator extends ForwardingAccumulator {
+  FilteringAccumulator(Accumulator delegate) {
+    super(delegate);
+  }
+
+  @Override
+  public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
+    Vector condition = inputs.getLast();
+    long[] flags = condition.getLongs();
+    int[] rows = getRowBuffer(end - start);
+    int count = 0;
+    for (int i = start; i < end; i++) {
+      rows[count] = i;
+      count += condition.isNull(i) ? 0 : (int) flags[i];
+    }
+    forwardRows(inputs.subList(0, inputs.size() - 1), groups, rows, count);
+  }
+
+  @Override
+  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+    delegate.addGroups(((FilteringAccumulator) other).delegate, targets, groupCount);
+  }
+}

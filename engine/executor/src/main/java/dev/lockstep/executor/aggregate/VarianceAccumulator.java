@@ -1,0 +1,72 @@
+package dev.lockstep.executor.aggregate;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import dev.lockstep.executor.rows.Capacity;
+import dev.lockstep.scan.vector.Vector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Variance and standard deviation, by Welford's algorithm. */
+final class VarianceAccumulator implements Accumulator {
+  private final boolean isSample;
+  private final boolean returnsDeviation;
+  private long[] counts = {};
+  private double[] means = {};
+  private double[] squaredDeviations = {};
+
+  VarianceAccumulator(boolean isSample, boolean returnsDeviation) {
+    this.isSample = isSample;
+    this.returnsDeviation = returnsDeviation;
+  }
+
+  @Override
+  public void ensureGroups(int groupCount) {
+    counts = Capacity.ensureLength(counts, groupCount);
+    means = Capacity.ensureLength(means, groupCount);
+    squaredDeviations = Capacity.ensureLength(squaredDeviations, groupCount);
+  }
+
+  @Override
+  public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
+    Vector input = inputs.getFirst();
+    for (int i = start; i < end; i++) {
+      if (!input.isNull(i)) {
+        addSummary(groups[i], 1, input.getDoubles()[i], 0);
+      }
+    }
+  }
+
+  private void addSummary(int group, long count, double mean, double squaredDeviation) {
+    counts[group] += count;
+    double weightedDifference = (mean - means[group]) * count;
+    means[group] =
+        counts[group] == count ? mean : means[group] + weightedDifference / counts[group];
+    squaredDeviations[group] += squaredDeviation + weightedDifference * (mean - means[group]);
+  }
+
+  @Override
+  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+    VarianceAccumulator source = (VarianceAccumulator) other;
+    for (int group = 0; group < groupCount; group++) {
+      if (source.counts[group] > 0) {
+        addSummary(
+            targets[group],
+            source.counts[group],
+            source.means[group],
+            source.squaredDeviations[group]);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Object getResult(int group) {
+    long divisor = counts[group] - (isSample ? 1 : 0);
+    if (divisor <= 0) {
+      return null;
+    }
+    double variance = squaredDeviations[group] / divisor;
+    checkSupported(Double.isFinite(variance) && variance >= 0, "variance out of range");
+    return returnsDeviation ? Math.sqrt(variance) : variance;
+  }
+}

@@ -1,0 +1,177 @@
+package dev.lockstep.executor.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.lockstep.executor.expression.Constants;
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.executor.expression.Expression.ColumnRef;
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.Ordering;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.plan.Expressions;
+import dev.lockstep.executor.plan.JoinKey;
+import dev.lockstep.executor.plan.JoinType;
+import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Vector;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A hash join. It builds on the input that seems smaller, and narrows the other by its keys. */
+final class JoinOperator implements Operator {
+  /** A scan tests a list of values one by one, which pays off sooner if it can skip many files. */
+  private static final int MAX_LISTED_VALUES = 8;
+
+  private static final int MAX_LISTED_VALUES_FOR_LARGE_INPUT = 256;
+  private static final long LARGE_INPUT_ROW_COUNT = 4_000_000;
+
+  private final PlanNode.Join node;
+  private final ExecutionContext context;
+  private final JoinSide left;
+  private final JoinSide right;
+  private final List<Expression> conditions;
+  private @Nullable Operator probe;
+
+  JoinOperator(PlanNode.Join node, PlanExecution execution) {
+    this.node = node;
+    this.context = execution.getContext();
+    this.left =
+        new JoinSide(
+            execution.createOperator(node.left()),
+            true,
+            execution.bindExpressions(Lists.transform(node.keys(), JoinKey::left)),
+            node.type().keepsUnmatchedLeft(),
+            node.type() == JoinType.SEMI);
+    this.right =
+        new JoinSide(
+            execution.createOperator(node.right()),
+            false,
+            execution.bindExpressions(Lists.transform(node.keys(), JoinKey::right)),
+            node.type().keepsUnmatchedRight(),
+            false);
+    this.conditions = execution.bindExpressions(node.conditions());
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    if (probe == null) {
+      boolean buildsLeft =
+          !node.type().isAsOf()
+              && left.input().estimateRowCount() < right.input().estimateRowCount();
+      probe = buildsLeft ? startProbe(left, right) : startProbe(right, left);
+    }
+    return probe.readBatch();
+  }
+
+  private Operator startProbe(JoinSide buildSide, JoinSide probeSide) {
+    JoinTable table = new JoinTable(node, buildSide, context);
+    if (!probeSide.keepsUnmatchedRows()) {
+      if (table.rows.rowCount() == 0) {
+        return new UnionOperator(List.of());
+      }
+      narrowByKeys(table.keys.getKeys(), probeSide);
+      if (table.rows.rowCount() == 1) {
+        conditions.forEach(condition -> narrowByCondition(condition, table.rows, probeSide));
+      }
+    }
+    return new JoinProbe(node, conditions, table, buildSide, probeSide, probeSide.input(), context);
+  }
+
+  private void narrowByKeys(Batch keys, JoinSide side) {
+    long probeRowCount = side.input().estimateRowCount();
+    if (probeRowCount < 2L * keys.rowCount()) {
+      return;
+    }
+    int maxListedCount =
+        probeRowCount < LARGE_INPUT_ROW_COUNT
+            ? MAX_LISTED_VALUES
+            : MAX_LISTED_VALUES_FOR_LARGE_INPUT;
+    for (int i = 0; i < keys.vectors().size(); i++) {
+      if (!node.keys().get(i).isNullSafe() || !keys.getVector(i).mayHaveNulls()) {
+        side.input()
+            .narrowRows(createKeyPredicate(side.keys().get(i), keys.getVector(i), maxListedCount));
+      }
+    }
+  }
+
+  /** Returns a predicate that holds if {@code key} equals one of {@code values}. */
+  private static Expression createKeyPredicate(Expression key, Vector values, int maxListedCount) {
+    Set<Expression> listed = new LinkedHashSet<>();
+    int minIndex = -1;
+    int maxIndex = -1;
+    for (int i = 0; i < values.getSize(); i++) {
+      if (!values.isNull(i)) {
+        minIndex = minIndex < 0 || Ordering.compare(values, i, values, minIndex) < 0 ? i : minIndex;
+        maxIndex = maxIndex < 0 || Ordering.compare(values, i, values, maxIndex) > 0 ? i : maxIndex;
+        if (listed.size() <= maxListedCount) {
+          listed.add(new Constant(values.getValue(i), key.type()));
+        }
+      }
+    }
+    if (listed.isEmpty()) {
+      return new Constant(0L, ValueType.BOOLEAN);
+    }
+    if (listed.size() <= maxListedCount) {
+      return new Call(
+          "in", Lists.asList(key, listed.toArray(Expression[]::new)), ValueType.BOOLEAN);
+    }
+    return Expression.createPredicate(
+        "and",
+        Expression.createPredicate(">=", key, new Constant(values.getValue(minIndex), key.type())),
+        Expression.createPredicate("<=", key, new Constant(values.getValue(maxIndex), key.type())));
+  }
+
+  /** Substitutes the only build row, such as the value of a scalar subquery. */
+  private void narrowByCondition(Expression condition, Batch buildRow, JoinSide side) {
+    int leftCount = node.leftColumnCount();
+    Expression predicate =
+        condition.replaceColumns(
+            column -> {
+              boolean isLeft = column.index() < leftCount;
+              int index = isLeft ? column.index() : column.index() - leftCount;
+              return isLeft == side.isLeft()
+                  ? new ColumnRef(index, column.type())
+                  : new Constant(buildRow.getVector(index).getValue(0), column.type());
+            });
+    side.input().narrowRows(Constants.fold(predicate, List.of()));
+  }
+
+  @Override
+  public long estimateRowCount() {
+    long leftRowCount = left.input().estimateRowCount();
+    return node.type().returnsPairs()
+        ? Math.max(leftRowCount, right.input().estimateRowCount())
+        : leftRowCount;
+  }
+
+  @Override
+  public void narrowRows(Expression predicate) {
+    forwardToInput(predicate, Operator::narrowRows);
+  }
+
+  @Override
+  public void preferOrder(Expression key, boolean descending) {
+    forwardToInput(key, (input, inputKey) -> input.preferOrder(inputKey, descending));
+  }
+
+  private void forwardToInput(Expression expression, BiConsumer<Operator, Expression> action) {
+    Expression mapped = expression.replaceColumns(column -> node.outputs().get(column.index()));
+    if (node.type().canFilterLeft()
+        && Expressions.readsOnlyBefore(mapped, node.leftColumnCount())) {
+      action.accept(left.input(), mapped);
+    } else if (node.type().canFilterRight()
+        && Expressions.readsOnlyFrom(mapped, node.leftColumnCount())) {
+      action.accept(right.input(), Expressions.shiftColumns(mapped, -node.leftColumnCount()));
+    }
+  }
+
+  @Override
+  public @Nullable Operator fork() {
+    return requireNonNull(probe).fork();
+  }
+}

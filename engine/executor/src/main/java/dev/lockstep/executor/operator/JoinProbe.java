@@ -1,0 +1,315 @@
+package dev.lockstep.executor.operator;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import dev.lockstep.executor.expression.Evaluator;
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.executor.expression.Expression.ColumnRef;
+import dev.lockstep.executor.plan.JoinType;
+import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.executor.rows.Batches;
+import dev.lockstep.executor.rows.Capacity;
+import dev.lockstep.executor.rows.KeyTable;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Layout;
+import dev.lockstep.scan.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Streams one input of a join past the table of the other. */
+final class JoinProbe implements Operator {
+  /** Beyond this many pairs, DuckDB's join ordering and range joins are likely to be faster. */
+  private static final long FREE_PAIR_COUNT = 20_000_000;
+
+  private static final int PAIRS_PER_INPUT_ROW = 32;
+  private static final Batch NO_ROWS = new Batch(List.of(), 0);
+
+  private final PlanNode.Join node;
+  private final List<Expression> conditions;
+  private final JoinTable table;
+  private final JoinSide buildSide;
+  private final JoinSide probeSide;
+  private final Operator input;
+  private final ExecutionContext context;
+  private final Projection keyProjection;
+  private final KeyTable.Lookup lookup;
+  private final List<Vector> outputBuffers = new ArrayList<>();
+
+  /** The conditions, evaluated on a batch of only their columns. */
+  private final @Nullable Evaluator conditionEvaluator;
+
+  private final List<ColumnRef> conditionColumns = new ArrayList<>();
+  private final List<Vector> conditionBuffers = new ArrayList<>();
+
+  private final boolean[] matchedBuildRows;
+  private boolean[] matchedProbeRows = {};
+  private long remainingPairCount;
+  private boolean isFinished;
+
+  // The current probe batch, and the position of its next pair.
+  private Batch batch = NO_ROWS;
+  private Batch batchKeys = NO_ROWS;
+  private int[] keyIds = {};
+  private int nextRow;
+  private int nextMatch;
+  private boolean hasPendingProbeRows;
+
+  // The current pairs.
+  private int[] probeRows = {};
+  private int[] buildRows = {};
+  private int[] selectedPairs = {};
+
+  JoinProbe(
+      PlanNode.Join node,
+      List<Expression> conditions,
+      JoinTable table,
+      JoinSide buildSide,
+      JoinSide probeSide,
+      Operator input,
+      ExecutionContext context) {
+    this.node = node;
+    this.conditions = conditions;
+    this.table = table;
+    this.buildSide = buildSide;
+    this.probeSide = probeSide;
+    this.input = input;
+    this.context = context;
+    keyProjection = new Projection(probeSide.keys());
+    lookup = table.keys.createLookup();
+    matchedBuildRows = new boolean[buildSide.tracksMatches() ? table.rows.rowCount() : 0];
+    remainingPairCount = FREE_PAIR_COUNT + (long) PAIRS_PER_INPUT_ROW * table.rows.rowCount();
+    conditionEvaluator =
+        conditions.isEmpty()
+            ? null
+            : Evaluator.create(
+                Expression.combineConjuncts(conditions)
+                    .replaceColumns(
+                        column -> {
+                          if (!conditionColumns.contains(column)) {
+                            conditionColumns.add(column);
+                          }
+                          return new ColumnRef(conditionColumns.indexOf(column), column.type());
+                        }));
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    while (!isFinished) {
+      Batch result = NO_ROWS;
+      if (nextRow < batch.rowCount()) {
+        result = joinNextRows();
+      } else if (hasPendingProbeRows) {
+        hasPendingProbeRows = false;
+        result = selectUnpairedRows(probeSide, batch, matchedProbeRows);
+      } else if (!startNextBatch()) {
+        isFinished = true;
+        if (buildSide.tracksMatches()) {
+          result = selectUnpairedRows(buildSide, table.rows, matchedBuildRows);
+        }
+      }
+      if (result.rowCount() > 0) {
+        return result;
+      }
+    }
+    return null;
+  }
+
+  private boolean startNextBatch() {
+    Batch next = input.readBatch();
+    if (next == null) {
+      return false;
+    }
+    batch = next;
+    batchKeys = keyProjection.evaluate(batch);
+    keyIds = lookup.findKeys(table.selectEqualityKeys(batchKeys));
+    for (int i = 0; i < node.keys().size(); i++) {
+      Vector key = batchKeys.getVector(i);
+      if (key.mayHaveNulls() && !node.keys().get(i).isNullSafe()) {
+        for (int row = 0; row < batch.rowCount(); row++) {
+          keyIds[row] = key.isNull(row) ? KeyTable.ABSENT : keyIds[row];
+        }
+      }
+    }
+    nextRow = 0;
+    remainingPairCount += (long) PAIRS_PER_INPUT_ROW * batch.rowCount();
+    int capacity =
+        table.hasUniqueKeys()
+            ? batch.rowCount()
+            : Math.max(batch.rowCount(), Batch.TARGET_ROW_COUNT);
+    probeRows = Capacity.ensureLength(probeRows, capacity);
+    buildRows = Capacity.ensureLength(buildRows, capacity);
+    hasPendingProbeRows = probeSide.tracksMatches();
+    if (hasPendingProbeRows) {
+      matchedProbeRows = new boolean[batch.rowCount()];
+    }
+    return true;
+  }
+
+  private Batch joinNextRows() {
+    if (!node.type().returnsPairs() && conditionEvaluator == null) {
+      markMatchesByKey();
+      return NO_ROWS;
+    }
+    int count;
+    if (node.type().isAsOf()) {
+      count = pairNearestRows();
+    } else {
+      count = table.hasUniqueKeys() ? pairUniqueRows() : pairAllRows();
+    }
+    if (count > 0 && conditionEvaluator != null) {
+      selectedPairs = Capacity.ensureLength(selectedPairs, count);
+      count =
+          conditionEvaluator.selectRows(
+              gatherPairs(conditionColumns, conditionBuffers, count), selectedPairs);
+      for (int i = 0; i < count; i++) {
+        probeRows[i] = probeRows[selectedPairs[i]];
+        buildRows[i] = buildRows[selectedPairs[i]];
+      }
+    }
+    markMatches(probeSide, matchedProbeRows, probeRows, count);
+    markMatches(buildSide, matchedBuildRows, buildRows, count);
+    return count > 0 && node.type().returnsPairs()
+        ? gatherPairs(node.outputs(), outputBuffers, count)
+        : NO_ROWS;
+  }
+
+  /** Takes linear time even if both sides repeat a key. */
+  private void markMatchesByKey() {
+    for (; nextRow < batch.rowCount(); nextRow++) {
+      int id = keyIds[nextRow];
+      if (probeSide.isLeft()) {
+        matchedProbeRows[nextRow] = id != KeyTable.ABSENT;
+      } else if (id != KeyTable.ABSENT && !matchedBuildRows[table.rowsByKey[table.offsets[id]]]) {
+        for (int i = table.offsets[id]; i < table.offsets[id + 1]; i++) {
+          matchedBuildRows[table.rowsByKey[i]] = true;
+        }
+      }
+    }
+  }
+
+  private void markMatches(JoinSide side, boolean[] matched, int[] rows, int count) {
+    if (side.tracksMatches()) {
+      boolean allowsSeveral = node.type() != JoinType.SINGLE;
+      for (int i = 0; i < count; i++) {
+        checkSupported(allowsSeveral || !matched[rows[i]], "scalar subquery with several rows");
+        matched[rows[i]] = true;
+      }
+    }
+  }
+
+  private int pairUniqueRows() {
+    int count = 0;
+    nextRow = batch.rowCount();
+    for (int row = 0; row < batch.rowCount(); row++) {
+      probeRows[count] = row;
+      buildRows[count] = keyIds[row];
+      count += ~keyIds[row] >>> 31;
+    }
+    for (int i = 0; i < count; i++) {
+      buildRows[i] = table.rowsByKey[buildRows[i]];
+    }
+    return count;
+  }
+
+  private int pairNearestRows() {
+    int count = 0;
+    for (; nextRow < batch.rowCount(); nextRow++) {
+      int buildRow =
+          keyIds[nextRow] == KeyTable.ABSENT
+              ? -1
+              : table.findNearestRow(keyIds[nextRow], batchKeys.vectors().getLast(), nextRow);
+      if (buildRow >= 0) {
+        probeRows[count] = nextRow;
+        buildRows[count++] = buildRow;
+      }
+    }
+    return count;
+  }
+
+  private int pairAllRows() {
+    context.checkActive();
+    int count = 0;
+    while (nextRow < batch.rowCount() && count < probeRows.length) {
+      int id = keyIds[nextRow];
+      if (id != KeyTable.ABSENT && table.offsets[id] + nextMatch < table.offsets[id + 1]) {
+        probeRows[count] = nextRow;
+        buildRows[count++] = table.rowsByKey[table.offsets[id] + nextMatch++];
+      } else {
+        nextRow++;
+        nextMatch = 0;
+      }
+    }
+    remainingPairCount -= count;
+    checkSupported(remainingPairCount >= 0, "join with many more pairs than rows");
+    return count;
+  }
+
+  private Batch gatherPairs(List<ColumnRef> columns, List<Vector> buffers, int count) {
+    boolean keepsProbeBatch = table.hasUniqueKeys() && count == batch.rowCount();
+    List<Vector> vectors = new ArrayList<>(columns.size());
+    for (ColumnRef column : columns) {
+      Vector buffer = getBuffer(buffers, vectors.size());
+      if (belongsTo(buildSide, column)) {
+        Batches.copyValues(getVector(table.rows, column), buildRows, count, buffer);
+      } else if (keepsProbeBatch) {
+        buffer = getVector(batch, column);
+      } else {
+        Batches.copyValues(getVector(batch, column), probeRows, count, buffer);
+      }
+      vectors.add(buffer);
+    }
+    return new Batch(vectors, count);
+  }
+
+  /** Returns the rows that {@code side} keeps by themselves, with NULL for the other side. */
+  private Batch selectUnpairedRows(JoinSide side, Batch rows, boolean[] matched) {
+    selectedPairs = Capacity.ensureLength(selectedPairs, rows.rowCount());
+    int count = 0;
+    for (int row = 0; row < rows.rowCount(); row++) {
+      selectedPairs[count] = row;
+      count += matched[row] == side.keepsMatchedRows() ? 1 : 0;
+    }
+    for (int i = 0; count > 0 && i < node.outputs().size(); i++) {
+      ColumnRef column = node.outputs().get(i);
+      Vector buffer = getBuffer(outputBuffers, i);
+      if (belongsTo(side, column)) {
+        Batches.copyValues(getVector(rows, column), selectedPairs, count, buffer);
+      } else {
+        buffer.reset(column.type().getLayout(), count);
+        Arrays.fill(buffer.getWritableNulls(), 0, count, true);
+      }
+    }
+    return new Batch(outputBuffers, count);
+  }
+
+  private boolean belongsTo(JoinSide side, ColumnRef column) {
+    return side.isLeft() == (column.index() < node.leftColumnCount());
+  }
+
+  private Vector getVector(Batch sideRows, ColumnRef column) {
+    return sideRows.getVector(
+        column.index() - (column.index() < node.leftColumnCount() ? 0 : node.leftColumnCount()));
+  }
+
+  private static Vector getBuffer(List<Vector> buffers, int index) {
+    if (index == buffers.size()) {
+      buffers.add(new Vector(Layout.LONGS));
+    }
+    return buffers.get(index);
+  }
+
+  @Override
+  public long estimateRowCount() {
+    return input.estimateRowCount();
+  }
+
+  @Override
+  public @Nullable Operator fork() {
+    Operator forked = buildSide.tracksMatches() ? null : input.fork();
+    return forked == null
+        ? null
+        : new JoinProbe(node, conditions, table, buildSide, probeSide, forked, context);
+  }
+}

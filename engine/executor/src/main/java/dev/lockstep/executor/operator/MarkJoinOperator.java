@@ -1,0 +1,103 @@
+package dev.lockstep.executor.operator;
+
+import com.google.common.collect.Lists;
+import dev.lockstep.executor.plan.JoinKey;
+import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.executor.rows.KeyTable;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Layout;
+import dev.lockstep.scan.vector.Vector;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes EXISTS, in which all keys are null-safe, or IN, whose operand is the last key. The other
+ * keys of IN correlate the subquery, and so select the group of right rows that it searches.
+ */
+final class MarkJoinOperator implements Operator {
+  private final Operator left;
+  private final Operator right;
+  private final Projection leftKeys;
+  private final Projection rightKeys;
+  private final Projection outputs;
+  private final boolean isInPredicate;
+  private final KeyTable keys;
+  private final KeyTable groups;
+  private final KeyTable.Lookup keyLookup;
+  private final KeyTable.Lookup groupLookup;
+  private final BitSet groupsWithNull = new BitSet();
+  private final Vector marks = new Vector(Layout.LONGS);
+  private boolean isBuilt;
+
+  MarkJoinOperator(PlanNode.Join node, PlanExecution execution) {
+    left = execution.createOperator(node.left());
+    right = execution.createOperator(node.right());
+    leftKeys = execution.createProjection(Lists.transform(node.keys(), JoinKey::left));
+    rightKeys = execution.createProjection(Lists.transform(node.keys(), JoinKey::right));
+    outputs = new Projection(node.outputs());
+    isInPredicate = !node.keys().isEmpty() && !node.keys().getLast().isNullSafe();
+    keys = new KeyTable(execution.getContext());
+    groups = new KeyTable(execution.getContext());
+    keyLookup = keys.createLookup();
+    groupLookup = groups.createLookup();
+  }
+
+  private void buildTables() {
+    for (Batch batch = right.readBatch(); batch != null; batch = right.readBatch()) {
+      var _ = keys.insertKeys(rightKeys.evaluate(batch));
+    }
+    if (isInPredicate && keys.getSize() > 0) {
+      Batch distinctKeys = keys.getKeys();
+      int[] groupIds = groups.insertKeys(removeLastColumn(distinctKeys));
+      for (int i = 0; i < distinctKeys.rowCount(); i++) {
+        if (distinctKeys.vectors().getLast().isNull(i)) {
+          groupsWithNull.set(groupIds[i]);
+        }
+      }
+    }
+    isBuilt = true;
+  }
+
+  private static Batch removeLastColumn(Batch batch) {
+    return new Batch(batch.vectors().subList(0, batch.vectors().size() - 1), batch.rowCount());
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    Batch batch = left.readBatch();
+    if (batch == null) {
+      return null;
+    }
+    if (!isBuilt) {
+      buildTables();
+    }
+    Batch batchKeys = leftKeys.evaluate(batch);
+    int[] keyIds = keyLookup.findKeys(batchKeys);
+    marks.reset(Layout.LONGS, batch.rowCount());
+    for (int i = 0; i < batch.rowCount(); i++) {
+      marks.getLongs()[i] = keyIds[i] == KeyTable.ABSENT ? 0 : 1;
+    }
+    if (isInPredicate
+        && (batchKeys.vectors().getLast().mayHaveNulls() || !groupsWithNull.isEmpty())) {
+      Vector operand = batchKeys.vectors().getLast();
+      int[] groupIds = groupLookup.findKeys(removeLastColumn(batchKeys));
+      for (int i = 0; i < batch.rowCount(); i++) {
+        if (groupIds[i] != KeyTable.ABSENT
+            && (operand.isNull(i)
+                || (keyIds[i] == KeyTable.ABSENT && groupsWithNull.get(groupIds[i])))) {
+          marks.setNull(i);
+        }
+      }
+    }
+    List<Vector> vectors = new ArrayList<>(batch.vectors());
+    vectors.add(marks);
+    return outputs.evaluate(new Batch(vectors, batch.rowCount()));
+  }
+
+  @Override
+  public long estimateRowCount() {
+    return left.estimateRowCount();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.lockstep.executor.operator;
+
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.executor.rows.MemoryAccount;
+import dev.lockstep.executor.rows.RowBuffer;
+import dev.lockstep.scan.vector.Batch;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a running plan. It serves one thread. */
+interface Operator {
+  /** Returns at least one row, valid until the next call, or null after the last row. */
+  @Nullable Batch readBatch();
+
+  /** Returns a rough count of all rows, without reading data. */
+  long estimateRowCount();
+
+  /** Allows this operator to omit later rows that do not satisfy {@code predicate}. */
+  default void narrowRows(Expression predicate) {}
+
+  /** Asks, before any other call, for roughly the order of {@code key}. */
+  default void preferOrder(Expression key, boolean descending) {}
+
+  /**
+   * Returns an operator for another thread, or null if this one cannot be split. Each remaining row
+   * reaches exactly one of them. Call it after the first batch.
+   */
+  default @Nullable Operator fork() {
+    return null;
+  }
+
+  /** Consumes all rows and returns their number. */
+  default long countRows() {
+    long rowCount = 0;
+    for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
+      rowCount += batch.rowCount();
+    }
+    return rowCount;
+  }
+
+  /** Consumes all rows and returns a copy, which has no vectors if it has no rows. */
+  default Batch readAllRows(MemoryAccount memory) {
+    RowBuffer rows = new RowBuffer(memory);
+    for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
+      rows.appendBatch(batch);
+    }
+    return rows.getRows();
+  }
+}

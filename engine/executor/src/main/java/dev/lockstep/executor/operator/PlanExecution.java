@@ -1,0 +1,188 @@
+package dev.lockstep.executor.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import dev.lockstep.executor.expression.Constants;
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.ScanFilters;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.plan.Expressions;
+import dev.lockstep.executor.plan.JoinType;
+import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.BatchSource;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a plan with the values of its parameters. Creating it reads no data. */
+public final class PlanExecution implements BatchSource {
+  /** A CTE, which is evaluated when it is first read. */
+  private record SharedRows(
+      List<Integer> columnIndexes, Supplier<Long> estimatedRowCount, Supplier<Batch> rows) {}
+
+  private final ExecutionContext context;
+  private final List<Table> tables;
+  private final List<Constant> parameters;
+  private final List<ScanOperator> scans = new ArrayList<>();
+  private final Map<Integer, SharedRows> ctes = new HashMap<>();
+  private final Operator root;
+
+  /** {@code tables} are those for which the planner's stubs stood, in the same order. */
+  public PlanExecution(
+      PlanNode plan, List<Table> tables, List<Constant> parameters, ExecutionContext context) {
+    this.context = context;
+    this.tables = tables;
+    this.parameters = parameters;
+    this.root = createOperator(plan);
+  }
+
+  /** Returns the scans, whose filters cover every row that can affect the result. */
+  public List<ScanRequest> listScans() {
+    return Lists.transform(scans, ScanOperator::getRequest);
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    return root.readBatch();
+  }
+
+  @Override
+  public void close() {
+    scans.forEach(ScanOperator::close);
+  }
+
+  ExecutionContext getContext() {
+    return context;
+  }
+
+  /** Substitutes the parameters. */
+  Expression bindExpression(Expression expression) {
+    return Constants.fold(expression, parameters);
+  }
+
+  List<Expression> bindExpressions(List<Expression> expressions) {
+    List<Expression> bound = new ArrayList<>(expressions.size());
+    for (Expression expression : expressions) {
+      bound.add(bindExpression(expression));
+    }
+    return bound;
+  }
+
+  Projection createProjection(List<Expression> expressions) {
+    return new Projection(bindExpressions(expressions));
+  }
+
+  /**
+   * Evaluates a limit, offset or distance. DuckDB handles one that is NULL, negative or variable.
+   */
+  long evaluateRowCount(Expression expression) {
+    if (bindExpression(expression) instanceof Constant constant
+        && constant.value() instanceof Long count
+        && count >= 0) {
+      return count;
+    }
+    throw new UnsupportedPlanException("row count that is negative, NULL or not constant");
+  }
+
+  Operator createOperator(PlanNode node) {
+    return switch (node) {
+      case PlanNode.TableScan scan -> createScan(scan);
+      case PlanNode.OneRow _ -> createSource(() -> 1L, () -> new Batch(List.of(), 1));
+      case PlanNode.Filter filter ->
+          new FilterOperator(
+              createOperator(filter.input()), bindExpression(filter.predicate()), filter.outputs());
+      case PlanNode.Project project ->
+          new ProjectOperator(
+              createOperator(project.input()), bindExpressions(project.expressions()));
+      case PlanNode.Aggregate aggregate -> new AggregateOperator(aggregate, this);
+      case PlanNode.Join join ->
+          join.type() == JoinType.MARK
+              ? new MarkJoinOperator(join, this)
+              : new JoinOperator(join, this);
+      case PlanNode.Sort sort -> new SortOperator(sort, this);
+      case PlanNode.TopRows top -> new TopRowsOperator(top, this);
+      case PlanNode.Limit limit ->
+          new LimitOperator(
+              createOperator(limit.input()),
+              evaluateRowCount(limit.count()),
+              evaluateRowCount(limit.offset()));
+      case PlanNode.Window window -> new WindowOperator(window, this);
+      case PlanNode.Union union ->
+          new UnionOperator(union.inputs().stream().map(this::createOperator).toList());
+      case PlanNode.Series series -> new SeriesOperator(series, this);
+      case PlanNode.With with -> {
+        Operator definition = createOperator(with.definition());
+        ctes.put(
+            with.id(),
+            new SharedRows(
+                with.columnIndexes(),
+                Suppliers.memoize(definition::estimateRowCount),
+                Suppliers.memoize(() -> definition.readAllRows(context))));
+        yield createOperator(with.body());
+      }
+      case PlanNode.CteScan scan -> createCteScan(scan, requireNonNull(ctes.get(scan.id())));
+    };
+  }
+
+  private Operator createScan(PlanNode.TableScan node) {
+    ScanFilters.Split split = ScanFilters.split(bindExpressions(node.conjuncts()), node.columns());
+    Table table = tables.get(node.tableIndex());
+    if (split.residual().isEmpty()) {
+      return addScan(
+          ScanRequest.of(table, node.columns().subList(0, node.outputCount()), split.filter()));
+    }
+    Expression residual = Expression.combineConjuncts(split.residual());
+    BitSet columns = residual.listColumns();
+    columns.set(0, node.outputCount());
+    Operator scan =
+        addScan(
+            ScanRequest.of(
+                table, columns.stream().mapToObj(node.columns()::get).toList(), split.filter()));
+    return new FilterOperator(
+        scan, Expressions.compactColumns(residual, columns), node.listColumnRefs());
+  }
+
+  private Operator addScan(ScanRequest request) {
+    scans.add(new ScanOperator(request, context));
+    return scans.getLast();
+  }
+
+  private Operator createCteScan(PlanNode.CteScan node, SharedRows cte) {
+    return createSource(
+        cte.estimatedRowCount(),
+        () -> {
+          Batch rows = cte.rows().get();
+          return rows.rowCount() == 0
+              ? rows
+              : new Batch(
+                  node.outputs().stream()
+                      .map(column -> rows.getVector(cte.columnIndexes().indexOf(column.index())))
+                      .toList(),
+                  rows.rowCount());
+        });
+  }
+
+  private Operator createSource(Supplier<Long> estimatedRowCount, Supplier<Batch> rows) {
+    return new BlockingOperator(context) {
+      @Override
+      Batch computeRows() {
+        return rows.get();
+      }
+
+      @Override
+      public long estimateRowCount() {
+        return estimatedRowCount.get();
+      }
+    };
+  }
+}

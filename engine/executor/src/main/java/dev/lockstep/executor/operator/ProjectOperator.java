@@ -1,0 +1,29 @@
+package dev.lockstep.executor.operator;
+
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.scan.vector.Batch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes one column per expression. */
+final class ProjectOperator extends StreamingOperator {
+  private final List<Expression> expressions;
+  private final Projection projection;
+
+  ProjectOperator(Operator input, List<Expression> expressions) {
+    super(input, expressions);
+    this.expressions = expressions;
+    this.projection = new Projection(expressions);
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    Batch batch = input.readBatch();
+    return batch == null ? null : projection.evaluate(batch);
+  }
+
+  @Override
+  Operator copyWithInput(Operator newInput) {
+    return new ProjectOperator(newInput, expressions);
+  }
+}

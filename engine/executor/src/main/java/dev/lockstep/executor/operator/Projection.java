@@ -1,0 +1,32 @@
+package dev.lockstep.executor.operator;
+
+import dev.lockstep.executor.expression.Evaluator;
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+
+/** Evaluates a list of expressions without parameters. It serves one thread. */
+final class Projection {
+  private final Evaluator[] evaluators;
+  private final Vector[] results;
+  private final List<Vector> resultList;
+
+  Projection(List<? extends Expression> expressions) {
+    evaluators = new Evaluator[expressions.size()];
+    for (int i = 0; i < evaluators.length; i++) {
+      evaluators[i] = Evaluator.create(expressions.get(i));
+    }
+    results = new Vector[evaluators.length];
+    resultList = Arrays.asList(results);
+  }
+
+  /** Returns one vector per expression, valid until the next call and while {@code batch} is. */
+  Batch evaluate(Batch batch) {
+    for (int i = 0; i < evaluators.length; i++) {
+      results[i] = evaluators[i].evaluate(batch);
+    }
+    return new Batch(resultList, batch.rowCount());
+  }
+}

@@ -1,0 +1,44 @@
+package dev.lockstep.executor.plan;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.format.schema.Column;
+import java.util.List;
+import java.util.Optional;
+
+/** Turns DuckDB's unoptimized plan of a statement into one that is valid for all its parameters. */
+public final class Planner {
+  /** DuckDB writes the doubles that JSON lacks as {@code Infinity} and {@code NAN}. */
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+
+  /** An empty DuckDB table that stands for a table of the statement. */
+  public record StubTable(String name, List<Column> columns) {}
+
+  private Planner() {}
+
+  /**
+   * Reads and optimizes the result of {@code json_serialize_plan}. Scans refer to {@code tables} by
+   * index.
+   *
+   * @return empty if DuckDB reported an error
+   * @throws UnsupportedPlanException if the executor lacks an operator, function or type
+   */
+  public static Optional<PlanNode> createPlan(String json, List<StubTable> tables) {
+    JsonNode root;
+    try {
+      root = MAPPER.readTree(json.replace("\"value\":NAN", "\"value\":NaN"));
+    } catch (JsonProcessingException _) {
+      throw new UnsupportedPlanException("deeply nested plan");
+    }
+    if (root.path("error").asBoolean()) {
+      return Optional.empty();
+    }
+    PlanNode plan = new PlanReader(tables).readNode(root.path("plans").path(0));
+    return Optional.of(ColumnPruning.prunePlan(FilterPushdown.rewritePlan(plan)));
+  }
+}

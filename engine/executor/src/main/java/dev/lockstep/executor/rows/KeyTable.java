@@ -1,0 +1,291 @@
+package dev.lockstep.executor.rows;
+
+import dev.lockstep.executor.expression.Ordering;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Layout;
+import dev.lockstep.scan.vector.Vector;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * Numbers distinct keys from 0. NULL equals NULL, NaN equals NaN, and -0.0 equals 0.0.
+ *
+ * <p>A batch is hashed one column at a time, matched by its 64-bit hashes alone, and then verified
+ * one column at a time. Only the rows that fail verification compare whole keys.
+ */
+public final class KeyTable {
+  /** The id of a key that the table lacks. */
+  public static final int ABSENT = -1;
+
+  private static final long NULL_CODE = 0x5851F42D4C957F2DL;
+
+  /** A table that fits in the L2 cache is kept sparse, so that its probes are predictable. */
+  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 16;
+
+  private final RowBuffer keys;
+  private final Lookup insertion = new Lookup();
+
+  /** Open addressing with linear probing. Each slot holds an id plus one, or 0. */
+  private int[] slots = new int[64];
+
+  private long[] hashesById = new long[16];
+  private int size;
+  private int[] insertedRows = {};
+
+  public KeyTable(MemoryAccount memory) {
+    this.keys = new RowBuffer(memory);
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the keys in the order of their ids. */
+  public Batch getKeys() {
+    return keys.getRows();
+  }
+
+  /** Adds the absent keys, and returns the id of each row, valid until the next call. */
+  public int[] insertKeys(Batch batch) {
+    int[] ids = insertion.matchHashes(batch);
+    if (insertion.hasAbsentRows) {
+      int firstNewId = size;
+      insertedRows = Capacity.ensureLength(insertedRows, batch.rowCount());
+      for (int i = 0; i < batch.rowCount(); i++) {
+        if (ids[i] == ABSENT) {
+          ids[i] = findHash(insertion.hashes[i]);
+          if (ids[i] == ABSENT) {
+            insertedRows[size - firstNewId] = i;
+            ids[i] = addHash(insertion.hashes[i]);
+          }
+        }
+      }
+      keys.appendSelected(batch.vectors(), insertedRows, size - firstNewId);
+    }
+    if (!verifyIds(batch, ids, /* adoptsInstances= */ true)) {
+      for (int i = 0; i < batch.rowCount(); i++) {
+        ids[i] = findKey(insertion.hashes[i], batch, i);
+        if (ids[i] == ABSENT) {
+          ids[i] = addHash(insertion.hashes[i]);
+          keys.appendRange(batch.vectors(), i, 1);
+        }
+      }
+    }
+    return ids;
+  }
+
+  public Lookup createLookup() {
+    return new Lookup();
+  }
+
+  /** The buffers of one thread that reads the table. */
+  public final class Lookup {
+    private long[] hashes = {};
+    private int[] ids = {};
+    private boolean hasAbsentRows;
+
+    private Lookup() {}
+
+    /**
+     * Returns the id of each row or {@link #ABSENT}. The caller may modify it until the next call.
+     */
+    public int[] findKeys(Batch batch) {
+      if (!verifyIds(batch, matchHashes(batch), /* adoptsInstances= */ false)) {
+        for (int i = 0; i < batch.rowCount(); i++) {
+          ids[i] = findKey(hashes[i], batch, i);
+        }
+      }
+      return ids;
+    }
+
+    private int[] matchHashes(Batch batch) {
+      int rowCount = batch.rowCount();
+      hashes = Capacity.ensureLength(hashes, rowCount);
+      ids = Capacity.ensureLength(ids, rowCount);
+      if (batch.vectors().isEmpty()) {
+        Arrays.fill(ids, 0, rowCount, size - 1);
+        hasAbsentRows = size == 0;
+        return ids;
+      }
+      Arrays.fill(hashes, 0, rowCount, 0);
+      for (Vector vector : batch.vectors()) {
+        addToHashes(vector, hashes, rowCount);
+      }
+      int signs = 0;
+      for (int i = 0; i < rowCount; i++) {
+        int id = findHash(hashes[i]);
+        ids[i] = id;
+        signs |= id;
+      }
+      hasAbsentRows = signs < 0;
+      return ids;
+    }
+  }
+
+  private static void addToHashes(Vector vector, long[] hashes, int rowCount) {
+    switch (vector.getLayout()) {
+      case LONGS -> {
+        long[] values = vector.getLongs();
+        if (vector.mayHaveNulls()) {
+          for (int i = 0; i < rowCount; i++) {
+            hashes[i] = mixBits(hashes[i] + (vector.isNull(i) ? NULL_CODE : values[i]));
+          }
+        } else {
+          for (int i = 0; i < rowCount; i++) {
+            hashes[i] = mixBits(hashes[i] + values[i]);
+          }
+        }
+      }
+      case DOUBLES -> {
+        double[] values = vector.getDoubles();
+        for (int i = 0; i < rowCount; i++) {
+          hashes[i] =
+              mixBits(
+                  hashes[i]
+                      + (vector.isNull(i) ? NULL_CODE : Double.doubleToLongBits(values[i] + 0.0)));
+        }
+      }
+      case OBJECTS -> {
+        Object[] values = vector.getObjects();
+        for (int i = 0; i < rowCount; i++) {
+          hashes[i] = mixBits(hashes[i] + (vector.isNull(i) ? NULL_CODE : getCode(values[i])));
+        }
+      }
+    }
+  }
+
+  /** An integer has the same code in a vector of longs and in one of objects. */
+  private static long getCode(Object value) {
+    if (value instanceof String text) {
+      return text.hashCode();
+    }
+    if (value instanceof UUID uuid) {
+      return mixBits(uuid.getMostSignificantBits()) + uuid.getLeastSignificantBits();
+    }
+    return value instanceof BigInteger integer ? integer.longValue() : value.hashCode();
+  }
+
+  /** A bijection, so equal hashes of single longs prove equal keys. */
+  private static long mixBits(long value) {
+    long product = value * 0x9E3779B97F4A7C15L;
+    return (product ^ (product >>> 32)) * 0xBF58476D1CE4E5B9L;
+  }
+
+  private static int getFirstSlot(long hash, int slotCount) {
+    return (int) (hash >>> 34) & (slotCount - 1);
+  }
+
+  private int findHash(long hash) {
+    int slot = getFirstSlot(hash, slots.length);
+    int id = slots[slot] - 1;
+    while (id != ABSENT && hashesById[id] != hash) {
+      slot = (slot + 1) & (slots.length - 1);
+      id = slots[slot] - 1;
+    }
+    return id;
+  }
+
+  private int findKey(long hash, Batch batch, int row) {
+    for (int slot = getFirstSlot(hash, slots.length); ; slot = (slot + 1) & (slots.length - 1)) {
+      int id = slots[slot] - 1;
+      if (id == ABSENT || (hashesById[id] == hash && hasKey(id, batch, row))) {
+        return id;
+      }
+    }
+  }
+
+  private boolean hasKey(int id, Batch batch, int row) {
+    for (int i = 0; i < batch.vectors().size(); i++) {
+      if (!areEqual(keys.getVectors().get(i), id, batch.getVector(i), row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean areEqual(Vector stored, int id, Vector input, int row) {
+    if (stored.isNull(id) || input.isNull(row)) {
+      return stored.isNull(id) == input.isNull(row);
+    }
+    return Ordering.compare(stored, id, input, row) == 0;
+  }
+
+  private int addHash(long hash) {
+    if (size * (slots.length < MAX_SPARSE_SLOT_COUNT ? 8L : 2L) >= slots.length) {
+      slots = new int[slots.length * (slots.length < MAX_SPARSE_SLOT_COUNT ? 4 : 2)];
+      for (int id = 0; id < size; id++) {
+        assignSlot(id);
+      }
+    }
+    hashesById = Capacity.ensureLength(hashesById, size + 1);
+    hashesById[size] = hash;
+    assignSlot(size);
+    return size++;
+  }
+
+  private void assignSlot(int id) {
+    int slot = getFirstSlot(hashesById[id], slots.length);
+    while (slots[slot] != 0) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    slots[slot] = id + 1;
+  }
+
+  /** Returns whether each row that has an id has that id's key. */
+  private boolean verifyIds(Batch batch, int[] ids, boolean adoptsInstances) {
+    boolean isValid = true;
+    for (int column = 0; size > 0 && column < batch.vectors().size(); column++) {
+      Vector stored = keys.getVectors().get(column);
+      Vector input = batch.getVector(column);
+      if (stored.getLayout() == Layout.OBJECTS && input.getLayout() == Layout.OBJECTS) {
+        isValid &= verifyObjects(stored, input, ids, batch.rowCount(), adoptsInstances);
+      } else if (stored.getLayout() != Layout.LONGS
+          || input.getLayout() != Layout.LONGS
+          || stored.mayHaveNulls()
+          || input.mayHaveNulls()) {
+        for (int i = 0; i < batch.rowCount(); i++) {
+          isValid &= ids[i] == ABSENT || areEqual(stored, ids[i], input, i);
+        }
+      } else if (batch.vectors().size() > 1) {
+        isValid &= verifyLongs(stored.getLongs(), input.getLongs(), ids, batch.rowCount());
+      }
+    }
+    return isValid;
+  }
+
+  private static boolean verifyLongs(long[] stored, long[] input, int[] ids, int rowCount) {
+    long difference = 0;
+    for (int i = 0; i < rowCount; i++) {
+      int presenceMask = ~(ids[i] >> 31);
+      difference |= (stored[ids[i] & presenceMask] ^ input[i]) & presenceMask;
+    }
+    return difference == 0;
+  }
+
+  /** The rows of a segment share their instances, so adopting one saves the later comparisons. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean verifyObjects(
+      Vector stored, Vector input, int[] ids, int rowCount, boolean adoptsInstances) {
+    Object[] storedValues = stored.getObjects();
+    Object[] values = input.getObjects();
+    for (int i = 0; i < rowCount; i++) {
+      int id = ids[i];
+      if (id == ABSENT) {
+        continue;
+      }
+      if (stored.isNull(id) != input.isNull(i)) {
+        return false;
+      }
+      if (storedValues[id] != values[i] && !input.isNull(i)) {
+        if (!values[i].equals(storedValues[id])) {
+          return false;
+        }
+        if (adoptsInstances) {
+          storedValues[id] = values[i];
+        }
+      }
+    }
+    return true;
+  }
+}

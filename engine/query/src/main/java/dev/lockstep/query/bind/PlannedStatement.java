@@ -1,0 +1,22 @@
+package dev.lockstep.query.bind;
+
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.sql.ResultColumn;
+import java.util.List;
+
+/** A cached plan, with the tables and parameters of one statement. */
+public record PlannedStatement(Plan plan, List<Table> tables, List<Constant> parameters) {
+  /**
+   * What all statements of a shape share.
+   *
+   * @param valueIndexes for each parameter, the index of its value in the resolved statement
+   */
+  public record Plan(
+      PlanNode root,
+      List<ResultColumn> columns,
+      List<ValueType> types,
+      List<Integer> valueIndexes) {}
+}

@@ -1,0 +1,150 @@
+package dev.lockstep.query.bind;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.root.Relation;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.sql.Arguments;
+import dev.lockstep.query.sql.HexLiterals;
+import dev.lockstep.query.sql.Scan;
+import dev.lockstep.query.sql.SlotAnalysis;
+import dev.lockstep.query.sql.SlotLevel;
+import dev.lockstep.query.sql.StatementParser;
+import dev.lockstep.query.sql.Template;
+import dev.lockstep.query.sql.Variable;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A statement whose tables and views have been authorized and looked up, without DuckDB. */
+final class ResolvedStatement {
+  /** The statement or one of its views. {@code views} has null for each scan of a table. */
+  private record Query(
+      Template template,
+      Arguments arguments,
+      int firstValueIndex,
+      List<@Nullable Query> views,
+      List<Integer> tableIndexes) {}
+
+  /** The value of a variable, as SQL. */
+  record VariableValue(String sql, SlotLevel level) {}
+
+  /** The templates and table columns in order: everything but the values that decides the plan. */
+  final List<Object> shapeKey = new ArrayList<>();
+
+  final List<VariableValue> values = new ArrayList<>();
+  final List<Table> tables = new ArrayList<>();
+  private final List<Scan> tableScans = new ArrayList<>();
+  private final QueryContext context;
+  private final Instant now;
+  private final Function<String, StatementParser.Parsed> parser;
+  private final Query root;
+  private int relationCount;
+
+  ResolvedStatement(
+      StatementParser.Parsed parsed,
+      List<String> parameters,
+      QueryContext context,
+      Instant now,
+      Function<String, StatementParser.Parsed> parser) {
+    this.context = context;
+    this.now = now;
+    this.parser = parser;
+    this.root = resolveQuery(parsed, parameters, context.defaultDataset(), 0);
+  }
+
+  private Query resolveQuery(
+      StatementParser.Parsed parsed,
+      List<String> parameters,
+      @Nullable String defaultDataset,
+      int depth) {
+    Template template = parsed.template();
+    checkSupported(!template.slots().isVolatile(), "volatile function or sample");
+    Arguments arguments =
+        new Arguments(
+            parsed.literals(), parameters, now, defaultDataset, context.snapshot().getVersion());
+    arguments.checkParameterCount(template.parameterCount());
+    Query query =
+        new Query(template, arguments, values.size(), new ArrayList<>(), new ArrayList<>());
+    shapeKey.add(template.slots());
+    for (SlotAnalysis.Use use : template.slots().getUses()) {
+      String sql = use.variable().render(arguments);
+      checkSupported(!HexLiterals.occursIn(sql), "hexadecimal string");
+      values.add(new VariableValue(sql, use.level()));
+    }
+    StatementBinder.prefetchTables(template, defaultDataset, context);
+    for (Scan scan : template.scans()) {
+      checkSupported(
+          ++relationCount <= StatementBinder.MAX_RELATION_COUNT
+              && depth < StatementBinder.MAX_VIEW_DEPTH,
+          "too many tables or views");
+      TableName name = StatementBinder.qualifyName(scan, defaultDataset);
+      checkSupported(!scan.describe() && !InformationSchema.contains(name), "system table");
+      StatementBinder.checkAccess(name, context);
+      query.tableIndexes.add(tables.size());
+      Table table = context.snapshot().findTable(name).orElse(null);
+      if (table != null) {
+        tables.add(table);
+        tableScans.add(scan);
+        shapeKey.add(table.getSchema().columns());
+        query.views.add(null);
+      } else if (context.snapshot().findRelation(name).orElse(null) instanceof Relation.View view) {
+        query.views.add(
+            resolveQuery(parser.apply(view.sql()), List.of(), name.dataset(), depth + 1));
+      } else {
+        throw StatementBinder.createNotFoundError(name, context);
+      }
+    }
+    return query;
+  }
+
+  /** Returns the columns that the statement may read from each of {@link #tables}. */
+  List<BoundScan> listScans() {
+    return IntStream.range(0, tables.size())
+        .mapToObj(
+            i ->
+                new BoundScan(
+                    tables.get(i),
+                    tableScans.get(i).selectColumns(tables.get(i).getSchema()),
+                    Filter.all()))
+        .toList();
+  }
+
+  /** Returns SQL, given the text for each index of {@link #values} and of {@link #tables}. */
+  String render(IntFunction<String> valueTexts, IntFunction<String> subqueries) {
+    return renderQuery(root, valueTexts, subqueries);
+  }
+
+  private static String renderQuery(
+      Query query, IntFunction<String> valueTexts, IntFunction<String> subqueries) {
+    Map<Variable, Integer> valueIndexes = new HashMap<>();
+    query
+        .template
+        .slots()
+        .getUses()
+        .forEach(
+            use -> valueIndexes.put(use.variable(), query.firstValueIndex + valueIndexes.size()));
+    return query
+        .template
+        .body()
+        .render(
+            query.arguments,
+            scanIndex -> {
+              Query view = query.views.get(scanIndex);
+              return view == null
+                  ? subqueries.apply(query.tableIndexes.get(scanIndex))
+                  : "(" + renderQuery(view, valueTexts, subqueries) + ")";
+            },
+            variable -> valueTexts.apply(requireNonNull(valueIndexes.get(variable))));
+  }
+}

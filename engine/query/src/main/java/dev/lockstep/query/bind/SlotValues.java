@@ -1,0 +1,68 @@
+package dev.lockstep.query.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.Literals;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.query.sql.SlotLevel;
+import dev.lockstep.sql.SqlLiterals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The values of one statement, divided into slots and text that is planned as it stands. */
+final class SlotValues {
+  /** Stands in a key for a string, which takes the type that its context needs. */
+  private static final Object UNTYPED = new Object();
+
+  /** For each value, the type of its slot or else its text. */
+  final List<Object> key = new ArrayList<>();
+
+  private final List<@Nullable Constant> constants = new ArrayList<>();
+
+  SlotValues(List<ResolvedStatement.VariableValue> values, SlotLevel minLevel) {
+    for (ResolvedStatement.VariableValue value : values) {
+      String sql = value.sql();
+      boolean isTyped = sql.startsWith("CAST(") || sql.startsWith("unhex(");
+      boolean isString = sql.startsWith("'");
+      SlotLevel level =
+          isTyped && value.level() == SlotLevel.TYPED_VALUE ? SlotLevel.EXPRESSION : value.level();
+      if (level.compareTo(minLevel) >= 0
+          && (isTyped || isString || Character.isDigit(sql.charAt(0)))) {
+        Constant constant = Literals.parse(sql);
+        constants.add(constant);
+        key.add(isString ? UNTYPED : constant.type());
+      } else {
+        constants.add(null);
+        key.add(sql);
+      }
+    }
+  }
+
+  /**
+   * Returns the SQL for one occurrence of a value, and adds a new parameter to {@code
+   * valueIndexes}. Occurrences share a parameter only if it has its own type.
+   */
+  String renderValue(int valueIndex, List<Integer> valueIndexes, Map<Integer, String> typedSlots) {
+    if (key.get(valueIndex) instanceof String sql) {
+      return sql;
+    }
+    if (key.get(valueIndex) instanceof ValueType type) {
+      return typedSlots.computeIfAbsent(
+          valueIndex, _ -> SqlLiterals.cast(addParameter(valueIndex, valueIndexes), type));
+    }
+    return addParameter(valueIndex, valueIndexes);
+  }
+
+  private static String addParameter(int valueIndex, List<Integer> valueIndexes) {
+    valueIndexes.add(valueIndex);
+    return "$" + valueIndexes.size();
+  }
+
+  List<Constant> listParameters(List<Integer> valueIndexes) {
+    return Lists.transform(valueIndexes, index -> requireNonNull(constants.get(index)));
+  }
+}

@@ -1,0 +1,191 @@
+package dev.lockstep.query.engine;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.operator.PlanExecution;
+import dev.lockstep.executor.rows.Batches;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryResult;
+import dev.lockstep.query.QueryStats;
+import dev.lockstep.query.TableScan;
+import dev.lockstep.query.bind.PlannedStatement;
+import dev.lockstep.query.sql.StatementParser;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.BatchSource;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement's attempt on the Java executor. It computes the whole result before it returns a
+ * row, so DuckDB can still take over after any error, and can stream a result that is large.
+ */
+final class JavaRun {
+  private static final long MAX_RESULT_BYTES = 16 << 20;
+
+  private final Components components;
+  private final ExecutorResources resources;
+  private final LazyExecution execution;
+  private final QueryContext context;
+  private final JavaRunContext runContext;
+  private final String sql;
+  private final List<String> parameters;
+  private @Nullable String fallbackReason;
+  private long parseNanos;
+
+  JavaRun(
+      Components components,
+      ExecutorResources resources,
+      LazyExecution execution,
+      QueryContext context,
+      String sql,
+      List<String> parameters) {
+    this.components = components;
+    this.resources = resources;
+    this.execution = execution;
+    this.context = context;
+    this.runContext = new JavaRunContext(components, resources, execution, context);
+    this.sql = sql;
+    this.parameters = parameters;
+  }
+
+  /** Returns why a call returned empty, or null if none has. */
+  @Nullable String getFallbackReason() {
+    return fallbackReason;
+  }
+
+  /** Returns the same statement for DuckDB. */
+  StatementRun createFallback() {
+    return new StatementRun(
+        components,
+        execution.get(),
+        context,
+        sql,
+        parameters,
+        Objects.requireNonNullElse(fallbackReason, "EXPLAIN"));
+  }
+
+  /** Returns the scans without running them, or empty if DuckDB must run the statement. */
+  Optional<List<ScanRequest>> planScans() {
+    return runOrFallBack(
+        () -> {
+          try (PlanExecution running = startPlan(planStatement())) {
+            return running.listScans();
+          }
+        });
+  }
+
+  /** Returns the result, or empty if DuckDB must run the statement. */
+  Optional<QueryResult> computeResult() {
+    Optional<QueryResult> result = Optional.empty();
+    resources.threadCount.incrementAndGet();
+    try {
+      result = runOrFallBack(this::runStatement);
+      (result.isPresent() ? resources.statementCount : resources.fallbackCount).increment();
+      return result;
+    } finally {
+      resources.threadCount.decrementAndGet();
+      if (result.isEmpty()) {
+        runContext.releaseMemory();
+      }
+    }
+  }
+
+  private <T> Optional<T> runOrFallBack(Supplier<T> step) {
+    try {
+      return Optional.of(step.get());
+    } catch (UnsupportedPlanException e) {
+      fallbackReason = e.getMessage();
+    } catch (ArithmeticException | DateTimeException _) {
+      fallbackReason = "value out of range";
+    }
+    return Optional.empty();
+  }
+
+  private PlannedStatement planStatement() {
+    checkSupported(
+        resources.capacityBytes > 0 && components.config().pruningEnabled(),
+        "Java executor disabled");
+    long startNanos = System.nanoTime();
+    context.cancellation().checkActive();
+    StatementParser.Parsed parsed = components.compiler().parseStatement(execution, sql);
+    parseNanos = System.nanoTime() - startNanos;
+    return components.compiler().getPlans().planStatement(execution, context, parsed, parameters);
+  }
+
+  private PlanExecution startPlan(PlannedStatement statement) {
+    return new PlanExecution(
+        statement.plan().root(), statement.tables(), statement.parameters(), runContext);
+  }
+
+  private QueryResult runStatement() {
+    long startNanos = System.nanoTime();
+    PlannedStatement statement = planStatement();
+    PlanExecution running = startPlan(statement);
+    List<ScanRequest> scans = running.listScans();
+    long plannedNanos = System.nanoTime();
+    RowBatch rows;
+    try (running) {
+      // The plan reads one scan after the other, and each would wait for the store.
+      if (scans.size() > 1
+          && !Iterables.all(statement.tables(), components.scanner()::isFollowed)) {
+        components.scanner().loadPackedFiles(runContext, scans);
+      }
+      rows =
+          new RowBatch(
+              statement.plan().columns(), readRows(running, statement.plan().types()), true);
+    }
+    QueryStats stats =
+        runContext.createStats(
+            parseNanos, plannedNanos - startNanos - parseNanos, System.nanoTime() - plannedNanos);
+    return new BatchedResult(
+        rows,
+        () -> rows,
+        runContext::releaseMemory,
+        listTableScans(statement.tables(), scans),
+        () -> stats);
+  }
+
+  private List<List<@Nullable Object>> readRows(BatchSource source, List<ValueType> types) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    long resultBytes = 0;
+    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+      long batchBytes = Batches.estimateBytes(batch);
+      resultBytes += batchBytes;
+      checkSupported(resultBytes <= MAX_RESULT_BYTES, "large result");
+      runContext.reserveBytes(3 * batchBytes); // Boxed values are larger than those of vectors.
+      for (int row = 0; row < batch.rowCount(); row++) {
+        @Nullable Object[] values = new Object[types.size()];
+        for (int i = 0; i < values.length; i++) {
+          values[i] = types.get(i).toResultValue(batch.getVector(i).getValue(row));
+        }
+        rows.add(Arrays.asList(values));
+      }
+    }
+    return rows;
+  }
+
+  /** A table that the statement names but the plan does not scan is reported without a filter. */
+  private static List<TableScan> listTableScans(List<Table> tables, List<ScanRequest> requests) {
+    List<TableScan> scans = new ArrayList<>();
+    List<Table> unscanned = new ArrayList<>(tables);
+    for (ScanRequest request : requests) {
+      scans.add(new TableScan(request.table().getName(), request.table(), request.filter()));
+      unscanned.remove(request.table());
+    }
+    unscanned.forEach(table -> scans.add(new TableScan(table.getName(), table, Filter.all())));
+    return scans;
+  }
+}

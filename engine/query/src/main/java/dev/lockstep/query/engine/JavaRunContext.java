@@ -1,0 +1,171 @@
+package dev.lockstep.query.engine;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import dev.lockstep.common.Futures;
+import dev.lockstep.duckdb.LegacyPredicates;
+import dev.lockstep.executor.operator.ExecutionContext;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryStats;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.vector.Batch;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Gives one statement of the Java executor its scans, memory and workers, and times its waits. */
+final class JavaRunContext implements ExecutionContext, ScanContext {
+  /** Reservations grow in steps of this size. The first is free, so small statements always run. */
+  private static final long RESERVATION_BYTES = 256 << 10;
+
+  /** A checkpoint that takes longer has given up the core. */
+  private static final long MIN_YIELD_NANOS = 50_000;
+
+  private final Components components;
+  private final ExecutorResources resources;
+  private final LazyExecution execution;
+  private final QueryContext context;
+  private final ScanCounters counters = new ScanCounters();
+  private final Thread owner = Thread.currentThread();
+  private final AtomicLong workerNanos = new AtomicLong();
+  private long fetchNanos;
+  private long queueNanos;
+
+  // Guarded by this.
+  private long usedBytes;
+  private long reservedBytes;
+
+  JavaRunContext(
+      Components components,
+      ExecutorResources resources,
+      LazyExecution execution,
+      QueryContext context) {
+    this.components = components;
+    this.resources = resources;
+    this.execution = execution;
+    this.context = context;
+  }
+
+  @Override
+  public Scan openScan(ScanRequest request) {
+    return components.scanner().openScan(this, request);
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck")
+  @Override
+  public void checkActive() {
+    long startNanos = System.nanoTime();
+    execution.checkActive(startNanos);
+    context.runCheckpoint();
+    boolean isOwner = owner.equals(Thread.currentThread());
+    if (!isOwner) {
+      Thread.yield(); // Nothing preempts a virtual thread.
+    }
+    long waitNanos = System.nanoTime() - startNanos;
+    if (waitNanos >= MIN_YIELD_NANOS && isOwner) {
+      queueNanos += waitNanos;
+    } else if (waitNanos >= MIN_YIELD_NANOS) {
+      workerNanos.addAndGet(-waitNanos);
+    }
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    if (future.isDone()) {
+      return Futures.await(future);
+    }
+    long startNanos = System.nanoTime();
+    T result = execution.get().await(future);
+    long waitNanos = System.nanoTime() - startNanos;
+    if (owner.equals(Thread.currentThread())) {
+      fetchNanos += waitNanos;
+    } else {
+      workerNanos.addAndGet(-waitNanos);
+    }
+    checkActive();
+    return result;
+  }
+
+  @Override
+  public Optional<byte[]> findLocalFile(FileLocation location) {
+    return context.localFiles().apply(location);
+  }
+
+  @Override
+  public BitSet matchLegacySql(RowPredicate predicate, Batch rows) {
+    return LegacyPredicates.matchRows(execution.get(), predicate, rows);
+  }
+
+  @Override
+  public ScanCounters getCounters() {
+    return counters;
+  }
+
+  @Override
+  public Optional<CompletableFuture<Void>> startWorker(Runnable task) {
+    if (resources.threadCount.incrementAndGet() > resources.coreCount) {
+      resources.threadCount.decrementAndGet();
+      return Optional.empty();
+    }
+    return Optional.of(
+        CompletableFuture.runAsync(
+            () -> {
+              long startNanos = System.nanoTime();
+              try {
+                task.run();
+              } finally {
+                workerNanos.addAndGet(System.nanoTime() - startNanos);
+                resources.threadCount.decrementAndGet();
+              }
+            },
+            Futures.VIRTUAL_THREADS));
+  }
+
+  /** One statement may have half of the budget. DuckDB, which can spill, runs a larger one. */
+  @Override
+  public synchronized void reserveBytes(long byteCount) {
+    usedBytes += byteCount;
+    if (usedBytes > reservedBytes + RESERVATION_BYTES) {
+      long totalBytes = resources.usedBytes.addAndGet(usedBytes - reservedBytes);
+      reservedBytes = usedBytes;
+      checkSupported(
+          totalBytes <= resources.capacityBytes && usedBytes <= resources.capacityBytes / 2,
+          "memory limit");
+    }
+  }
+
+  synchronized void releaseMemory() {
+    if (reservedBytes > 0) {
+      resources.usedBytes.addAndGet(-reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+
+  /**
+   * Returns the statistics of a statement whose execution, waits included, took {@code runNanos}.
+   */
+  QueryStats createStats(long parseNanos, long planNanos, long runNanos) {
+    long executeNanos = runNanos - fetchNanos - queueNanos;
+    return new QueryStats(
+        counters.get(ScanCounters.Counter.FILES),
+        counters.get(ScanCounters.Counter.PRUNED_FILES),
+        counters.get(ScanCounters.Counter.CACHE_HITS),
+        counters.get(ScanCounters.Counter.CACHE_MISSES),
+        counters.get(ScanCounters.Counter.FETCHED_BYTES),
+        new QueryStats.Timings(
+            Duration.ofNanos(parseNanos),
+            Duration.ofNanos(planNanos),
+            Duration.ofNanos(fetchNanos),
+            Duration.ofNanos(queueNanos),
+            Duration.ofNanos(executeNanos),
+            Duration.ofNanos(executeNanos + Math.max(0, workerNanos.get()))),
+        null);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.lockstep.query.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Comparators;
+import dev.lockstep.duckdb.ErrorTranslator;
+import dev.lockstep.format.schema.Identifiers;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Finds which variables of a template a plan can leave open. Instances compare by identity. */
+public final class SlotAnalysis {
+  private static final Set<String> TEMPORAL_TYPES =
+      Set.of(
+          "date", "timestamp", "datetime", "timestamptz", "timestamp with time zone", "interval");
+  private static final Set<String> TIME_CONSTRUCTORS =
+      Set.of("to_timestamp", "epoch_ms", "make_timestamp");
+  private static final Set<String> PATTERN_OPERATORS =
+      Set.of(
+          "~~",
+          "!~~",
+          "~~*",
+          "!~~*",
+          "like_escape",
+          "not_like_escape",
+          "ilike_escape",
+          "not_ilike_escape");
+
+  /** A variable, and the lowest level among its occurrences. */
+  public record Use(Variable variable, SlotLevel level) {}
+
+  /**
+   * The ancestors of a node.
+   *
+   * @param acceptsSlot whether the parent gives an untyped slot the type that it gives a literal
+   * @param isCompared whether only casts separate the node from a comparison
+   * @param isInOperand whether it is in an operand of a comparison that reads no column
+   * @param isInName whether its text is part of a column name
+   * @param maxLevel the highest level that its clause allows
+   */
+  private record Position(
+      boolean acceptsSlot,
+      boolean isCompared,
+      boolean isInOperand,
+      boolean isInName,
+      SlotLevel maxLevel) {}
+
+  private final Map<Variable, SlotLevel> levels = new LinkedHashMap<>();
+  private final List<Use> uses;
+  private final boolean hasGroupingSets;
+  private final boolean isVolatile;
+
+  /** Analyzes a query whose session values have been replaced with placeholders. */
+  SlotAnalysis(JsonNode query, Slots slots) {
+    hasGroupingSets = Ast.containsNode(query, node -> node.path("group_sets").size() > 1);
+    isVolatile =
+        Ast.containsNode(
+            query,
+            node -> Functions.isVolatile(node) && !Ast.getFunctionName(node).equals("error"));
+    visitNode(query, new Position(false, false, false, false, SlotLevel.EXPRESSION), slots);
+    slots.listVariables().forEach(variable -> levels.putIfAbsent(variable, SlotLevel.NEVER));
+    uses =
+        levels.entrySet().stream().map(entry -> new Use(entry.getKey(), entry.getValue())).toList();
+  }
+
+  public List<Use> getUses() {
+    return uses;
+  }
+
+  /** Returns whether it samples, or calls a function whose value DuckDB may freeze into a plan. */
+  public boolean isVolatile() {
+    return isVolatile;
+  }
+
+  private void visitNode(JsonNode node, Position position, Slots slots) {
+    slots
+        .findVariable(node)
+        .ifPresent(
+            variable -> levels.merge(variable, chooseLevel(variable, position), Comparators::min));
+    if (node.isArray()) {
+      node.forEach(element -> visitNode(element, position, slots));
+    } else if (node.has("class")) {
+      node.forEach(child -> visitOperands(node, child, position, slots));
+    } else {
+      node.forEachEntry((field, child) -> visitClause(field, child, position, slots));
+    }
+  }
+
+  private void visitClause(String field, JsonNode child, Position outer, Slots slots) {
+    // With grouping sets, an expression that no longer equals a grouping key can still bind.
+    SlotLevel maxLevel =
+        switch (field) {
+          case "where_clause", "condition" -> SlotLevel.PREDICATE;
+          case "having", "qualify" -> hasGroupingSets ? SlotLevel.TYPED_VALUE : SlotLevel.PREDICATE;
+          case "select_list", "group_expressions", "modifiers" ->
+              hasGroupingSets ? SlotLevel.TYPED_VALUE : SlotLevel.EXPRESSION;
+          default -> outer.maxLevel;
+        };
+    for (JsonNode element : child.isArray() ? child : List.of(child)) {
+      boolean isNamed =
+          field.equals("pivots")
+              || field.equals("aggregates")
+              || (field.equals("select_list") && !hasOwnAlias(element));
+      visitNode(
+          element, new Position(false, false, false, outer.isInName || isNamed, maxLevel), slots);
+    }
+  }
+
+  private static boolean hasOwnAlias(JsonNode item) {
+    String alias = Ast.getText(item, "alias");
+    return !alias.isEmpty() && !alias.startsWith(ErrorTranslator.INTERNAL_PREFIX);
+  }
+
+  private void visitOperands(JsonNode parent, JsonNode child, Position outer, Slots slots) {
+    if (child.isArray() || (child.has("expression") && child.has("name"))) {
+      child.forEach(element -> visitOperands(parent, element, outer, slots));
+    } else if (child.isObject()) {
+      boolean isComparison = isComparison(parent);
+      boolean isCast = Ast.hasClass(parent, "CAST") && !parent.path("try_cast").asBoolean();
+      boolean isCompared = isComparison || (isCast && outer.isCompared);
+      boolean isInOperand =
+          outer.isInOperand
+              || (isComparison
+                  && !Ast.containsNode(
+                      child,
+                      node ->
+                          Ast.hasClass(node, "COLUMN_REF") && slots.findVariable(node).isEmpty()));
+      boolean acceptsSlot =
+          isCompared
+              || TIME_CONSTRUCTORS.contains(Ast.getFunctionName(parent))
+              || (isCast
+                  && (isInOperand
+                      || TEMPORAL_TYPES.contains(
+                          Identifiers.normalize(
+                              Ast.getText(parent.path("type_expr"), "type_name")))));
+      visitNode(
+          child,
+          new Position(acceptsSlot, isCompared, isInOperand, outer.isInName, outer.maxLevel),
+          slots);
+    }
+  }
+
+  private static boolean isComparison(JsonNode node) {
+    // Beside a string, a number literal and a typed number give the comparison different types.
+    boolean mixesLiterals =
+        node.valueStream()
+                .flatMap(child -> child.isArray() ? child.valueStream() : Stream.of(child))
+                .filter(child -> child.has("literal"))
+                .map(child -> Ast.getText(child.path("literal"), "kind").equals("STRING"))
+                .distinct()
+                .count()
+            > 1;
+    return !mixesLiterals
+        && (Ast.getText(node, "type").startsWith("COMPARE_")
+            || PATTERN_OPERATORS.contains(Ast.getFunctionName(node)));
+  }
+
+  private static SlotLevel chooseLevel(Variable variable, Position position) {
+    return switch (variable.source()) {
+      case SESSION_VALUE -> SlotLevel.ALWAYS;
+      case PARAMETER -> position.acceptsSlot ? position.maxLevel : SlotLevel.TYPED_VALUE;
+      case LITERAL ->
+          position.acceptsSlot && !position.isInName ? position.maxLevel : SlotLevel.NEVER;
+    };
+  }
+}
