@@ -181,15 +181,16 @@ class ForwardingTest extends SingleNodeTest {
       case ANSWER -> sink.sendResponse(ResultBatch.newBuilder().setIsLast(true).build());
       case REFUSE -> throw new LockstepException(ErrorCode.OVERLOADED, "overloaded");
       case DRAIN -> throw new LockstepException(ErrorCode.UNAVAILABLE, "draining");
-      case STALL -> {
-        sink.addCancelListener(cancelCount::incrementAndGet);
-        TestCluster.waitUntil(() -> cancelCount.get() > 0);
-      }
+      case STALL -> waitForCancellation(sink);
       case CRASH -> {
         // The interrupt makes the server close its connections without waiting for this call.
         Thread.currentThread().interrupt();
         server.close();
-      }
-    }
+        waitForCancellation(sink);
+      } } }
+
+  private void waitForCancellation(ResponseSink<ResultBatch> sink) {
+    sink.addCancelListener(cancelCount::incrementAndGet);
+    TestCluster.waitUntil(() -> cancelCount.get() > 0);
   }
 }

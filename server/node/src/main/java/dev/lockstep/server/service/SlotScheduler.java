@@ -223,6 +223,10 @@ public final class SlotScheduler {
     slot.workClass = heldCore ? longStatements : resumedStatements;
     if (heldCore) {
       startedSlots.remove(slot);
+      if (longStatements.queue.isEmpty()) {
+        // The statement has just had a turn, which was charged to another class.
+        longStatements.virtualNanos = Math.max(longStatements.virtualNanos, virtualNanos + QUANTUM.toNanos());
+      }
     }
     return heldCore;
   }

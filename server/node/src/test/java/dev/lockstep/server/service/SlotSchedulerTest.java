@@ -46,7 +46,7 @@ class SlotSchedulerTest {
       nanos.addAndGet(SlotScheduler.QUANTUM.toNanos());
       slot.yieldIfDue();
 
-      assertThat(order).containsExactly("first", "commit", "second");
+      assertThat(order).containsExactly("commit", "first", "second");
     }
   }
 
