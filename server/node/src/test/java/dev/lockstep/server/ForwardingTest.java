@@ -187,7 +187,9 @@ class ForwardingTest extends SingleNodeTest {
         Thread.currentThread().interrupt();
         server.close();
         waitForCancellation(sink);
-      } } }
+      }
+    }
+  }
 
   private void waitForCancellation(ResponseSink<ResultBatch> sink) {
     sink.addCancelListener(cancelCount::incrementAndGet);

@@ -45,6 +45,20 @@ class ProtocolTest extends EndpointTestBase {
   }
 
   @Test
+  void appliesACancelRequestThatOvertakesExecuteButNotOneForAnIdleSession() throws IOException {
+    try (RawClient early = new RawClient(endpoint);
+        RawClient late = new RawClient(endpoint)) {
+      client.send(encodeParse("INSERT INTO t VALUES (1)"), BIND, encodeMessage('H'));
+      client.readUntil('2');
+      early.cancelSession(client);
+      assertThat(exchange(encodeExecute(0), SYNC)).isEqualTo("E:57014 Z:I");
+
+      late.cancelSession(client);
+      assertThat(exchange(encodeMessage('Q', "SELECT * FROM t"))).isEqualTo("T C:SELECT 0 Z:I");
+    }
+  }
+
+  @Test
   void answersEachStatementOfAQuery() throws IOException {
     assertThat(exchange(encodeMessage('Q', " ; -- nothing"))).isEqualTo("I Z:I");
     assertThat(exchange(encodeMessage('Q', "BEGIN; SELECT ';'; TRUNCATE t")))

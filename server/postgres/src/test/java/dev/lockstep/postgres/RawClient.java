@@ -19,6 +19,7 @@ import java.util.List;
 /** Sends single protocol messages, including those that no driver would send. */
 final class RawClient implements AutoCloseable {
   static final int PROTOCOL_3_0 = 3 << 16;
+  private static final int CANCEL_REQUEST = 80877102;
   private static final int READ_TIMEOUT_MILLIS = 60_000;
 
   /** A backend message. Its string form is its type, with its tag or SQLSTATE if it has one. */
@@ -37,6 +38,7 @@ final class RawClient implements AutoCloseable {
 
   private final Socket socket;
   private final DataInputStream input;
+  private byte[] cancelKey = {};
 
   RawClient(TestNodes.Endpoint endpoint) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), endpoint.server().getPort());
@@ -91,6 +93,12 @@ final class RawClient implements AutoCloseable {
     socket.getOutputStream().write(encodeFields((Object[]) messages));
   }
 
+  /** Sends a CancelRequest for the session of {@code target}, and waits until it is handled. */
+  void cancelSession(RawClient target) throws IOException {
+    send(encodePacket(CANCEL_REQUEST, target.cancelKey));
+    readUntilClosed();
+  }
+
   void finishSending() throws IOException {
     socket.shutdownOutput();
   }
@@ -113,10 +121,14 @@ final class RawClient implements AutoCloseable {
 
   private Response readResponse() throws IOException {
     int type = input.read();
-    return type < 0
-        ? null
-        : new Response(
-            (char) type, ByteBuffer.wrap(input.readNBytes(input.readInt() - Integer.BYTES)));
+    if (type < 0) {
+      return null;
+    }
+    byte[] body = input.readNBytes(input.readInt() - Integer.BYTES);
+    if (type == 'K') {
+      cancelKey = body;
+    }
+    return new Response((char) type, ByteBuffer.wrap(body));
   }
 
   @Override

@@ -33,18 +33,13 @@ public final class Lexer {
 
   /** Returns the tokens of {@code sql}, without whitespace and comments. */
   public static List<Token> tokenize(String sql) {
-    return tokenize(sql, _ -> {});
-  }
-
-  /** Also passes the text inside each outermost block comment to {@code commentConsumer}. */
-  public static List<Token> tokenize(String sql, Consumer<String> commentConsumer) {
-    Lexer lexer = new Lexer(sql, commentConsumer);
+    Lexer lexer = new Lexer(sql, _ -> {});
     // DuckDB reads statements as C strings, so it would ignore everything after a NUL.
     int nulIndex = sql.indexOf('\0');
     if (nulIndex >= 0) {
       throw createError("NUL character; use chr(0) or a parameter", nulIndex);
     }
-    List<Token> tokens = new ArrayList<>();
+    List<Token> tokens = new ArrayList<>(Math.min(sql.length() / 4, 1024));
     for (String separator = lexer.skipSeparator();
         lexer.position < sql.length();
         separator = lexer.skipSeparator()) {
@@ -53,6 +48,16 @@ public final class Lexer {
       tokens.add(new Token(kind, sql.substring(start, lexer.position), start, separator));
     }
     return tokens;
+  }
+
+  /** Returns the text inside each outermost block comment of {@code sql}. */
+  public static List<String> listComments(String sql) {
+    List<String> comments = new ArrayList<>();
+    Lexer lexer = new Lexer(sql, comments::add);
+    for (lexer.skipSeparator(); lexer.position < sql.length(); lexer.skipSeparator()) {
+      var _ = lexer.scanToken();
+    }
+    return comments;
   }
 
   /** A line break is kept, because it alone joins two adjacent string literals. */

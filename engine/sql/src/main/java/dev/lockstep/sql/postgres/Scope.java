@@ -209,22 +209,29 @@ final class Scope {
   }
 
   private Optional<Expression> findLocalColumn(String name) {
-    return relations.stream()
-        .flatMap(relation -> findColumn(relation.columns().get(), name).stream())
-        .findFirst();
+    for (Relation relation : relations) {
+      Optional<Expression> column = findColumn(relation.columns().get(), name);
+      if (column.isPresent()) {
+        return column;
+      }
+    }
+    return Optional.empty();
   }
 
   static Optional<Expression> findColumn(List<Expression> columns, String name) {
-    List<Expression> matches =
-        columns.stream().filter(column -> Ascii.equalsIgnoreCase(column.getLabel(), name)).toList();
-    if (matches.size() > 1) {
-      throw new DialectException(
-          "42702",
-          "column reference \"%s\" is ambiguous; names compare without letter case"
-              .formatted(name));
+    Expression match = null;
+    for (Expression column : columns) {
+      if (Ascii.equalsIgnoreCase(column.getLabel(), name)) {
+        if (match != null) {
+          throw new DialectException(
+              "42702",
+              "column reference \"%s\" is ambiguous; names compare without letter case"
+                  .formatted(name));
+        }
+        match = column;
+      }
     }
-    return matches.stream()
-        .findFirst()
-        .or(() -> Optional.of(OPAQUE_COLUMNS).filter(columns::contains));
+    return Optional.ofNullable(
+        match == null && columns.contains(OPAQUE_COLUMNS) ? OPAQUE_COLUMNS : match);
   }
 }

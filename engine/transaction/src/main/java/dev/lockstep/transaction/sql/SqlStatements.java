@@ -100,7 +100,11 @@ public final class SqlStatements {
 
   /** Returns the kind of one statement. */
   public static StatementKind classify(String sql) {
-    TokenCursor cursor = new TokenCursor(Lexer.tokenize(sql));
+    return classify(Lexer.tokenize(sql));
+  }
+
+  public static StatementKind classify(List<Token> tokens) {
+    TokenCursor cursor = new TokenCursor(tokens);
     if (cursor.isAtEnd() || cursor.isAt(";")) {
       return StatementKind.EMPTY;
     }
@@ -111,11 +115,14 @@ public final class SqlStatements {
   }
 
   static StatementKind classify(TokenCursor cursor) {
-    return LEADING_PHRASES.entrySet().stream()
-        .filter(entry -> entry.getValue().stream().anyMatch(cursor::isAt))
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElse(StatementKind.UNSUPPORTED);
+    for (Map.Entry<StatementKind, List<String>> entry : LEADING_PHRASES.entrySet()) {
+      for (String phrase : entry.getValue()) {
+        if (cursor.isAt(phrase)) {
+          return entry.getKey();
+        }
+      }
+    }
+    return StatementKind.UNSUPPORTED;
   }
 
   static int getParameterNumber(Token parameter) {

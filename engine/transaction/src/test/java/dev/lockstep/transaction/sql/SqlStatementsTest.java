@@ -9,6 +9,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlStatementsTest {
+  @Test
+  void keepsEachCommentWithItsStatement() {
+    assertThat(SqlStatements.splitWithComments("; /*a*/ SELECT ';' /*b*/; /*c*/; SELECT 2; /*d*/"))
+        .containsExactly("; /*a*/ SELECT ';' /*b*/;", " /*c*/; SELECT 2; /*d*/");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -105,11 +105,14 @@ public final class QueryRouter {
 
   /** Returns the URLs to which clients should send queries on {@code dataset} to save a hop. */
   public List<URI> getPreferredUrls(String dataset) {
-    return rotateRandomly(view.get().getActiveOwners(dataset)).stream()
-        .filter(member -> isResponsive.test(member, RpcClient.SUSPICION_TIMEOUT))
-        .limit(MAX_PREFERRED_URLS)
-        .map(Member::url)
-        .toList();
+    List<URI> urls = new ArrayList<>(2);
+    for (Member member : rotateRandomly(view.get().getActiveOwners(dataset))) {
+      if (urls.size() < MAX_PREFERRED_URLS
+          && isResponsive.test(member, RpcClient.SUSPICION_TIMEOUT)) {
+        urls.add(member.url());
+      }
+    }
+    return urls;
   }
 
   private List<Member> rotateRandomly(List<Member> members) {

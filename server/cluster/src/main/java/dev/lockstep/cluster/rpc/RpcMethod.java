@@ -1,16 +1,21 @@
 package dev.lockstep.cluster.rpc;
 
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Function;
 
@@ -25,11 +30,23 @@ public final class RpcMethod<Q, R> {
     public static final Codec<Empty> EMPTY = forMessage(Empty.parser());
 
     public static <M extends MessageLite> Codec<M> forMessage(Parser<M> parser) {
+      return createCodec(parser, /* sharesBytes= */ false);
+    }
+
+    /** Like {@link #forMessage}, but bytes fields are not copied, and retain the whole message. */
+    public static <M extends MessageLite> Codec<M> forBulkMessage(Parser<M> parser) {
+      return createCodec(parser, /* sharesBytes= */ true);
+    }
+
+    private static <M extends MessageLite> Codec<M> createCodec(
+        Parser<M> parser, boolean sharesBytes) {
       return new Codec<>(
           MessageLite::toByteArray,
           bytes -> {
             try {
-              return parser.parseFrom(bytes);
+              CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+              input.enableAliasing(sharesBytes);
+              return parser.parseFrom(input);
             } catch (InvalidProtocolBufferException e) {
               throw new LockstepException(ErrorCode.INTERNAL, "malformed RPC message", e);
             }
@@ -83,19 +100,38 @@ public final class RpcMethod<Q, R> {
     return responseCodec;
   }
 
+  /** For any other stream, gRPC allocates a copy buffer of 8 KiB per message. */
+  private static final class MessageStream extends ByteArrayInputStream
+      implements KnownLength, Drainable {
+    MessageStream(byte[] message) {
+      super(message);
+    }
+
+    @Override
+    public int drainTo(OutputStream target) throws IOException {
+      int byteCount = available();
+      target.write(buf, pos, byteCount);
+      pos = count;
+      return byteCount;
+    }
+  }
+
   private static final class BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
     @Override
     public InputStream stream(byte[] value) {
-      return new ByteArrayInputStream(value);
+      return new MessageStream(value);
     }
 
     @Override
     public byte[] parse(InputStream stream) {
       try {
         // readAllBytes allocates 16 KiB for the smallest message.
-        return stream instanceof KnownLength
-            ? stream.readNBytes(stream.available())
-            : stream.readAllBytes();
+        if (stream instanceof KnownLength) {
+          byte[] message = new byte[stream.available()];
+          ByteStreams.readFully(stream, message);
+          return message;
+        }
+        return stream.readAllBytes();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -49,7 +49,7 @@ public record Grants(boolean admin, Set<String> read, Set<String> write) {
   }
 
   public void checkRead(String dataset) {
-    checkRight(canRead(dataset), "the right to read dataset '%s'".formatted(dataset));
+    checkRight(canRead(dataset), "the right to read dataset '" + dataset + "'");
   }
 
   public void checkWriteAny() {

@@ -5,7 +5,9 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.service.Limits;
+import io.helidon.common.buffers.DataReader;
 import io.helidon.common.socket.HelidonSocket;
+import io.helidon.http.HeaderNames;
 import io.helidon.http.HeaderValues;
 import io.helidon.webserver.CloseConnectionException;
 import io.helidon.webserver.http.ServerRequest;
@@ -102,20 +104,32 @@ final class RequestBody {
   private final class ConnectionStream extends FilterInputStream {
     private final HelidonSocket socket = CurrentConnection.getContext().serverSocket();
 
+    private final DataReader connection = CurrentConnection.getContext().dataReader();
+    private final long contentLength =
+        request.headers().contains(HeaderNames.TRANSFER_ENCODING)
+            ? -1
+            : request.headers().contentLength().orElse(-1);
+    private long position;
+
     ConnectionStream(InputStream input) {
       super(input);
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) {
-      // Helidon's server ignores its read timeout option, and only closing the socket ends a read.
-      CompletableFuture<Boolean> hasTimedOut =
-          new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, READ_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-      var _ = hasTimedOut.thenAccept(this::closeIfTimedOut);
+      CompletableFuture<Boolean> hasTimedOut = new CompletableFuture<>();
+      // A timer wakes another thread, so a read that cannot block gets none.
+      if (contentLength < 0 || (position < contentLength && connection.available() == 0)) {
+        // Helidon's server ignores its read timeout option. Only closing the socket ends a read.
+        var _ =
+            hasTimedOut
+                .completeOnTimeout(true, READ_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .thenAccept(this::closeIfTimedOut);
+      }
       try {
         int byteCount = super.read(buffer, offset, length);
         isExhausted = byteCount < 0;
+        position += Math.max(0, byteCount);
         return byteCount;
       } catch (IOException | RuntimeException e) {
         throw new LockstepException(

@@ -1,12 +1,11 @@
 package dev.lockstep.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.protobuf.ByteString;
 import dev.lockstep.server.query.Page;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.server.service.MemoryBudget;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 
 /**
  * Builds the response of {@code POST /v1/query}. It is sent only when the page is complete, so a
@@ -30,28 +29,30 @@ public final class JsonPages {
     json.writeEndObject();
     json.writeEndObject();
     json.close();
-    return buffer.content.toByteString().toByteArray();
+    return buffer.toByteArray();
   }
 
-  private static final class BudgetedBuffer extends OutputStream {
-    private final ByteString.Output content = ByteString.newOutput();
+  private static final class BudgetedBuffer extends ByteArrayOutputStream {
+    private static final int INITIAL_BYTES = 2048;
+
     private final MemoryBudget.Lease memory;
 
     BudgetedBuffer(MemoryBudget.Lease memory) {
+      super(INITIAL_BYTES);
       this.memory = memory;
     }
 
     @Override
-    public void write(int value) {
+    public synchronized void write(int value) {
       write(new byte[] {(byte) value}, 0, 1);
     }
 
     @Override
-    public void write(byte[] bytes, int offset, int length) {
-      Limits.MAX_JSON_RESULT_BYTES.checkValue((long) content.size() + length);
-      // The content is copied once, when the page is complete.
+    public synchronized void write(byte[] bytes, int offset, int length) {
+      Limits.MAX_JSON_RESULT_BYTES.checkValue((long) size() + length);
+      // The buffer is copied once, when it grows or when the page is complete.
       memory.reserveBytes(2L * length);
-      content.write(bytes, offset, length);
+      super.write(bytes, offset, length);
     }
   }
 }

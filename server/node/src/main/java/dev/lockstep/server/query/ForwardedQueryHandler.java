@@ -1,8 +1,8 @@
 package dev.lockstep.server.query;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.cluster.rpc.ResponseSink;
 import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
@@ -14,6 +14,7 @@ import dev.lockstep.server.proto.ResultBatch;
 import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.service.Admission;
 import dev.lockstep.sql.ResultColumn;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -26,7 +27,7 @@ public final class ForwardedQueryHandler {
       RpcMethod.createStreaming(
           "StreamPage",
           Codec.forMessage(ForwardedQuery.parser()),
-          Codec.forMessage(ResultBatch.parser()));
+          Codec.forBulkMessage(ResultBatch.parser()));
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int BUFFER_BYTES = 1024;
@@ -78,7 +79,7 @@ public final class ForwardedQueryHandler {
   }
 
   private static final class BatchOutput extends OutputStream {
-    private final ByteString.Output buffer = ByteString.newOutput();
+    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private final ResultBatch.Builder batch;
     private final ResponseSink<ResultBatch> sink;
 
@@ -116,7 +117,11 @@ public final class ForwardedQueryHandler {
     }
 
     void sendBatch(boolean isLast) {
-      sink.sendResponse(batch.setContent(buffer.toByteString()).setIsLast(isLast).build());
+      sink.sendResponse(
+          batch
+              .setContent(UnsafeByteOperations.unsafeWrap(buffer.toByteArray()))
+              .setIsLast(isLast)
+              .build());
       buffer.reset();
     }
   }

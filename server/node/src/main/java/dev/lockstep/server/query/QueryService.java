@@ -193,7 +193,9 @@ public final class QueryService {
             throw e;
           }
           removeCall(call);
-          if (e.getCode() == ErrorCode.OVERLOADED) {
+          // A draining node fails at once. A slow failure is that of a backend, which all share.
+          if (e.getCode() == ErrorCode.OVERLOADED
+              || statement.getElapsedTime().compareTo(QueryRouter.FAILURE_TIMEOUT) > 0) {
             recordRefusal(e);
           }
         }

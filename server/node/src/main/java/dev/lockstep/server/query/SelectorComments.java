@@ -13,8 +13,6 @@ import dev.lockstep.sql.lexer.Lexer;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -34,9 +32,7 @@ public final class SelectorComments {
     if (!sql.contains("/*")) {
       return selector;
     }
-    List<String> comments = new ArrayList<>();
-    Lexer.tokenize(sql, comments::add);
-    for (String comment : comments) {
+    for (String comment : Lexer.listComments(sql)) {
       Matcher marker = MARKER.matcher(comment);
       if (marker.lookingAt()) {
         selector = mergeSelectors(selector, parseAssignment(comment.substring(marker.end())));

@@ -225,7 +225,8 @@ public final class SlotScheduler {
       startedSlots.remove(slot);
       if (longStatements.queue.isEmpty()) {
         // The statement has just had a turn, which was charged to another class.
-        longStatements.virtualNanos = Math.max(longStatements.virtualNanos, virtualNanos + QUANTUM.toNanos());
+        longStatements.virtualNanos =
+            Math.max(longStatements.virtualNanos, virtualNanos + QUANTUM.toNanos());
       }
     }
     return heldCore;

@@ -40,7 +40,7 @@ public final class CommandParser {
   public static Command parse(String sql) {
     List<Token> tokens = Lexer.tokenize(sql);
     CommandParser parser = new CommandParser(tokens);
-    StatementKind kind = SqlStatements.classify(sql);
+    StatementKind kind = SqlStatements.classify(tokens);
     if (parser.cursor.accept("CREATE INDEX")) {
       return parser.readIndex(sql);
     }

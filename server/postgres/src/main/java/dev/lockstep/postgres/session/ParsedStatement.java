@@ -51,7 +51,12 @@ final class ParsedStatement {
     sql = statements.isEmpty() ? "" : statements.getFirst();
     this.selector = selector;
     int parameterCount =
-        Lexer.tokenize(sql).stream().mapToInt(ParsedStatement::getParameterNumber).max().orElse(0);
+        sql.contains("$") || sql.contains("?")
+            ? Lexer.tokenize(sql).stream()
+                .mapToInt(ParsedStatement::getParameterNumber)
+                .max()
+                .orElse(0)
+            : 0;
     parameterOids = Arrays.copyOf(declaredOids, Math.max(parameterCount, declaredOids.length));
     command = parseWithCasts();
   }

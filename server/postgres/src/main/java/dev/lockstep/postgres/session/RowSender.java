@@ -88,15 +88,15 @@ final class RowSender {
       checkTypes(batch, expected.types());
       rowCount += batch.rows().size();
       Batch current = batch;
-      // A small result never leaves this thread.
-      pendingBatches.add(
-          batch.isLast()
-              ? CompletableFuture.completedFuture(encodeBatch(batch))
-              : CompletableFuture.supplyAsync(() -> encodeBatch(current)));
+      if (!batch.isLast()) {
+        pendingBatches.add(CompletableFuture.supplyAsync(() -> encodeBatch(current)));
+      }
       while (pendingBatches.size() > (batch.isLast() ? 0 : MAX_PENDING_BATCHES)) {
         writer.sendEncodedMessages(pendingBatches.remove().join());
       }
     } while (!batch.isLast());
+    // A small result never leaves this thread.
+    batch.rows().forEach(row -> writeRow(row, writer));
     return rowCount;
   }
 
