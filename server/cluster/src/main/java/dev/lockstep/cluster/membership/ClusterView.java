@@ -36,8 +36,8 @@ import java.util.zip.GZIPOutputStream;
 public final class ClusterView {
   public static final ClusterView EMPTY = new ClusterView(List.of(), Map.of(), "");
 
-  /** From this many query nodes on, each dataset has a second owner that survives the first. */
-  private static final int MIN_NODES_FOR_TWO_OWNERS = 4;
+  /** Each dataset has a second warm owner that survives the first. */
+private static final int MIN_OWNER_COUNT = 2;
 
   private static final int RANKING_LENGTH = 4;
   private static final int MAX_CACHED_RANKINGS = 10_000;
@@ -142,7 +142,7 @@ public final class ClusterView {
   }
 
   static int getMinOwnerCount(int queryNodeCount) {
-    return Math.min(queryNodeCount, queryNodeCount < MIN_NODES_FOR_TWO_OWNERS ? 1 : 2);
+    return Math.min(queryNodeCount, MIN_OWNER_COUNT);
   }
 
   static Set<Member> parseStandbyMembers(List<MemberMessage> messages) {

@@ -48,6 +48,7 @@ public final class Membership implements AutoCloseable {
   private final RpcClient rpcClient;
   private final MonotonicClock clock;
   private final LoadEstimator loads;
+private final LinkKeeper links;
   private final AtomicLongMap<String> unreportedMicros = AtomicLongMap.create();
   private final AtomicBoolean needsRegistration = new AtomicBoolean(true);
   private final AtomicBoolean hasViewChanged = new AtomicBoolean(true);
@@ -71,7 +72,7 @@ public final class Membership implements AutoCloseable {
     this.catalog = catalog;
     this.rpcClient = rpcClient;
     this.clock = clock;
-    this.loads = new LoadEstimator(clock);
+    this.loads = new LoadEstimator(clock); this.links = new LinkKeeper(rpcClient::sendPing);
     this.lastReportNanos = clock.getNanos();
     this.subscriptions =
         List.of(
@@ -162,8 +163,7 @@ public final class Membership implements AutoCloseable {
         stopPublisher();
       }
       runIfRequested(hasViewChanged, this::loadView);
-      reportLoadIfDue();
-    } catch (RuntimeException e) {
+      reportLoadIfDue(); links.runTick(view, self); } catch (RuntimeException e) {
       LOG.warn("membership update failed, and will be retried: {}", e.toString());
     }
   }

@@ -27,20 +27,11 @@ final class RoutePlanner {
   /** Keeps the view within one catalog transaction. Colder datasets use plain rendezvous. */
   private static final int MAX_ROUTES = 4096;
 
-  /**
-   * Below this utilization queries rarely queue on a large node, so spreading would only add feed
-   * traffic. Loads count only DuckDB's time, which is about a third of a node's CPU time.
-   */
-  private static final double MIN_UTILIZATION_BOUND = 0.25;
+  /** Below this share of a core in query CPU time, queries rarely queue. */
+  private static final double MIN_UTILIZATION_BOUND = 0.2;
 
-  /** Queries queue sooner on few cores: a node with this many gets half of that bound. */
-  private static final double HALF_BOUND_CORE_COUNT = 2;
-
-  /**
-   * Every owner receives every commit, so beyond this many the lower bound of small nodes costs the
-   * sequencer more than it saves them; see journal/overload.md.
-   */
-  private static final double MAX_OWNERS_AT_LOW_UTILIZATION = 8;
+  /** Every owner receives every commit, so this bounds the fan-out of the feed. */
+  private static final int MAX_OWNER_COUNT = 32;
 
   private static final double BOUND_OVER_MEAN = 1.25;
   private static final double HYSTERESIS_FACTOR = 1.5;
@@ -61,7 +52,7 @@ final class RoutePlanner {
     this.meanCoreCount = (double) totalCoreCount / members.size();
     this.utilizationBound =
         Math.max(
-            MIN_UTILIZATION_BOUND * meanCoreCount / (meanCoreCount + HALF_BOUND_CORE_COUNT),
+            MIN_UTILIZATION_BOUND,
             BOUND_OVER_MEAN * totalLoad / totalCoreCount);
     members.forEach(member -> loadsByMember.put(member, 0.0));
   }
@@ -146,15 +137,12 @@ final class RoutePlanner {
 
   private int chooseOwnerCount(double load, int previousCount) {
     double neededCount =
-        Math.min(
-            load / (utilizationBound * meanCoreCount),
-            Math.max(
-                MAX_OWNERS_AT_LOW_UTILIZATION, load / (MIN_UTILIZATION_BOUND * meanCoreCount)));
+        load / (utilizationBound * meanCoreCount);
     boolean keepsPreviousCount =
         neededCount <= previousCount && neededCount * 2 * HYSTERESIS_FACTOR > previousCount;
     long count =
         keepsPreviousCount ? previousCount : (long) Math.ceil(neededCount * HYSTERESIS_FACTOR);
-    return Math.clamp(count, ClusterView.getMinOwnerCount(members.size()), members.size());
+    return Math.clamp(count, ClusterView.getMinOwnerCount(members.size()), Math.min(MAX_OWNER_COUNT, members.size()));
   }
 
   private void addOwners(

@@ -119,7 +119,10 @@ public final class RpcClient implements AutoCloseable {
     call(address, RpcMethod.PING, Empty.getDefaultInstance(), timeout, timeout);
   }
 
-  /** Throws if the peer is up and has another cluster secret. */
+  /** Opens the connection, or keeps it open, without blocking. */
+public void sendPing(String address) { peers.get(address).sendPing(); }
+
+/** Throws if the peer is up and has another cluster secret. */
   public void checkSecret(String address) {
     try {
       checkReachable(address, Duration.ofMillis(CONNECT_TIMEOUT_MILLIS));

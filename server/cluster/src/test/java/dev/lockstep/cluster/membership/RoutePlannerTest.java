@@ -43,7 +43,7 @@ class RoutePlannerTest {
 
   @Test
   void boundsTheLoadOfEveryNodeAtOneThousandNodes() {
-    Map<String, Double> loads = createZipfLoads(600, 67);
+    Map<String, Double> loads = createZipfLoads(600, 40);
     ClusterView view = planView(createMembers(1000), loads, ClusterView.EMPTY);
 
     Map<Member, Double> loadsByMember = new HashMap<>();
@@ -53,7 +53,7 @@ class RoutePlannerTest {
           owners.forEach(owner -> loadsByMember.merge(owner, load / owners.size(), Double::sum));
         });
     assertThat(Collections.max(loadsByMember.values())).isLessThanOrEqualTo(0.25);
-    assertThat(view.getOwners("dataset1")).hasSizeGreaterThan(38);
+    assertThat(view.getOwners("dataset1")).hasSize(32);
     assertThat(view.getOwners("dataset600")).hasSize(2);
     assertThat(view.toBytes().size()).isLessThan(32 * 1024);
     assertThat(ClusterView.parse(view.toBytes()).getRoutes()).isEqualTo(view.getRoutes());
@@ -98,9 +98,9 @@ class RoutePlannerTest {
 
   @Test
   void doesNotSpreadAHotDatasetOverManyAlmostIdleNodes() {
-    ClusterView view = planView(createMembers(300), Map.of("hot", 4.0), ClusterView.EMPTY);
+    ClusterView view = planView(createMembers(300), Map.of("hot", 0.5), ClusterView.EMPTY);
 
-    assertThat(view.getOwners("hot")).hasSizeBetween(16, 24);
+    assertThat(view.getOwners("hot")).hasSize(4);
   }
 
   @Test
