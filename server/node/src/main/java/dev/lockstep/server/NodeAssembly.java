@@ -47,6 +47,7 @@ import dev.lockstep.server.query.ClusterStatements;
 import dev.lockstep.server.query.ForwardedQueryHandler;
 import dev.lockstep.server.query.LocalExecutor;
 import dev.lockstep.server.query.QueryService;
+import dev.lockstep.server.query.ReplicaWarmer;
 import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.query.StatementRegistry;
@@ -218,8 +219,11 @@ final class NodeAssembly {
       SnapshotSource snapshots, StatementRegistry statements, Admission admission) {
     LocalExecutor executor =
         new LocalExecutor(engine, snapshots, scheduler, membership, slowQueryLog);
-    new ForwardedQueryHandler(executor, admission).register(rpcServer);
-    QueryService queries = new QueryService(executor, statements, createRouter(), rpcClient);
+    ReplicaWarmer warmer = new ReplicaWarmer(executor, membership, rpcClient);
+    warmer.register(rpcServer);
+    new ForwardedQueryHandler(executor, warmer, admission).register(rpcServer);
+    QueryService queries =
+        new QueryService(executor, warmer, statements, createRouter(), rpcClient);
     queries.registerMetrics(metrics);
     metrics.addGauge("queued_requests", "Requests that wait for a core", scheduler::getWaiterCount);
     metrics.addCounter("refused_requests", "Requests that got no core", scheduler::getRefusalCount);

@@ -60,6 +60,9 @@ final class WarmUp implements AutoCloseable {
   private void run() {
     try {
       int roundCount = runSyntheticLoad();
+      if (stopSignal.getCount() > 0) {
+        services.queries().warmReplicas();
+      }
 
       LOG.info(
           "warmed up: elapsed_ms={} synthetic_rounds={}",

@@ -32,6 +32,7 @@ import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.QueryService;
 import dev.lockstep.server.query.ReadSource;
+import dev.lockstep.server.query.ReplicaWarmer;
 import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SqlStatement;
 import java.net.InetAddress;
@@ -150,13 +151,16 @@ class ForwardingTest extends SingleNodeTest {
     NodeServices services = cluster.getNode(0).getServices();
     List<Member> replicas = List.of(startReplica(), startReplica());
     ClusterView view = new ClusterView(replicas, Map.of(dataset, replicas), "");
-    return new QueryService(
+    LocalExecutor executor =
         new LocalExecutor(
             services.engine(),
             services.snapshots(),
             services.scheduler(),
             services.membership(),
-            new SlowQueryLog(Duration.ofMinutes(1))),
+            new SlowQueryLog(Duration.ofMinutes(1)));
+    return new QueryService(
+        executor,
+        new ReplicaWarmer(executor, services.membership(), rpcClient),
         services.statements(),
         new QueryRouter(services.membership().getSelf(), () -> view, (_, _) -> true, new Random(1)),
         rpcClient);

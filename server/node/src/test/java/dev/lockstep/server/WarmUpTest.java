@@ -37,7 +37,27 @@ class WarmUpTest {
       assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
 
       services.membership().endStandby();
-      TestCluster.waitUntil(() -> listAnsweringNodes(active).contains("node-1"));
+      TestCluster.waitUntil(() -> listAnsweringNodes(joining).contains("node-1"));
+    }
+  }
+
+  @Test
+  void aNewReplicaLoadsWhatItsPeerHasRecentlyRead(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      TestClient first = cluster.startNode();
+      first.commitSql("CREATE SCHEMA d", "CREATE TABLE d.t AS SELECT 7 AS id").expectOk();
+      String sql = "SELECT sum(id) FROM d.t";
+      Membership membership = cluster.getNode(0).getServices().membership();
+      TestCluster.waitUntil(
+          () -> first.query(sql).getStatus() == 200 && membership.getView().hasRoutes());
+
+      TestClient second = cluster.startNode(Duty.QUERY);
+
+      var engine = cluster.getNode(1).getServices().engine();
+      TestCluster.waitUntil(() -> engine.getMetrics().cacheMissCount() > 0);
+      TestCluster.waitUntil(
+          () -> second.query(sql).expectOk().path("node").asText().equals("node-1"));
+      assertThat(engine.getMetrics().cacheMissCount()).isOne();
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.function.Predicate.not;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.lockstep.cluster.proto.ClusterViewMessage;
 import dev.lockstep.cluster.proto.MemberMessage;
@@ -37,7 +38,7 @@ public final class ClusterView {
   public static final ClusterView EMPTY = new ClusterView(List.of(), Map.of(), "");
 
   /** Each dataset has a second warm owner that survives the first. */
-private static final int MIN_OWNER_COUNT = 2;
+  private static final int MIN_OWNER_COUNT = 2;
 
   private static final int RANKING_LENGTH = 4;
   private static final int MAX_CACHED_RANKINGS = 10_000;
@@ -122,6 +123,11 @@ private static final int MIN_OWNER_COUNT = 2;
 
   private static boolean isMaintainer(Member member) {
     return member.duties().contains(Duty.MAINTENANCE);
+  }
+
+  /** Returns the recently queried datasets of which {@code member} is an owner. */
+  public Set<String> listRoutedDatasets(Member member) {
+    return Set.copyOf(Maps.filterValues(routes, owners -> owners.contains(member)).keySet());
   }
 
   /** Returns whether the cluster has answered queries recently. */

@@ -18,11 +18,13 @@ import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +50,7 @@ public final class Membership implements AutoCloseable {
   private final RpcClient rpcClient;
   private final MonotonicClock clock;
   private final LoadEstimator loads;
-private final LinkKeeper links;
+  private final LinkKeeper links;
   private final AtomicLongMap<String> unreportedMicros = AtomicLongMap.create();
   private final AtomicBoolean needsRegistration = new AtomicBoolean(true);
   private final AtomicBoolean hasViewChanged = new AtomicBoolean(true);
@@ -56,6 +58,7 @@ private final LinkKeeper links;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("membership").factory());
 
+  private final List<Consumer<ClusterView>> viewListeners = new CopyOnWriteArrayList<>();
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile boolean isStandby;
   private @Nullable ViewPublisher publisher;
@@ -72,7 +75,8 @@ private final LinkKeeper links;
     this.catalog = catalog;
     this.rpcClient = rpcClient;
     this.clock = clock;
-    this.loads = new LoadEstimator(clock); this.links = new LinkKeeper(rpcClient::sendPing);
+    this.loads = new LoadEstimator(clock);
+    this.links = new LinkKeeper(rpcClient::sendPing);
     this.lastReportNanos = clock.getNanos();
     this.subscriptions =
         List.of(
@@ -114,6 +118,11 @@ private final LinkKeeper links;
       isStandby = false;
       needsRegistration.set(true);
     }
+  }
+
+  /** Calls {@code listener}, which must not block, for each new view after the standby. */
+  public void addViewListener(Consumer<ClusterView> listener) {
+    viewListeners.add(listener);
   }
 
   public Member getSelf() {
@@ -163,7 +172,9 @@ private final LinkKeeper links;
         stopPublisher();
       }
       runIfRequested(hasViewChanged, this::loadView);
-      reportLoadIfDue(); links.runTick(view, self); } catch (RuntimeException e) {
+      reportLoadIfDue();
+      links.runTick(view, self);
+    } catch (RuntimeException e) {
       LOG.warn("membership update failed, and will be retried: {}", e.toString());
     }
   }
@@ -199,6 +210,9 @@ private final LinkKeeper links;
 
   private boolean loadView() {
     catalog.readStale(VIEW_PATH).ifPresent(entry -> view = ClusterView.parse(entry.value()));
+    if (!isStandby) {
+      viewListeners.forEach(listener -> listener.accept(view));
+    }
     return true;
   }
 

@@ -51,9 +51,7 @@ final class RoutePlanner {
     int totalCoreCount = members.stream().mapToInt(Member::coreCount).sum();
     this.meanCoreCount = (double) totalCoreCount / members.size();
     this.utilizationBound =
-        Math.max(
-            MIN_UTILIZATION_BOUND,
-            BOUND_OVER_MEAN * totalLoad / totalCoreCount);
+        Math.max(MIN_UTILIZATION_BOUND, BOUND_OVER_MEAN * totalLoad / totalCoreCount);
     members.forEach(member -> loadsByMember.put(member, 0.0));
   }
 
@@ -136,13 +134,15 @@ final class RoutePlanner {
   }
 
   private int chooseOwnerCount(double load, int previousCount) {
-    double neededCount =
-        load / (utilizationBound * meanCoreCount);
+    double neededCount = load / (utilizationBound * meanCoreCount);
     boolean keepsPreviousCount =
         neededCount <= previousCount && neededCount * 2 * HYSTERESIS_FACTOR > previousCount;
     long count =
         keepsPreviousCount ? previousCount : (long) Math.ceil(neededCount * HYSTERESIS_FACTOR);
-    return Math.clamp(count, ClusterView.getMinOwnerCount(members.size()), Math.min(MAX_OWNER_COUNT, members.size()));
+    return Math.clamp(
+        count,
+        ClusterView.getMinOwnerCount(members.size()),
+        Math.min(MAX_OWNER_COUNT, members.size()));
   }
 
   private void addOwners(

@@ -120,9 +120,11 @@ public final class RpcClient implements AutoCloseable {
   }
 
   /** Opens the connection, or keeps it open, without blocking. */
-public void sendPing(String address) { peers.get(address).sendPing(); }
+  public void sendPing(String address) {
+    peers.get(address).sendPing();
+  }
 
-/** Throws if the peer is up and has another cluster secret. */
+  /** Throws if the peer is up and has another cluster secret. */
   public void checkSecret(String address) {
     try {
       checkReachable(address, Duration.ofMillis(CONNECT_TIMEOUT_MILLIS));

@@ -20,6 +20,9 @@ final class LinkKeeperTest {
       assertThat(addresses.size()).isLessThanOrEqualTo(7 * tickCount);
     }
 
-    assertThat(addresses).hasSize(999).doesNotHaveDuplicates().doesNotContain(members.getFirst().rpcAddress());
+    assertThat(addresses)
+        .hasSize(999)
+        .doesNotHaveDuplicates()
+        .doesNotContain(members.getFirst().rpcAddress());
   }
 }

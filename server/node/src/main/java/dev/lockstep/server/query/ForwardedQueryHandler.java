@@ -8,6 +8,8 @@ import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ResultBatch;
@@ -33,9 +35,11 @@ public final class ForwardedQueryHandler {
   private static final int BUFFER_BYTES = 1024;
 
   private final LocalExecutor executor;
+  private final ReplicaWarmer warmer;
   private final Admission admission;
 
-  public ForwardedQueryHandler(LocalExecutor executor, Admission admission) {
+  public ForwardedQueryHandler(LocalExecutor executor, ReplicaWarmer warmer, Admission admission) {
+    this.warmer = warmer;
     this.executor = executor;
     this.admission = admission;
   }
@@ -53,9 +57,13 @@ public final class ForwardedQueryHandler {
             new Cancellation());
     sink.addCancelListener(caller.cancellation()::cancel);
     QueryRequest request = ForwardedQueries.decodeRequest(query);
+    List<String> datasets = request.guessDatasets();
+    if (!datasets.isEmpty() && warmer.isWarming(datasets.getFirst())) {
+      throw new LockstepException(ErrorCode.UNAVAILABLE, "the replica is warming up");
+    }
     try (var _ = admission.admitRequest();
         var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId());
-        PageSource page = executor.openPage(caller, request, request.guessDatasets())) {
+        PageSource page = executor.openPage(caller, request, datasets)) {
       BatchOutput output = new BatchOutput(page, sink);
       if (request.format() == ResultFormat.ROWS) {
         writeRows(page, CodedOutputStream.newInstance(output, BUFFER_BYTES));

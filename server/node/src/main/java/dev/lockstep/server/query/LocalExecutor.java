@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes pages on this node, and accounts for their load. Thread-safe. */
 public final class LocalExecutor {
+  private static final Duration MAX_SAMPLED_CPU_TIME = Duration.ofMillis(100);
   private static final int ROWS_PER_CHECKPOINT = 1024;
 
   private final QueryEngine engine;
@@ -33,6 +34,7 @@ public final class LocalExecutor {
   private final SlotScheduler scheduler;
   private final Membership membership;
   private final SlowQueryLog slowQueryLog;
+  private final WorkingSets workingSets = new WorkingSets();
   private final LongAdder openPageCount = new LongAdder();
 
   public LocalExecutor(
@@ -50,6 +52,10 @@ public final class LocalExecutor {
 
   public long getOpenPageCount() {
     return openPageCount.sum();
+  }
+
+  WorkingSets getWorkingSets() {
+    return workingSets;
   }
 
   boolean isBusy() {
@@ -204,6 +210,10 @@ public final class LocalExecutor {
       if (!datasets.isEmpty()) {
         // Waiting for the store or a core does not count, or slow replicas would add cold ones.
         membership.recordQueryTime(datasets.getFirst(), stats.timings().executeCpu());
+        if (statementIndex == request.statements().size()
+            && stats.timings().executeCpu().compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
+          workingSets.recordQuery(datasets.getFirst(), caller.principal(), request);
+        }
       }
     }
 

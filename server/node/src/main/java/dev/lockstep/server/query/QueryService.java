@@ -14,6 +14,7 @@ import dev.lockstep.server.metrics.NodeMetrics;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,7 @@ public final class QueryService {
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
   private final LocalExecutor executor;
+  private final ReplicaWarmer warmer;
   private final StatementRegistry registry;
   private final QueryRouter router;
   private final RpcClient rpcClient;
@@ -44,8 +46,13 @@ public final class QueryService {
   private final LongAdder hedgeCount = new LongAdder();
 
   public QueryService(
-      LocalExecutor executor, StatementRegistry registry, QueryRouter router, RpcClient rpcClient) {
+      LocalExecutor executor,
+      ReplicaWarmer warmer,
+      StatementRegistry registry,
+      QueryRouter router,
+      RpcClient rpcClient) {
     this.executor = executor;
+    this.warmer = warmer;
     this.registry = registry;
     this.router = router;
     this.rpcClient = rpcClient;
@@ -57,6 +64,11 @@ public final class QueryService {
     metrics.addCounter(
         "failed_forwards", "Pages that a replica did not answer", failedForwardCount::sum);
     metrics.addCounter("hedged_queries", "Pages also sent to a second replica", hedgeCount::sum);
+  }
+
+  /** Loads the working sets of the datasets that this standby node is about to serve. */
+  public void warmReplicas() {
+    warmer.loadAll();
   }
 
   /** Starts {@code request}, whose statements all read one version. */
@@ -100,7 +112,11 @@ public final class QueryService {
     PageSource openPage() {
       String dataset = datasets.getFirst();
       try {
-        Optional<PageSource> page = tryTargets(router.rankReplicas(dataset, executor.isBusy()));
+        List<Member> replicas = router.rankReplicas(dataset, executor.isBusy());
+        if (warmer.isWarming(dataset)) {
+          replicas = replicas.stream().sorted(Comparator.comparing(router::isSelf)).toList();
+        }
+        Optional<PageSource> page = tryTargets(replicas);
         if (page.isEmpty() && refusal == null) {
           for (Member substitute : router.rankSubstitutes(dataset)) {
             page = page.isEmpty() && refusal == null ? tryTargets(List.of(substitute)) : page;

@@ -1,0 +1,148 @@
+package dev.lockstep.server.query;
+
+import com.google.protobuf.StringValue;
+import dev.lockstep.cluster.membership.ClusterView;
+import dev.lockstep.cluster.membership.Member;
+import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.cluster.rpc.RpcMethod;
+import dev.lockstep.cluster.rpc.RpcMethod.Codec;
+import dev.lockstep.cluster.rpc.RpcServer;
+import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.query.Cancellation;
+import dev.lockstep.server.proto.ForwardedQuery;
+import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.proto.WorkingSet;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills the caches of a new replica by running the recent queries of a warm one. That loads their
+ * plans, metadata and columns, and starts to follow their tables. Thread-safe.
+ */
+public final class ReplicaWarmer {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaWarmer.class);
+  private static final RpcMethod<StringValue, WorkingSet> READ_WORKING_SET =
+      new RpcMethod<>(
+          "ReadWorkingSet",
+          Codec.forMessage(StringValue.parser()),
+          Codec.forMessage(WorkingSet.parser()));
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private final LocalExecutor executor;
+  private final Membership membership;
+  private final RpcClient rpcClient;
+  private final Map<String, CompletableFuture<Void>> loadsByDataset = new ConcurrentHashMap<>();
+
+  public ReplicaWarmer(LocalExecutor executor, Membership membership, RpcClient rpcClient) {
+    this.executor = executor;
+    this.membership = membership;
+    this.rpcClient = rpcClient;
+  }
+
+  public void register(RpcServer rpcServer) {
+    rpcServer.registerMethod(
+        READ_WORKING_SET,
+        dataset ->
+            WorkingSet.newBuilder()
+                .addAllQueries(
+                    isWarming(dataset.getValue())
+                        ? List.of()
+                        : executor.getWorkingSets().listQueries(dataset.getValue()))
+                .build());
+    membership.addViewListener(this::startLoads);
+  }
+
+  /** Loads the datasets that a standby node is about to serve, and waits for that. */
+  void loadAll() {
+    startLoads(membership.getView());
+    loadsByDataset.values().forEach(CompletableFuture::join);
+  }
+
+  /** Returns whether another replica should answer for {@code dataset}. */
+  boolean isWarming(String dataset) {
+    CompletableFuture<Void> load = loadsByDataset.get(dataset);
+    return load != null && !load.isDone();
+  }
+
+  private void startLoads(ClusterView view) {
+    Set<String> datasets = view.listRoutedDatasets(membership.getSelf());
+    loadsByDataset.keySet().retainAll(datasets);
+    for (String dataset : datasets) {
+      var _ =
+          loadsByDataset.computeIfAbsent(
+              dataset,
+              _ ->
+                  executor.getWorkingSets().listQueries(dataset).isEmpty()
+                      ? CompletableFuture.runAsync(
+                          () -> loadDataset(view, dataset), Futures.VIRTUAL_THREADS)
+                      : CompletableFuture.completedFuture(null));
+    }
+  }
+
+  private void loadDataset(ClusterView view, String dataset) {
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    for (ForwardedQuery query : fetchQueries(view, dataset)) {
+      if (MonotonicClock.SYSTEM.hasElapsed(startNanos, TIMEOUT)) {
+        return;
+      }
+      try {
+        runQuery(query);
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("a query that warms dataset={} failed with {}", dataset, e.getClass());
+      }
+    }
+  }
+
+  private List<ForwardedQuery> fetchQueries(ClusterView view, String dataset) {
+    for (Member peer : view.getActiveOwners(dataset)) {
+      try {
+        WorkingSet found =
+            rpcClient.call(
+                peer.rpcAddress(),
+                READ_WORKING_SET,
+                StringValue.of(dataset),
+                TIMEOUT,
+                RpcClient.SUSPICION_TIMEOUT);
+        if (found.getQueriesCount() > 0) {
+          return found.getQueriesList();
+        }
+      } catch (LockstepException e) {
+        LOG.debug("node={} did not send its working set", peer.name(), e);
+      }
+    }
+    return List.of();
+  }
+
+  private void runQuery(ForwardedQuery query) throws IOException {
+    QueryRequest original = ForwardedQueries.decodeRequest(query);
+    QueryRequest request =
+        new QueryRequest(
+            original.statements(),
+            new ReadSource.Selected(new VersionSelector.Latest()),
+            ResultFormat.JSON,
+            original.defaultDataset(),
+            TIMEOUT,
+            original.expectedSchemas());
+    Caller caller =
+        new Caller(
+            ForwardedQueries.decodePrincipal(query),
+            ClientConnection.ALWAYS_OPEN,
+            new Cancellation());
+    try (PageSource page = executor.openPage(caller, request, request.guessDatasets())) {
+      page.writeResults(OutputStream.nullOutputStream());
+    }
+  }
+}
