@@ -11,7 +11,7 @@ import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 
@@ -92,26 +92,33 @@ record ChunkEncoder(Message output, Vector vector, int start, int rowCount) {
   @SuppressWarnings("ReferenceEquality")
   private void writeTexts() {
     Object[] values = vector.getObjects();
-    short[] recentRows = new short[RECENT_TEXT_SLOTS];
-    for (int row = 0; row < rowCount; row++) {
-      if (vector.isNull(start + row)) {
-        output.writeInt(row);
-        continue;
+    Object[] recentValues = new Object[RECENT_TEXT_SLOTS];
+    short[] recentCodes = new short[RECENT_TEXT_SLOTS];
+    short[] codes = new short[rowCount];
+    List<Object> dictionary = new ArrayList<>();
+    for (int row = 0; row < codes.length; row++) {
+      if (!vector.isNull(start + row)) {
+        Object value = values[start + row];
+        int slot = value.hashCode() & (RECENT_TEXT_SLOTS - 1);
+        if (recentValues[slot] != value) {
+          recentValues[slot] = value;
+          recentCodes[slot] = (short) dictionary.size();
+          dictionary.add(value);
+        }
+        codes[row] = recentCodes[slot];
       }
-      Object value = values[start + row];
-      int slot = value.hashCode() & (RECENT_TEXT_SLOTS - 1);
-      int recentRow = recentRows[slot] - 1;
-      if (recentRow >= 0 && values[start + recentRow] == value) {
-        output.writeInt(recentRow);
-      } else {
-        recentRows[slot] = (short) (row + 1);
-        output
-            .writeInt(VectorLayout.NEW_TEXT)
-            .writeBytes(
-                value instanceof ByteString bytes
-                    ? Base64.getEncoder().encode(bytes.toByteArray())
-                    : value.toString().getBytes(StandardCharsets.UTF_8));
-      }
+    }
+    output.writeList(dictionary, ChunkEncoder::writeText);
+    ByteBuffer buffer = output.reserveBytes(rowCount * Short.BYTES);
+    buffer.asShortBuffer().put(codes);
+    buffer.position(buffer.position() + rowCount * Short.BYTES);
+  }
+
+  private static void writeText(Message message, Object value) {
+    if (value instanceof ByteString bytes) {
+      message.writeBytes(Base64.getEncoder().encode(bytes.toByteArray()));
+    } else {
+      message.writeString(value.toString());
     }
   }
 }

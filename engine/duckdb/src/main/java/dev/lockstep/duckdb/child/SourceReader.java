@@ -74,23 +74,23 @@ final class SourceReader {
         .put(0, buffer, validityOffset, validityBytes);
   }
 
-  /** A repeated value gets a copy of the two words that describe its first occurrence. */
+  /**
+   * Assigns the dictionary to the first rows, and then copies the two words of an entry to each of
+   * its rows.
+   */
   private static void readTexts(
       Message input, int rowCount, DuckDBWritableVector vector, ByteBuffer data) {
-    byte[][] texts = new byte[rowCount][];
-    int[] firstRowIndexes = new int[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      firstRowIndexes[row] = input.readInt();
-      if (firstRowIndexes[row] == VectorLayout.NEW_TEXT) {
-        texts[row] = input.readBytes();
-        firstRowIndexes[row] = row;
-      }
-    }
-    vector.setStringUtf8Batch(0, texts);
+    byte[][] dictionary = input.readList(Message::readBytes).toArray(byte[][]::new);
+    vector.setStringUtf8Batch(0, dictionary);
     LongBuffer words = data.duplicate().clear().order(data.order()).asLongBuffer();
-    for (int row = 0; row < rowCount; row++) {
-      words.put(2 * row, words.get(2 * firstRowIndexes[row]));
-      words.put(2 * row + 1, words.get(2 * firstRowIndexes[row] + 1));
+    long[] entries = new long[2 * Math.max(1, dictionary.length)];
+    words.get(0, entries);
+    ByteBuffer buffer = input.getBuffer();
+    short[] codes = new short[rowCount];
+    buffer.asShortBuffer().get(codes);
+    buffer.position(buffer.position() + rowCount * Short.BYTES);
+    for (int row = 0; row < codes.length; row++) {
+      words.put(2 * row, entries[2 * codes[row]]).put(2 * row + 1, entries[2 * codes[row] + 1]);
     }
   }
 }

@@ -14,9 +14,9 @@ import java.util.UUID;
  * How a row source's columns reach a child: in DuckDB's memory layout, so that it copies them
  * whole.
  *
- * <p>A chunk is a row count, and for each column a validity bitmap of longs and the values. A text
- * value is {@link #NEW_TEXT} and its bytes, or the index of an earlier row with the same value, or
- * its own index for NULL. {@link #END_OF_MESSAGE} or {@link #END_OF_SOURCE} follows the chunks.
+ * <p>A chunk is a row count, and for each column a validity bitmap of longs and the values. Text is
+ * a list of strings, and then a 16-bit index into it for each row. {@link #END_OF_MESSAGE} or
+ * {@link #END_OF_SOURCE} follows the chunks.
  */
 public final class VectorLayout {
   /**
@@ -30,7 +30,6 @@ public final class VectorLayout {
 
   public static final int END_OF_MESSAGE = 0;
   public static final int END_OF_SOURCE = -1;
-  public static final int NEW_TEXT = -1;
 
   private VectorLayout() {}
 

@@ -3,6 +3,7 @@ package dev.lockstep.scan.file;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import dev.lockstep.common.Futures;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
@@ -17,7 +18,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -62,8 +65,9 @@ public final class RowGroupWriter {
         .toList();
   }
 
-  public ParquetSplit writeSplit(Segment segment, RowSet deletedRows, Path path)
-      throws IOException {
+  /** Writes a split on another thread. The result is empty if the disk is full or faulty. */
+  public CompletableFuture<Optional<ParquetSplit>> startSplit(
+      Segment segment, RowSet deletedRows, Path path) {
     Segment.Source source = segment.getSource();
     if (lastFooter == null || !lastFooter.file().location().equals(source.file().location())) {
       lastFooter = FileFooter.read(source.store(), context, source.file());
@@ -85,15 +89,25 @@ public final class RowGroupWriter {
       copy.setTotal_byte_size(copy.getTotal_byte_size() + chunk.getTotal_uncompressed_size());
       position += chunk.getTotal_compressed_size();
     }
-    writeFile(
-        path,
-        source.store().readRanges(context, Lists.transform(indexes, segment::getRange)),
-        new FileMetaData(1, schema, segment.getRowCount(), List.of(copy)));
     writtenBytes += position - MAGIC.length;
     Set<Integer> presentIds =
         ImmutableSortedSet.copyOf(Lists.transform(indexes, index -> source.columnIds()[index]));
-    return new ParquetSplit(
-        path, presentIds, schema.toString(), segment.getRowCount(), deletedRows.toBitSet());
+    ParquetSplit split =
+        new ParquetSplit(
+            path, presentIds, schema.toString(), segment.getRowCount(), deletedRows.toBitSet());
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            writeFile(
+                path,
+                source.store().readRanges(context, Lists.transform(indexes, segment::getRange)),
+                new FileMetaData(1, schema, segment.getRowCount(), List.of(copy)));
+            return Optional.of(split);
+          } catch (IOException _) {
+            return Optional.empty();
+          }
+        },
+        Futures.VIRTUAL_THREADS);
   }
 
   /**

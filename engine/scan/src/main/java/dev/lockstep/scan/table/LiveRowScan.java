@@ -20,14 +20,17 @@ import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.RowMatcher;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
-import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -39,6 +42,9 @@ public final class LiveRowScan implements Scan {
   private static final long MIN_COLD_DECODED_VALUES = 50_000;
 
   private static final ColumnBounds UNKNOWN_BOUNDS = ColumnBounds.of(null, null, true);
+
+  private static final int MAX_PENDING_WRITES = 8;
+  private static final long MAX_PENDING_BYTES = 16 << 20;
 
   private final ScanContext context;
   private final TableView view;
@@ -57,6 +63,10 @@ public final class LiveRowScan implements Scan {
 
   private boolean isStarted;
   private boolean hasForks;
+
+  /** {@code offset} is the size of all earlier splits. */
+  private record PendingWrite(
+      SegmentSplit split, CompletableFuture<Optional<ParquetSplit>> result, long offset) {}
 
   private record RowGroupKey(long entryId, int rowGroupIndex) {
     static RowGroupKey of(SegmentSplit split) {
@@ -189,6 +199,7 @@ public final class LiveRowScan implements Scan {
     RowGroupWriter writer = new RowGroupWriter(context, queue.listUsedColumns());
     List<ParquetSplit> extracted = new ArrayList<>();
     List<SegmentSplit> remaining = new ArrayList<>();
+    Deque<PendingWrite> writes = new ArrayDeque<>();
     for (SegmentSplit split = queue.pollSegment(true);
         split != null;
         split = queue.pollSegment(true)) {
@@ -200,17 +211,33 @@ public final class LiveRowScan implements Scan {
       }
       if (byteCount > 0) {
         RowSet deletedRows = deletions.findDeletedRows(split.entry(), split.segment(), null);
-        try {
-          extracted.add(writer.writeSplit(split.segment(), deletedRows, paths.get()));
-        } catch (IOException _) {
-          break; // The disk is full or faulty, and readBatch needs none.
+        writes.add(
+            new PendingWrite(
+                remaining.removeLast(),
+                writer.startSplit(split.segment(), deletedRows, paths.get()),
+                writer.getWrittenBytes() - byteCount));
+        while (!writes.isEmpty()
+            && (writes.size() > MAX_PENDING_WRITES
+                || writer.getWrittenBytes() - writes.element().offset() > MAX_PENDING_BYTES)) {
+          finishWrite(writes.remove(), extracted, remaining);
         }
-        extractedRowGroups.add(RowGroupKey.of(remaining.removeLast()));
       }
     }
+    writes.forEach(write -> finishWrite(write, extracted, remaining));
     queue.returnSegments(remaining);
     queue.reportHits();
     return extracted;
+  }
+
+  private void finishWrite(
+      PendingWrite write, List<ParquetSplit> extracted, List<SegmentSplit> remaining) {
+    Optional<ParquetSplit> written = context.await(write.result());
+    if (written.isPresent()) {
+      extracted.add(written.get());
+      extractedRowGroups.add(RowGroupKey.of(write.split()));
+    } else {
+      remaining.add(write.split());
+    }
   }
 
   @Override
