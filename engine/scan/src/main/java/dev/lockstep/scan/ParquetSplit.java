@@ -5,7 +5,8 @@ import java.util.BitSet;
 import java.util.Set;
 
 /**
- * A local Parquet file with one row group. Neither the scan's filter nor a delete is applied to it.
+ * A local Parquet file with row groups of one stored file. Neither the scan's filter nor a delete
+ * is applied to it.
  *
  * @param columnIds the scan's output and filter columns that the file has, under their physical
  *     names and in their stored types; the others are NULL

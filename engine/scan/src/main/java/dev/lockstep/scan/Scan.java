@@ -38,7 +38,7 @@ public interface Scan extends BatchSource {
   long countRows();
 
   /**
-   * Removes row groups of large files from the scan and writes each to a local Parquet file, up to
+   * Removes row groups of large files from the scan and writes them to local Parquet files, up to
    * {@code maxBytes} in total. {@link #readBatch} returns the other rows. Call it before reading.
    *
    * @param paths supplies unused paths, whose files the caller deletes

@@ -140,7 +140,7 @@ class LazyScanTest extends ScanTestBase {
       List<ParquetSplit> splits =
           scan.extractParquetSplits(
               () -> directory.resolve(UUID.randomUUID().toString()), 7L * CHUNK_BYTES / 2);
-      assertThat(splits).hasSize(3);
+      assertThat(splits).extracting(ParquetSplit::rowCount).containsExactly(3 * ROW_GROUP_SIZE);
       assertThat(splits.getFirst().deletedRows().stream()).containsExactly(3, 4);
       byte[] content = Files.readAllBytes(splits.getFirst().path());
       ParquetFooter footer = ParquetFooter.read(content);

@@ -52,7 +52,7 @@ final class ScanSourcesTest extends EngineTestBase {
           session.bindSelect(
               "SELECT count(*), sum(id), sum(added) FROM f.t WHERE v::INT > 0", List.of());
 
-      assertThat(listCacheFiles()).hasSize(4 * FILE_COUNT);
+      assertThat(listCacheFiles()).hasSize(FILE_COUNT);
       long idSum = LongStream.range(0, FILE_ROW_COUNT).sum() - 7 - 50_000 - 199_999;
       for (int pass = 0; pass < 2; pass++) {
         assertThat(format(session.query(sql).readAllRows()))

@@ -2,14 +2,12 @@ package dev.lockstep.scan.file;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
+import com.google.common.io.CountingOutputStream;
 import com.google.common.primitives.Ints;
-import dev.lockstep.common.Futures;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.scan.ParquetSplit;
 import dev.lockstep.scan.ScanContext;
-import dev.lockstep.scan.column.RowSet;
 import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -17,10 +15,9 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -37,16 +34,10 @@ public final class RowGroupWriter {
   private final ScanContext context;
   private final List<Integer> columnIds;
   private @Nullable FileFooter lastFooter;
-  private long writtenBytes;
 
   public RowGroupWriter(ScanContext context, List<ColumnRef> columns) {
     this.context = context;
     this.columnIds = columns.stream().map(ColumnRef::id).distinct().sorted().toList();
-  }
-
-  /** Returns the bytes of the chunks written so far. */
-  public long getWrittenBytes() {
-    return writtenBytes;
   }
 
   /** Returns the size of the chunks to copy; zero if {@code segment} cannot be copied. */
@@ -65,49 +56,61 @@ public final class RowGroupWriter {
         .toList();
   }
 
-  /** Writes a split on another thread. The result is empty if the disk is full or faulty. */
-  public CompletableFuture<Optional<ParquetSplit>> startSplit(
-      Segment segment, RowSet deletedRows, Path path) {
-    Segment.Source source = segment.getSource();
+  /** Writes {@code segments}, which belong to one file, as one split with {@code deletedRows}. */
+  public ParquetSplit writeSplit(List<Segment> segments, BitSet deletedRows, Path path)
+      throws IOException {
+    Segment.Source source = segments.getFirst().getSource();
     if (lastFooter == null || !lastFooter.file().location().equals(source.file().location())) {
       lastFooter = FileFooter.read(source.store(), context, source.file());
     }
-    RowGroup original = lastFooter.footer().getRowGroups().get(segment.getRowGroupIndex());
-    List<Integer> indexes = listColumnIndexes(segment);
+    List<RowGroup> originals = lastFooter.footer().getRowGroups();
+    List<Integer> indexes = listColumnIndexes(segments.getFirst());
     List<SchemaElement> schema = new ArrayList<>();
     schema.add(new SchemaElement("schema").setNum_children(indexes.size()));
-    RowGroup copy = new RowGroup(new ArrayList<>(), 0, segment.getRowCount());
-    long position = MAGIC.length;
     for (int index : indexes) {
-      ParquetColumn column = source.columns().get(index);
-      String name = Column.getPhysicalName(source.columnIds()[index]);
-      ColumnMetaData chunk =
-          relocateChunk(column.getChunk(original), position).setPath_in_schema(List.of(name));
+      int id = source.columnIds()[index];
       schema.add(
-          column.getElement().deepCopy().setName(name).setField_id(source.columnIds()[index]));
-      copy.addToColumns(new ColumnChunk(0).setMeta_data(chunk));
-      copy.setTotal_byte_size(copy.getTotal_byte_size() + chunk.getTotal_uncompressed_size());
-      position += chunk.getTotal_compressed_size();
+          source
+              .columns()
+              .get(index)
+              .getElement()
+              .deepCopy()
+              .setName(Column.getPhysicalName(id))
+              .setField_id(id));
     }
-    writtenBytes += position - MAGIC.length;
+    int rowCount = segments.stream().mapToInt(Segment::getRowCount).sum();
+    FileMetaData metadata = new FileMetaData(1, schema, rowCount, new ArrayList<>());
+    try (CountingOutputStream output =
+        new CountingOutputStream(new FileOutputStream(path.toFile()))) {
+      output.write(MAGIC);
+      for (Segment segment : segments) {
+        metadata.addToRow_groups(
+            copyRowGroup(segment, originals.get(segment.getRowGroupIndex()), indexes, output));
+      }
+      writeFooter(metadata, output);
+    }
     Set<Integer> presentIds =
         ImmutableSortedSet.copyOf(Lists.transform(indexes, index -> source.columnIds()[index]));
-    ParquetSplit split =
-        new ParquetSplit(
-            path, presentIds, schema.toString(), segment.getRowCount(), deletedRows.toBitSet());
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            writeFile(
-                path,
-                source.store().readRanges(context, Lists.transform(indexes, segment::getRange)),
-                new FileMetaData(1, schema, segment.getRowCount(), List.of(copy)));
-            return Optional.of(split);
-          } catch (IOException _) {
-            return Optional.empty();
-          }
-        },
-        Futures.VIRTUAL_THREADS);
+    return new ParquetSplit(path, presentIds, schema.toString(), rowCount, deletedRows);
+  }
+
+  private RowGroup copyRowGroup(
+      Segment segment, RowGroup original, List<Integer> indexes, CountingOutputStream output)
+      throws IOException {
+    Segment.Source source = segment.getSource();
+    List<byte[]> chunks =
+        source.store().readRanges(context, Lists.transform(indexes, segment::getRange));
+    RowGroup copy = new RowGroup(new ArrayList<>(), 0, segment.getRowCount());
+    for (int i = 0; i < indexes.size(); i++) {
+      int index = indexes.get(i);
+      ColumnMetaData chunk =
+          relocateChunk(source.columns().get(index).getChunk(original), output.getCount())
+              .setPath_in_schema(List.of(Column.getPhysicalName(source.columnIds()[index])));
+      copy.addToColumns(new ColumnChunk(0).setMeta_data(chunk));
+      copy.setTotal_byte_size(copy.getTotal_byte_size() + chunk.getTotal_uncompressed_size());
+      output.write(chunks.get(i));
+    }
+    return copy;
   }
 
   /**
@@ -130,18 +133,11 @@ public final class RowGroupWriter {
         : relocated;
   }
 
-  private static void writeFile(Path path, List<byte[]> chunks, FileMetaData metadata)
-      throws IOException {
+  private static void writeFooter(FileMetaData metadata, OutputStream output) throws IOException {
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     Util.writeFileMetaData(metadata, footer);
     footer.write(Ints.toByteArray(Integer.reverseBytes(footer.size())));
     footer.write(MAGIC);
-    try (OutputStream output = new FileOutputStream(path.toFile())) {
-      output.write(MAGIC);
-      for (byte[] chunk : chunks) {
-        output.write(chunk);
-      }
-      footer.writeTo(output);
-    }
+    footer.writeTo(output);
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.table;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
@@ -12,7 +13,6 @@ import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.column.PackedCodes;
-import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.RowGroupWriter;
@@ -20,17 +20,16 @@ import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.RowMatcher;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
+import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -43,8 +42,8 @@ public final class LiveRowScan implements Scan {
 
   private static final ColumnBounds UNKNOWN_BOUNDS = ColumnBounds.of(null, null, true);
 
-  private static final int MAX_PENDING_WRITES = 8;
-  private static final long MAX_PENDING_BYTES = 16 << 20;
+  /** Creating a file costs more than copying a row group; see journal/duckdb-processes.md. */
+  private static final int MAX_ROW_GROUPS_PER_SPLIT = 32;
 
   private final ScanContext context;
   private final TableView view;
@@ -63,10 +62,6 @@ public final class LiveRowScan implements Scan {
 
   private boolean isStarted;
   private boolean hasForks;
-
-  /** {@code offset} is the size of all earlier splits. */
-  private record PendingWrite(
-      SegmentSplit split, CompletableFuture<Optional<ParquetSplit>> result, long offset) {}
 
   private record RowGroupKey(long entryId, int rowGroupIndex) {
     static RowGroupKey of(SegmentSplit split) {
@@ -198,45 +193,55 @@ public final class LiveRowScan implements Scan {
   public List<ParquetSplit> extractParquetSplits(Supplier<Path> paths, long maxBytes) {
     RowGroupWriter writer = new RowGroupWriter(context, queue.listUsedColumns());
     List<ParquetSplit> extracted = new ArrayList<>();
-    List<SegmentSplit> remaining = new ArrayList<>();
-    Deque<PendingWrite> writes = new ArrayDeque<>();
+    List<SegmentSplit> polled = new ArrayList<>();
+    List<SegmentSplit> group = new ArrayList<>();
+    long totalBytes = 0;
     for (SegmentSplit split = queue.pollSegment(true);
         split != null;
         split = queue.pollSegment(true)) {
       context.checkActive();
-      remaining.add(split);
+      polled.add(split);
       long byteCount = writer.measureSegment(split.segment());
-      if (writer.getWrittenBytes() + byteCount > maxBytes) {
+      totalBytes += byteCount;
+      if (totalBytes > maxBytes) {
         break;
       }
+      if (!group.isEmpty()
+          && (group.size() == MAX_ROW_GROUPS_PER_SPLIT
+              || RowGroupKey.of(group.getFirst()).entryId() != RowGroupKey.of(split).entryId())) {
+        extractGroup(writer, group, paths.get()).ifPresent(extracted::add);
+        group.clear();
+      }
       if (byteCount > 0) {
-        RowSet deletedRows = deletions.findDeletedRows(split.entry(), split.segment(), null);
-        writes.add(
-            new PendingWrite(
-                remaining.removeLast(),
-                writer.startSplit(split.segment(), deletedRows, paths.get()),
-                writer.getWrittenBytes() - byteCount));
-        while (!writes.isEmpty()
-            && (writes.size() > MAX_PENDING_WRITES
-                || writer.getWrittenBytes() - writes.element().offset() > MAX_PENDING_BYTES)) {
-          finishWrite(writes.remove(), extracted, remaining);
-        }
+        group.add(split);
       }
     }
-    writes.forEach(write -> finishWrite(write, extracted, remaining));
-    queue.returnSegments(remaining);
+    if (!group.isEmpty()) {
+      extractGroup(writer, group, paths.get()).ifPresent(extracted::add);
+    }
+    polled.removeIf(split -> extractedRowGroups.contains(RowGroupKey.of(split)));
+    queue.returnSegments(polled);
     queue.reportHits();
     return extracted;
   }
 
-  private void finishWrite(
-      PendingWrite write, List<ParquetSplit> extracted, List<SegmentSplit> remaining) {
-    Optional<ParquetSplit> written = context.await(write.result());
-    if (written.isPresent()) {
-      extracted.add(written.get());
-      extractedRowGroups.add(RowGroupKey.of(write.split()));
-    } else {
-      remaining.add(write.split());
+  private Optional<ParquetSplit> extractGroup(
+      RowGroupWriter writer, List<SegmentSplit> group, Path path) {
+    BitSet deletedRows = new BitSet();
+    int rowCount = 0;
+    for (SegmentSplit split : group) {
+      int firstRow = rowCount;
+      deletions.findDeletedRows(split.entry(), split.segment(), null).toBitSet().stream()
+          .forEach(row -> deletedRows.set(firstRow + row));
+      rowCount += split.segment().getRowCount();
+    }
+    try {
+      ParquetSplit written =
+          writer.writeSplit(Lists.transform(group, SegmentSplit::segment), deletedRows, path);
+      group.forEach(split -> extractedRowGroups.add(RowGroupKey.of(split)));
+      return Optional.of(written);
+    } catch (IOException _) {
+      return Optional.empty(); // The disk is full or faulty, and readBatch needs none.
     }
   }
 
