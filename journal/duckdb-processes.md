@@ -48,3 +48,25 @@ In-memory tables and the result cache were deleted first. Neither had shown a ga
 
 Counting bytes during the conversion bounded the memory of a huge list, but took 12 s to refuse 10 million elements.
 Its length is now checked first.
+
+A large scan first copied each row group to its own file. Writing eight files at once raised the node's CPU time from 50 to 240 ms
+for 8 million rows. The guess that creating files dominates was also wrong: 32 row groups to a file still take 39 to 55 ms.
+A profile spreads that over parsing and writing footers, reading the disk cache, and the rows of small files.
+
+## Cost against `a850cde`
+
+CPU milliseconds per statement over HTTP, without JIT compilation; one node with four query threads. The load average was 50 to 200 on 32 cores,
+so elapsed times were not comparable. Ranges are over up to three runs.
+
+| Statement | `a850cde` | Node + child |
+|---|--:|--:|
+| A constant | 3.8 | 3.7 |
+| Aggregate of 200 rows | 4.3-5.3 | 5.3-5.4 |
+| Aggregate of 400,000 rows | 16-20 | 29-36 |
+| Aggregate of 8 million rows, from Parquet copies | 138-142 | 181-192 |
+| 100,000 rows as JSON | 179 | 238 |
+| 400,000 rows as Arrow | 45-52 | 83-148 |
+
+The target was 1.3 times the elapsed time. Scans of a few hundred thousand rows and Arrow exports miss it: `a850cde` could hold such a
+table in DuckDB's memory, and now each row crosses a socket, in an export twice. Not tried: shared memory instead of the socket, and
+keeping the Parquet copies for later statements.

@@ -42,7 +42,7 @@ public final class LiveRowScan implements Scan {
 
   private static final ColumnBounds UNKNOWN_BOUNDS = ColumnBounds.of(null, null, true);
 
-  /** Creating a file costs more than copying a row group; see journal/duckdb-processes.md. */
+  /** Spreads the cost of creating and binding a file. */
   private static final int MAX_ROW_GROUPS_PER_SPLIT = 32;
 
   private final ScanContext context;
