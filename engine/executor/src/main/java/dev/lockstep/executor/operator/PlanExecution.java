@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import dev.lockstep.executor.aggregate.Accumulators;
 import dev.lockstep.executor.expression.Constants;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ScanFilters;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.executor.plan.Expressions;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
@@ -44,6 +46,13 @@ public final class PlanExecution implements BatchSource {
     this.tables = tables;
     this.parameters = parameters;
     this.root = createOperator(plan);
+  }
+
+  /** Throws {@link UnsupportedPlanException} for an unknown aggregate or window function. */
+  public static void checkCall(AggregateCall call) {
+    if (!WindowFunction.NAMES.contains(call.name())) {
+      var _ = Accumulators.create(call, _ -> {});
+    }
   }
 
   /** Returns the scans, whose filters cover every row that can affect the result. */

@@ -17,6 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes one window call for all rows. */
 final class WindowFunction {
+  /** The window functions that are not aggregates. */
+  static final Set<String> NAMES =
+      Set.of(
+          "row_number",
+          "rank",
+          "rank_dense",
+          "percent_rank",
+          "cume_dist",
+          "ntile",
+          "lag",
+          "lead",
+          "first_value",
+          "last_value",
+          "nth_value");
+
   /**
    * Sliding frames are aggregated anew. Beyond this many rows, DuckDB's segment trees are faster.
    */
@@ -69,10 +84,7 @@ final class WindowFunction {
           case "ntile" -> (window, _) -> createNtile(window.partitions);
           case "lag", "lead" -> this::createShift;
           case "first_value", "last_value", "nth_value" -> this::createFrameValue;
-          default -> {
-            var _ = Accumulators.create(call.function(), execution.getContext());
-            yield FrameAggregate::new;
-          }
+          default -> FrameAggregate::new;
         };
   }
 

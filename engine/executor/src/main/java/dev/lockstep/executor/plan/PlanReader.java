@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Translates the operators of DuckDB's serialized plan, and refuses all that it does not know. */
 final class PlanReader {
@@ -26,14 +27,19 @@ final class PlanReader {
   private static final Constant ZERO = new Constant(0L, ValueType.BIGINT);
   private static final Constant ONE = new Constant(1L, ValueType.BIGINT);
 
+  /** DuckDB's scan of one row has a column, which shifts the indexes of those after it. */
+  private static final Constant DUMMY_COLUMN = new Constant(null, ValueType.INTEGER);
+
   private record WindowSpecification(List<Expression> partitionKeys, List<SortKey> sortKeys) {}
 
   private final List<Planner.StubTable> tables;
+  private final Consumer<AggregateCall> callChecker;
 
   /** What a reference to each CTE becomes. */
   private final Map<Integer, PlanNode> cteReplacements = new HashMap<>();
 
-  PlanReader(List<Planner.StubTable> tables) {
+  PlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall> callChecker) {
+    this.callChecker = callChecker;
     this.tables = tables;
   }
 
@@ -41,7 +47,7 @@ final class PlanReader {
     String type = node.path("type").asText().replace("LOGICAL_", "");
     return switch (type) {
       case "GET" -> readScan(node);
-      case "DUMMY_SCAN" -> new PlanNode.OneRow();
+      case "DUMMY_SCAN" -> new PlanNode.Project(new PlanNode.OneRow(), List.of(DUMMY_COLUMN));
       case "EMPTY_RESULT" ->
           new PlanNode.Union(
               List.of(), node.path("return_types").valueStream().map(ValueType::fromJson).toList());
@@ -71,7 +77,7 @@ final class PlanReader {
     return readNode(node.path("children").path(index));
   }
 
-  private static PlanNode readUnaryNode(String type, JsonNode node, PlanNode input) {
+  private PlanNode readUnaryNode(String type, JsonNode node, PlanNode input) {
     checkAbsent(node, "projections");
     InputScope scope = new InputScope(input.listTypes());
     JsonNode expressions = node.path("expressions");
@@ -94,7 +100,9 @@ final class PlanReader {
             input, InputScope.getFunctionName(list), scope.readExpressions(list.path("children")));
       }
       case "EXPRESSION_GET" -> {
-        checkSupported(input instanceof PlanNode.OneRow, "subquery in VALUES");
+        checkSupported(
+            node.at("/children/0/type").asText().equals("LOGICAL_DUMMY_SCAN"),
+            "subquery in VALUES");
         yield createUnion(
             expressions
                 .valueStream()
@@ -196,12 +204,13 @@ final class PlanReader {
     };
   }
 
-  private static PlanNode readAggregate(JsonNode node, PlanNode input, InputScope scope) {
+  private PlanNode readAggregate(JsonNode node, PlanNode input, InputScope scope) {
     PlanNode.Aggregate plain =
         PlanNode.Aggregate.of(
             input,
             scope.readKeys(node.path("groups")),
             node.path("expressions").valueStream().map(scope::readAggregate).toList());
+    plain.calls().forEach(callChecker);
     List<List<Integer>> sets = readIndexLists(node.path("grouping_sets"));
     return new PlanNode.Aggregate(
         input,
@@ -265,13 +274,14 @@ final class PlanReader {
   }
 
   /** Stacks one node for each distinct partitioning and order. */
-  private static PlanNode readWindow(JsonNode calls, PlanNode input, InputScope scope) {
+  private PlanNode readWindow(JsonNode calls, PlanNode input, InputScope scope) {
     Map<WindowSpecification, List<Integer>> callIndexes = new LinkedHashMap<>();
     for (int i = 0; i < calls.size(); i++) {
       WindowSpecification specification =
           new WindowSpecification(
               scope.readKeys(calls.path(i).path("partitions")),
               scope.readSortKeys(calls.path(i).path("orders")));
+      callChecker.accept(scope.readWindowCall(calls.path(i)).function());
       callIndexes.computeIfAbsent(specification, _ -> new ArrayList<>()).add(i);
     }
     PlanNode result = input;

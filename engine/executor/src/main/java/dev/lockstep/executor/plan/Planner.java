@@ -9,6 +9,7 @@ import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.format.schema.Column;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Turns DuckDB's unoptimized plan of a statement into one that is valid for all its parameters. */
 public final class Planner {
@@ -25,10 +26,12 @@ public final class Planner {
    * Reads and optimizes the result of {@code json_serialize_plan}. Scans refer to {@code tables} by
    * index.
    *
+   * @param callChecker refuses an unsupported aggregate or window function
    * @return empty if DuckDB reported an error
    * @throws UnsupportedPlanException if the executor lacks an operator, function or type
    */
-  public static Optional<PlanNode> createPlan(String json, List<StubTable> tables) {
+  public static Optional<PlanNode> createPlan(
+      String json, List<StubTable> tables, Consumer<AggregateCall> callChecker) {
     JsonNode root;
     try {
       root = MAPPER.readTree(json.replace("\"value\":NAN", "\"value\":NaN"));
@@ -38,7 +41,7 @@ public final class Planner {
     if (root.path("error").asBoolean()) {
       return Optional.empty();
     }
-    PlanNode plan = new PlanReader(tables).readNode(root.path("plans").path(0));
+    PlanNode plan = new PlanReader(tables, callChecker).readNode(root.path("plans").path(0));
     return Optional.of(ColumnPruning.prunePlan(FilterPushdown.rewritePlan(plan)));
   }
 }

@@ -11,7 +11,6 @@ import dev.lockstep.sql.ResultColumn;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The caches that the binders of all statements share. Thread-safe. */
@@ -21,6 +20,7 @@ public final class Compiler {
   private final PlanCache plans = new PlanCache(this);
   private final StatementParser parser = new StatementParser();
   final ConstantEvaluator constants = new ConstantEvaluator();
+  final IntegerParameters integerParameters = new IntegerParameters();
   final InstantSource clock;
   final boolean pruningEnabled;
 
@@ -45,9 +45,8 @@ public final class Compiler {
     return new ConstantFolder(constants, execution, now);
   }
 
-  /** Calls {@code execution} only for a statement of a new shape. */
-  public StatementParser.Parsed parseStatement(Supplier<Execution> execution, String sql) {
-    return parser.parse(execution, sql);
+  public StatementParser getParser() {
+    return parser;
   }
 
   public PlanCache getPlans() {

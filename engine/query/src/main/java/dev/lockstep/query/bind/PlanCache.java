@@ -13,6 +13,7 @@ import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.operator.PlanExecution;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.plan.Planner;
 import dev.lockstep.query.QueryContext;
@@ -71,6 +72,9 @@ public final class PlanCache {
   private static final Outcome SLOTS_REFUSED =
       new Outcome(null, "statement that DuckDB cannot plan in advance", 0);
 
+  private static final Outcome NEEDS_INTEGERS =
+      new Outcome(null, "BIGINT for an INTEGER argument", 0);
+
   private final Compiler compiler;
   private final Cache<List<Object>, Shape> shapes =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPE_COUNT).build();
@@ -112,7 +116,7 @@ public final class PlanCache {
             parameters,
             context,
             compiler.readClock(),
-            sql -> compiler.parseStatement(execution, sql));
+            sql -> compiler.getParser().parseForPlanning(execution, sql));
     Shape shape = shapes.get(statement.shapeKey, _ -> new Shape());
     checkSupported(shape.failureCount.get() < MAX_FAILURE_COUNT, shape.lastFailure);
     while (true) {
@@ -122,7 +126,7 @@ public final class PlanCache {
       Outcome outcome = outcomes.getIfPresent(key);
       if (outcome == null) {
         Execution opened = execution.get();
-        opened.setShape(parsed.shape());
+
         outcome =
             loads.loadValue(
                 key,
@@ -130,15 +134,18 @@ public final class PlanCache {
                 () ->
                     storeOutcome(
                         key,
-                        createPlan(
-                            opened,
-                            statement,
-                            values,
-                            describeColumns(opened, context, parsed, parameters))));
+                        describeColumns(opened, context, parsed, parameters)
+                            .map(columns -> createPlan(opened, statement, values, columns))
+                            .orElse(NEEDS_INTEGERS)));
       }
       if (outcome.plan != null) {
         return new PlannedStatement(
             outcome.plan, statement.tables, values.listParameters(outcome.plan.valueIndexes()));
+      }
+      if (outcome.equals(NEEDS_INTEGERS)) {
+        List<String> narrowed = IntegerParameters.narrowAll(parsed.template(), parameters);
+        checkSupported(!narrowed.equals(parameters), outcome.reason);
+        return planStatement(execution, context, parsed, narrowed);
       }
       checkSupported(outcome.equals(SLOTS_REFUSED) && level != SlotLevel.ALWAYS, outcome.reason);
       shape.minSlotLevel = level == SlotLevel.EXPRESSION ? SlotLevel.PREDICATE : SlotLevel.ALWAYS;
@@ -152,17 +159,26 @@ public final class PlanCache {
     return outcome;
   }
 
-  /** Validates the statement as DuckDB would run it, with all its values inline. */
-  private List<ResultColumn> describeColumns(
+  /**
+   * Validates the statement as DuckDB would run it, with all its values inline. Returns empty if it
+   * needs narrower parameters.
+   */
+  private Optional<List<ResultColumn>> describeColumns(
       Execution execution,
       QueryContext context,
       StatementParser.Parsed parsed,
       List<String> parameters) {
     StatementBinder binder = compiler.createBinder(execution, context);
-    String sql = binder.bind(parsed, parameters).renderer().render(BoundScan::renderEmpty);
+    String sql =
+        binder
+            .bind(binder.parse(parsed.sql()), parameters)
+            .renderer()
+            .render(BoundScan::renderEmpty);
     checkSupported(!binder.hasShadowedKeywords(), "column named like a session keyword");
     checkSupported(sql.length() <= 2 * MAX_STATEMENT_LENGTH, "long statement");
-    return execution.describeColumns(sql);
+    return binder.hasNarrowedParameters()
+        ? Optional.empty()
+        : Optional.of(execution.describeColumns(sql));
   }
 
   private Outcome createPlan(
@@ -187,7 +203,7 @@ public final class PlanCache {
     List<String> setup = new ArrayList<>(Lists.transform(stubs, PlanCache::renderDefinition));
     try {
       String json = serializePlan(execution, setup, sql);
-      Optional<PlanNode> root = Planner.createPlan(json, stubs);
+      Optional<PlanNode> root = Planner.createPlan(json, stubs, PlanExecution::checkCall);
       // A macro's alias is a struct, unlike a function's. Only typeof hides that from the plan.
       if (root.isEmpty()
           && sql.matches("(?is).*(range|generate_series)\"?\\(.*")
@@ -195,7 +211,7 @@ public final class PlanCache {
         setup.addAll(
             List.of(SERIES_MACRO.formatted("range"), SERIES_MACRO.formatted("generate_series")));
         json = serializePlan(execution, setup, sql);
-        root = Planner.createPlan(json, stubs);
+        root = Planner.createPlan(json, stubs, PlanExecution::checkCall);
       }
       if (root.isEmpty()) {
         return SLOTS_REFUSED;

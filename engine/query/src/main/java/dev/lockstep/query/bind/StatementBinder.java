@@ -42,6 +42,7 @@ public final class StatementBinder {
   private final FilterBinder filters;
   private final Set<String> exposedRelations = new HashSet<>();
   private boolean hasShadowedKeywords;
+  private boolean hasNarrowedParameters;
 
   /** What binding one statement finds, in its views too. */
   private static final class Findings {
@@ -75,7 +76,7 @@ public final class StatementBinder {
   }
 
   public StatementParser.Parsed parse(String sql) {
-    StatementParser.Parsed parsed = compiler.parseStatement(() -> execution, sql);
+    StatementParser.Parsed parsed = compiler.getParser().parse(() -> execution, sql);
     execution.setShape(parsed.shape());
     return parsed;
   }
@@ -87,6 +88,21 @@ public final class StatementBinder {
 
   /** Binds a statement to {@code parameters}, which are SQL literals. */
   public BoundStatement bind(StatementParser.Parsed parsed, List<String> parameters) {
+    BoundStatement statement = bindExactly(parsed, parameters);
+    List<String> narrowed = IntegerParameters.narrowAll(parsed.template(), parameters);
+    hasNarrowedParameters =
+        !narrowed.equals(parameters)
+            && compiler.integerParameters.lacksOverload(
+                execution, statement.renderer().render(BoundScan::renderEmpty));
+    return hasNarrowedParameters ? bindExactly(parsed, narrowed) : statement;
+  }
+
+  /** Returns whether the last statement needed {@link IntegerParameters#narrowAll}. */
+  boolean hasNarrowedParameters() {
+    return hasNarrowedParameters;
+  }
+
+  private BoundStatement bindExactly(StatementParser.Parsed parsed, List<String> parameters) {
     Findings findings = new Findings(new ArrayDeque<>());
     BoundStatement.Renderer renderer =
         bindTemplate(

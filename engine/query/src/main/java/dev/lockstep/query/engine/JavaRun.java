@@ -120,7 +120,8 @@ final class JavaRun {
         "Java executor disabled");
     long startNanos = System.nanoTime();
     context.cancellation().checkActive();
-    StatementParser.Parsed parsed = components.compiler().parseStatement(execution, sql);
+    StatementParser.Parsed parsed =
+        components.compiler().getParser().parseForPlanning(execution, sql);
     parseNanos = System.nanoTime() - startNanos;
     return components.compiler().getPlans().planStatement(execution, context, parsed, parameters);
   }
@@ -139,7 +140,7 @@ final class JavaRun {
     RowBatch rows;
     try (running) {
       // The plan reads one scan after the other, and each would wait for the store.
-      if (scans.size() > 1
+      if (statement.tables().size() > 1
           && !Iterables.all(statement.tables(), components.scanner()::isFollowed)) {
         components.scanner().loadPackedFiles(runContext, scans);
       }

@@ -8,22 +8,34 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /** Converts between SQL and DuckDB's JSON syntax tree, and navigates that tree. */
 final class Ast {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  /** Fields that depend on spelling, not on meaning. */
+  /** Fields that depend on spelling, not on meaning. Formatting renumbers grouping sets. */
   private static final Set<String> SPELLING_FIELDS =
       Set.of(
-          "query_location", "query_location_length", "is_implicit", "is_operator", "syntax_type");
+          "query_location",
+          "query_location_length",
+          "is_implicit",
+          "is_operator",
+          "syntax_type",
+          "has_ignore_nulls",
+          "group_sets");
+
+  /** Random, so that no string of a statement contains it. */
+  private static final String EMPTY_OPERAND =
+      ErrorTranslator.INTERNAL_PREFIX + UUID.randomUUID().toString().replace("-", "");
 
   private Ast() {}
 
@@ -53,11 +65,48 @@ final class Ast {
 
   static String formatQuery(Execution execution, JsonNode query) {
     ObjectNode root = MAPPER.createObjectNode().put("error", false);
-    root.putArray("statements").addObject().set("node", query);
-    return callFunction(execution, "json_deserialize_sql", root.toString());
+    root.putArray("statements").addObject().set("node", query.deepCopy());
+    listNodes(root).forEach(Ast::separateModifiers);
+    return callFunction(execution, "json_deserialize_sql", root.toString())
+        .replace(" UNION ALL (SELECT " + EMPTY_OPERAND + ")", "");
+  }
+
+  /**
+   * DuckDB formats {@code (query LIMIT 2) ORDER BY x} without its parentheses. A union with an
+   * operand that is later removed from the text restores them.
+   */
+  private static void separateModifiers(ObjectNode query) {
+    List<JsonNode> modifiers = query.path("modifiers").valueStream().toList();
+    int start = modifiers.size();
+    if (start > 0 && getText(modifiers.getLast(), "type").startsWith("LIMIT")) {
+      start--;
+    }
+    if (start > 0 && hasType(modifiers.get(start - 1), "ORDER_MODIFIER")) {
+      start--;
+    }
+    if (start == 0 || hasType(modifiers.get(start - 1), "DISTINCT_MODIFIER")) {
+      return;
+    }
+    ObjectNode inner = MAPPER.createObjectNode().setAll(query);
+    inner.putObject("cte_map");
+    inner.putArray("modifiers").addAll(modifiers.subList(0, start));
+    separateModifiers(inner);
+    ObjectNode marker = MAPPER.createObjectNode();
+    replaceWithColumn(marker, EMPTY_OPERAND);
+    query
+        .retain("cte_map")
+        .put("type", "SET_OPERATION_NODE")
+        .put("setop_type", "UNION")
+        .put("setop_all", true);
+    query.putArray("modifiers").addAll(modifiers.subList(start, modifiers.size()));
+    query.putArray("children").add(inner).add(createSelect(marker));
   }
 
   static String formatExpression(Execution execution, JsonNode expression) {
+    return formatQuery(execution, createSelect(expression)).substring("SELECT ".length());
+  }
+
+  private static ObjectNode createSelect(JsonNode expression) {
     ObjectNode select = MAPPER.createObjectNode().put("type", "SELECT_NODE");
     select.putObject("cte_map");
     select
@@ -65,7 +114,7 @@ final class Ast {
         .putObject("from_table")
         .put("type", "EMPTY");
     select.putArray("select_list").add(expression);
-    return formatQuery(execution, select).substring("SELECT ".length());
+    return select;
   }
 
   private static String callFunction(Execution execution, String function, String argument) {

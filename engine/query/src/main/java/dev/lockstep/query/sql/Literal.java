@@ -23,13 +23,26 @@ record Literal(Kind kind, Token token) {
 
   /** Returns the literals of {@code sql}, in order. */
   static List<Literal> findAll(String sql) {
+    return findAll(sql, Lexer.tokenize(sql));
+  }
+
+  static List<Literal> findAll(String sql, List<Token> tokens) {
     List<Literal> literals = new ArrayList<>();
-    for (Token token : Lexer.tokenize(sql)) {
+    for (Token token : tokens) {
       findKind(token)
           .filter(_ -> !hasAffix(sql, token))
           .ifPresent(kind -> literals.add(new Literal(kind, token)));
     }
     return literals;
+  }
+
+  /** Returns what stands for this literal in a cache key. */
+  String getMarker() {
+    return switch (kind) {
+      case STRING -> "\0S";
+      case INTEGER -> "\0I";
+      case DECIMAL -> "\0D";
+    };
   }
 
   private static Optional<Kind> findKind(Token token) {

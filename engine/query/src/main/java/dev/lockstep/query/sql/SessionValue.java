@@ -56,6 +56,10 @@ enum SessionValue {
     return Stream.of(values()).filter(value -> bare && name.equals(value.keyword)).findFirst();
   }
 
+  Variable toVariable() {
+    return new Variable(Variable.Source.SESSION_VALUE, ALL.indexOf(this));
+  }
+
   String render(Arguments arguments) {
     LocalDateTime now = LocalDateTime.ofInstant(arguments.now(), ZoneOffset.UTC);
     return switch (this) {

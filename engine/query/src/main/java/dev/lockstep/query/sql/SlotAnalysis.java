@@ -159,7 +159,8 @@ public final class SlotAnalysis {
 
   private static SlotLevel chooseLevel(Variable variable, Position position) {
     return switch (variable.source()) {
-      case SESSION_VALUE -> SlotLevel.ALWAYS;
+      case SESSION_VALUE ->
+          variable.equals(SessionValue.SCHEMA.toVariable()) ? SlotLevel.NEVER : SlotLevel.ALWAYS;
       case PARAMETER -> position.acceptsSlot ? position.maxLevel : SlotLevel.TYPED_VALUE;
       case LITERAL ->
           position.acceptsSlot && !position.isInName ? position.maxLevel : SlotLevel.NEVER;

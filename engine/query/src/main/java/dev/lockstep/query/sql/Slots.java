@@ -1,13 +1,16 @@
 package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import dev.lockstep.duckdb.ErrorTranslator;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The tokens that stand for the variable parts of one statement while DuckDB formats it. */
@@ -33,6 +36,18 @@ final class Slots {
     String placeholder = ErrorTranslator.INTERNAL_PREFIX + "slot_" + partsByToken.size();
     partsByToken.put(placeholder, part);
     return placeholder;
+  }
+
+  /** Returns an identifier for {@code dataset.table}, which omits the default dataset. */
+  String addQualifier(String dataset, String table) {
+    // As a variable, the default dataset becomes part of the key of a cached plan.
+    var _ = addIdentifier(SessionValue.SCHEMA.toVariable());
+    return addIdentifier(
+        (arguments, _) ->
+            (Ascii.equalsIgnoreCase(dataset, Objects.toString(arguments.defaultDataset(), ""))
+                    ? ""
+                    : Identifiers.quote(dataset) + ".")
+                + Identifiers.quote(table));
   }
 
   void addParameter(int number) {

@@ -9,10 +9,13 @@ import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -34,20 +37,89 @@ public final class StatementParser {
   public record Parsed(String sql, String shape, Template template, List<String> literals) {}
 
   /** Keyed by the text without its literals, or by the whole text if they cannot be separated. */
-  private final Cache<String, Template> templates =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_CHARACTERS)
-          .weigher((String key, Template _) -> Math.max(MIN_TEMPLATE_WEIGHT, key.length()))
-          .build();
+  private final Cache<String, Template> templates = createCache();
 
   private final SharedLoads<String, Template> loads = new SharedLoads<>(templates);
+
+  /** Keyed by the text without literals and table names. Empty if those cannot be separated. */
+  private final Cache<String, Optional<Template>> sharedTemplates = createCache();
+
+  private final SharedLoads<String, Optional<Template>> sharedLoads =
+      new SharedLoads<>(sharedTemplates);
+
+  private static <V> Cache<String, V> createCache() {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumWeight(MAX_CACHED_CHARACTERS)
+        .weigher((String key, V _) -> Math.max(MIN_TEMPLATE_WEIGHT, key.length()))
+        .build();
+  }
+
+  /**
+   * Like {@link #parse}, but statements that differ in their tables also share the template's body
+   * and slots. Its tables may have generated aliases, so it is for planning only: DuckDB's error
+   * messages would show them.
+   */
+  public Parsed parseForPlanning(Supplier<Execution> execution, String sql) {
+    checkText(sql);
+    List<Token> tokens = Lexer.tokenize(sql);
+    TablePlaceholders names = new TablePlaceholders(tokens);
+    if (names.isEmpty()) {
+      return parse(execution, sql);
+    }
+    List<Literal> literals = Literal.findAll(sql, tokens);
+    String key = names.renameAll(sql, literals, Literal::getMarker);
+    Optional<Template> shared =
+        Objects.requireNonNullElseGet(
+            sharedTemplates.getIfPresent(key),
+            () ->
+                sharedLoads.loadValue(
+                    key,
+                    execution.get(),
+                    () -> {
+                      execution.get().setShape(createShape(sql, literals));
+                      Optional<Template> compiled =
+                          compileShared(
+                              execution, names.renameAll(sql, literals, StatementParser::getText));
+                      sharedTemplates.put(key, compiled);
+                      return compiled;
+                    }));
+    return shared.isEmpty()
+        ? parse(execution, sql)
+        : new Parsed(
+            sql,
+            key,
+            names.restoreNames(shared.get()),
+            Lists.transform(literals, StatementParser::getText));
+  }
+
+  private Optional<Template> compileShared(Supplier<Execution> execution, String renamedSql) {
+    try {
+      Parsed renamed = parse(execution, renamedSql);
+      return TablePlaceholders.fitsTemplate(renamed)
+          ? Optional.ofNullable(templates.getIfPresent(renamed.shape()))
+          : Optional.empty();
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL) {
+        throw e;
+      }
+      return Optional.empty(); // The original text gives the error its names and position.
+    }
+  }
+
+  private static String getText(Literal literal) {
+    return literal.token().text();
+  }
+
+  private static String createShape(String sql, List<Literal> literals) {
+    return "\0" + Literal.replaceAll(sql, literals, Literal::getMarker);
+  }
 
   /** Calls {@code execution} only for a statement of a new shape. */
   public Parsed parse(Supplier<Execution> execution, String sql) {
     checkText(sql);
     List<Literal> literals = Literal.findAll(sql);
-    String key =
-        "\0" + Literal.replaceAll(sql, literals, literal -> "\0" + literal.kind().name().charAt(0));
+    String key = createShape(sql, literals);
 
     Template template = templates.getIfPresent(key);
     if (template == null) {
@@ -58,8 +130,7 @@ public final class StatementParser {
       opened.setShape(key);
       template = loads.loadValue(key, opened, () -> compileTemplate(opened, sql, key, literals));
     }
-    return new Parsed(
-        sql, key, template, Lists.transform(literals, literal -> literal.token().text()));
+    return new Parsed(sql, key, template, Lists.transform(literals, StatementParser::getText));
   }
 
   private Template compileTemplate(

@@ -3,6 +3,7 @@ package dev.lockstep.query.sql;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
@@ -36,6 +37,7 @@ final class TableReferences {
   private final IdentityHashMap<JsonNode, Cte> ctesByUse = new IdentityHashMap<>();
   private final List<ObjectNode> relations = new ArrayList<>();
   private final IdentityHashMap<JsonNode, TableName> qualifiedNames = new IdentityHashMap<>();
+  private final Set<JsonNode> unqualifiedTables = Sets.newIdentityHashSet();
   private final RowCounts rowCounts = new RowCounts();
   private int cteCount;
 
@@ -87,14 +89,34 @@ final class TableReferences {
       extended.put(Identifiers.normalize(Ast.getText(entry, "key")), cte);
       ((ObjectNode) entry).put("key", cte.generatedName());
       JsonNode query = cte.definition().path("query_node");
-      boolean recursive = Ast.hasType(query, "RECURSIVE_CTE_NODE");
-      if (recursive) {
+      if (Ast.hasType(query, "RECURSIVE_CTE_NODE")) {
         ((ObjectNode) query).put("cte_name", cte.generatedName());
+        rewriteRecursiveCte(query, scope, extended);
+      } else {
+        rewrite(cte.definition(), scope);
       }
-      rewrite(cte.definition(), recursive ? extended : scope);
       scope = extended;
     }
     return scope;
+  }
+
+  /** In the first term, the CTE's name still has its meaning of {@code outerScope}. */
+  private void rewriteRecursiveCte(
+      JsonNode query, Map<String, Cte> outerScope, Map<String, Cte> ownScope) {
+    Map<String, Cte> scope = defineCtes(query, ownScope);
+    Map<String, Cte> firstTermScope = new HashMap<>(outerScope);
+    scope.forEach(
+        (name, cte) -> {
+          if (!cte.equals(ownScope.get(name))) {
+            firstTermScope.put(name, cte);
+          }
+        });
+    query.forEachEntry(
+        (field, child) -> {
+          if (!field.equals("cte_map")) {
+            rewrite(child, field.equals("left") ? firstTermScope : scope);
+          }
+        });
   }
 
   private void rewriteTable(ObjectNode node, Map<String, Cte> scope, boolean describe) {
@@ -110,6 +132,8 @@ final class TableReferences {
       node.put("alias", name);
       if (dataset != null) {
         qualifiedNames.put(node, new TableName(dataset, name));
+      } else if (!scope.containsKey(Identifiers.normalize(name))) {
+        unqualifiedTables.add(node);
       }
     }
     Cte cte = scope.get(Identifiers.normalize(name));
@@ -145,8 +169,21 @@ final class TableReferences {
         String alias =
             aliases.computeIfAbsent(new TableName(path.get(0), path.get(1)), this::assignAlias);
         path.subList(2, path.size()).forEach(node.putArray("column_names").add(alias)::add);
+      } else if (path.size() >= 3 && namesOnlyUnqualifiedTables(path.get(1))) {
+        path.subList(2, path.size())
+            .forEach(
+                node.putArray("column_names").add(slots.addQualifier(path.get(0), path.get(1)))
+                    ::add);
       }
     }
+  }
+
+  private boolean namesOnlyUnqualifiedTables(String name) {
+    List<ObjectNode> named =
+        relations.stream()
+            .filter(relation -> Ascii.equalsIgnoreCase(Ast.getText(relation, "alias"), name))
+            .toList();
+    return !named.isEmpty() && unqualifiedTables.containsAll(named);
   }
 
   /** Returns the table's own name, unless that could denote another relation of the statement. */

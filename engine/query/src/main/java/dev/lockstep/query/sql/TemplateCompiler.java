@@ -36,13 +36,7 @@ final class TemplateCompiler {
         StrftimeGuard.rewriteCall(node);
       }
       SessionValue.find(node)
-          .ifPresent(
-              value ->
-                  Ast.replaceWithColumn(
-                      node,
-                      slots.addIdentifier(
-                          new Variable(
-                              Variable.Source.SESSION_VALUE, SessionValue.ALL.indexOf(value)))));
+          .ifPresent(value -> Ast.replaceWithColumn(node, slots.addIdentifier(value.toVariable())));
     }
     TableReferences references = new TableReferences(query, slots);
     ColumnUsage usage = new ColumnUsage(query);

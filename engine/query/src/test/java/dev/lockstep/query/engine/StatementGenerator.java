@@ -61,6 +61,10 @@ final class StatementGenerator {
               .toList();
       return new Source(table.sql + " " + alias, columns, table.rowCount);
     }
+    if (hasChance(30)) {
+      Source constant = new Source("", List.of(new Term("1", GeneratedType.INTEGER)), 1);
+      return createQuery("", generateList(1, 3, constant, this::generateSubquery), "", 1);
+    }
     if (depth > 1 && hasChance(8)) {
       return generateCte(depth);
     }

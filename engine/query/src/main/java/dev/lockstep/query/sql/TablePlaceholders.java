@@ -1,0 +1,165 @@
+package dev.lockstep.query.sql;
+
+import com.google.common.base.Ascii;
+import dev.lockstep.sql.lexer.Token;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+
+/**
+ * Renames the datasets and tables of a statement consistently, so that statements on thousands of
+ * tables share one template. It guesses from tokens; {@link #fitsTemplate} verifies the guess.
+ */
+final class TablePlaceholders {
+  /** Random, so that no statement contains it. */
+  private static final String PREFIX =
+      "n" + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+
+  private static final String DATASET_PREFIX = PREFIX + "d";
+
+  /** Bounds the time of the linear searches. Further names stay as they are. */
+  private static final int MAX_NAME_COUNT = 16;
+
+  /** The tokens to rename, in order. */
+  private final List<Token> tokens = new ArrayList<>();
+
+  private final List<String> placeholders = new ArrayList<>();
+
+  /** Selects the names that occur only in {@code dataset.table}, with that dataset after a FROM. */
+  TablePlaceholders(List<Token> all) {
+    List<String> datasets = new ArrayList<>();
+    for (int i = 1; i < all.size(); i++) {
+      if (isQualifier(all, i)
+          && (all.get(i - 1).matches("FROM") || all.get(i - 1).matches("JOIN"))) {
+        addName(datasets, all.get(i));
+      }
+    }
+    removeNamesUsedElsewhere(datasets, all, i -> isQualifier(all, i));
+    IntPredicate isTable = i -> i >= 2 && findName(datasets, all.get(i - 2)) >= 0;
+    List<String> tables = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      if (isTable.test(i)) {
+        addName(tables, all.get(i));
+      }
+    }
+    removeNamesUsedElsewhere(tables, all, isTable);
+    for (Token token : all) {
+      int datasetIndex = findName(datasets, token);
+      int tableIndex = findName(tables, token);
+      if (datasetIndex >= 0 || tableIndex >= 0) {
+        tokens.add(token);
+        placeholders.add(
+            datasetIndex >= 0 ? DATASET_PREFIX + datasetIndex : PREFIX + "t" + tableIndex);
+      }
+    }
+  }
+
+  private static boolean isQualifier(List<Token> all, int index) {
+    return index + 2 < all.size()
+        && all.get(index + 1).matches(".")
+        && all.get(index).isIdentifier()
+        && all.get(index + 2).isIdentifier()
+        && (index == 0 || !all.get(index - 1).matches("."))
+        && !Ascii.equalsIgnoreCase(all.get(index).getUnquotedText(), "recurring");
+  }
+
+  private static void addName(List<String> names, Token token) {
+    if (names.size() < MAX_NAME_COUNT && findName(names, token) < 0) {
+      names.add(token.getUnquotedText());
+    }
+  }
+
+  private static int findName(List<String> names, Token token) {
+    for (int i = 0; token.isIdentifier() && i < names.size(); i++) {
+      if (Ascii.equalsIgnoreCase(names.get(i), token.getUnquotedText())) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private static void removeNamesUsedElsewhere(
+      List<String> names, List<Token> all, IntPredicate isExpectedUse) {
+    for (int i = 0; i < all.size(); i++) {
+      int nameIndex = findName(names, all.get(i));
+      if (nameIndex >= 0 && !isExpectedUse.test(i)) {
+        names.remove(nameIndex);
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return tokens.isEmpty();
+  }
+
+  /** Returns {@code sql} with placeholders for the names, and with each literal replaced. */
+  String renameAll(String sql, List<Literal> literals, Function<Literal, String> toReplacement) {
+    StringBuilder renamed = new StringBuilder(sql.length() + 64);
+    int position = 0;
+    int nameIndex = 0;
+    int literalIndex = 0;
+    while (nameIndex < tokens.size() || literalIndex < literals.size()) {
+      boolean isName =
+          literalIndex == literals.size()
+              || (nameIndex < tokens.size()
+                  && tokens.get(nameIndex).offset() < literals.get(literalIndex).token().offset());
+      Token token = isName ? tokens.get(nameIndex) : literals.get(literalIndex).token();
+      renamed.append(sql, position, token.offset());
+      if (isName) {
+        renamed.append('"').append(placeholders.get(nameIndex++)).append('"');
+      } else {
+        renamed.append(toReplacement.apply(literals.get(literalIndex++)));
+      }
+      position = token.getEndOffset();
+    }
+    return renamed.append(sql, position, sql.length()).toString();
+  }
+
+  /**
+   * Returns whether each renamed dataset went into a scan. One that is left in the text was part of
+   * a column reference, a column name or a SHOW statement.
+   */
+  static boolean fitsTemplate(StatementParser.Parsed renamed) {
+    Template template = renamed.template();
+    Arguments arguments =
+        new Arguments(
+            renamed.literals(),
+            Collections.nCopies(template.parameterCount(), ""),
+            Instant.EPOCH,
+            null,
+            0);
+    return !template.body().render(arguments, _ -> "").contains(DATASET_PREFIX);
+  }
+
+  /** Returns the template of the renamed statement, with this statement's names in its scans. */
+  Template restoreNames(Template shared) {
+    List<Scan> scans = new ArrayList<>();
+    for (Scan scan : shared.scans()) {
+      scans.add(
+          scan.dataset() == null
+              ? scan
+              : new Scan(
+                  restoreName(scan.dataset()),
+                  restoreName(scan.name()),
+                  scan.describe(),
+                  scan.columnNames(),
+                  scan.condition()));
+    }
+    return new Template(
+        shared.body(),
+        scans,
+        shared.parameterCount(),
+        shared.deterministic(),
+        shared.keywords(),
+        shared.slots());
+  }
+
+  private String restoreName(String name) {
+    int index = placeholders.indexOf(name);
+    return index < 0 ? name : tokens.get(index).getUnquotedText();
+  }
+}
