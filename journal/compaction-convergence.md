@@ -11,7 +11,7 @@
 | 50 million upserts of 3 million keys | 807 MB for a table of 39 MB |
 | A deleted customer every few minutes | Each rewrote the whole history, so compaction's output grew with the table |
 
-The figures below are counts from `ConvergenceTest`, which runs with all sizes at 1/256. Options without figures were
+Unless stated, the figures below are counts from `ConvergenceTest`, which runs with all sizes at 1/256. Options without figures were
 rejected by reasoning, and not built.
 
 ## Memory
@@ -63,6 +63,15 @@ proportional to the history. The delay is now proportional to the affected bytes
 every delete that has arrived. Ten deleted customers cost 0.89 times the history in total. Erasure needs a bound, so the delay ends at
 7 days; beyond 18 GiB per table the output grows again, by one rewrite a week. A delete's age is stored in its entry, because a node's own
 timeline would restart with the node.
+
+On one real node with `retention=2m`, write amplification fell from 16.7 at `a850cde` to 3.2, and files per query from 4.9 to 4.4. Each is one
+run, with that commit's own generator; only the new one preloads the query windows. The run ends before the history's delay does,
+so it shows the saving but not the level rate.
+
+```sh
+lockstep bench --dir D --datasets 1 --tables 20 --writers 10 --query-rate 10 --rows-per-commit 300 \
+  --history-rows 8000000 --delete-fraction 0.02 --warm-up 20s --duration 120s --long-query 0s
+```
 
 *Overlooked at first:* an Iceberg export rewrites every file that a pending delete affects, for each version. A week of exports would cost
 far more than the delay saves, so an export commits a change that makes the table's deletes due.
