@@ -108,3 +108,17 @@ outage, the standby's probe succeeded while the sequencer's were still backing o
 
 A nine-minute run of all fault kinds with seed 2, at commit 64ee1b8, had no violation under 34 faults.
 Its longest pending intent was 12.2 s.
+
+## Taking over from a dead process
+
+A killed sequencer cost the whole heartbeat timeout of 1.5 s, although its kernel had reset every connection at once.
+
+| Option | Verdict |
+|---|---|
+| Probe every 100 ms | Not built. It sends five times the probes, and still notices later. |
+| Take over whenever a connection is refused | Not built. A standby behind a rejecting firewall would depose every sequencer. |
+| **Hold each probe for 500 ms; take over if it is reset after a successful one, and a second is refused** | Chosen |
+| Send every pack to the standbys, to keep their caches warm | Not built. It triples the sequencer's metadata traffic, and standbys also serve queries. |
+| **Read the last pack with one request at the takeover** | Chosen. It holds the top levels of every tree. Without it, the commit in `FailoverTest` missed 0.7 s of simulated time. |
+
+The heartbeat timeout, which now only covers frozen processes and lost machines, is 1 s.

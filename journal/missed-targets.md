@@ -83,7 +83,8 @@ the change to [leases](failover.md#whose-life-a-lease-measures) both do that. In
 version index, the root manifest, the dataset and then the tables, with all 256 permits for range reads in use at times. Its `SchemaCache` is empty, so every
 commit resolves its tables at its own base version. A writer has one commit in flight and picks a node at random, so soon most of them wait there.
 
-**What would remove it.** The node could fill its `SchemaCache` from the latest version before it reports ready. That was not built.
+**The change.** A node now fills its `SchemaCache` from the latest version before it reports ready. `SchemaLoadTest` shows that its first commit
+then reads no metadata. This benchmark was not repeated.
 
 ## One core
 

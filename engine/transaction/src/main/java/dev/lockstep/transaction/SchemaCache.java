@@ -11,7 +11,7 @@ import java.util.Optional;
  * stale: the sequencer checks the ids, and a commit that it refuses is bound again. Thread-safe.
  */
 final class SchemaCache {
-  private static final int MAX_TABLE_COUNT = 50_000;
+  static final int MAX_TABLE_COUNT = 50_000;
 
   /** {@code version} is the earliest at which this node has seen {@code table}. */
   private record Observation(BoundTable table, long version) {}

@@ -165,6 +165,9 @@ final class NodeAssembly {
             resolver,
             engine,
             store);
+    if (config.duties().contains(Duty.INGEST)) {
+      transactions.loadSchemas();
+    }
     Maintenance maintenance =
         shutdown.add(
             Maintenance.start(

@@ -51,6 +51,16 @@ public final class Simulation {
    */
   public static SortedMap<String, Long> runSeed(long seed, NodeAdapter adapter) {
     World world = World.createWorld(seed, adapter);
+    // Some catalogs gain their witnesses during the run, and some never do.
+    if (world.loop().getRandom().nextInt(4) == 0) {
+      world
+          .witnesses()
+          .setDiscoveryTime(
+              world.faults().drawDuration(Duration.ofSeconds(2), Duration.ofMinutes(5)));
+    }
+    if (world.loop().getRandom().nextBoolean()) {
+      world.cluster().enableConnectionResets();
+    }
     world.runScript(new Simulation(world)::runPhases);
     SortedMap<String, Long> counts =
         new TreeMap<>(
@@ -71,6 +81,8 @@ public final class Simulation {
     Duration meanGap = world.faults().drawDuration(Duration.ofMillis(150), Duration.ofSeconds(1));
     startLoad(meanGap, writer::runStep);
     startLoad(Duration.ofMillis(700), reader::runStep);
+    startLoad(Duration.ofMillis(250), reader::readLatestDatasets);
+    startLoad(Duration.ofMillis(700), reader::createPin);
     RestoreCheck restore = new RestoreCheck(world.store(), world.observer(), world.history());
     startArrivals(MEAN_RESTORE_CHECK_GAP, () -> restore.checkRestore(controller));
     controller.sleep(FAULT_PHASE);
@@ -94,7 +106,7 @@ public final class Simulation {
         "some of the attempts %s are still open",
         attemptIds);
     checkProgress(() -> writer.sendRequest(new Request("last", List.of(0, 1), 0, false)));
-    long version = world.history().getLatestVersion();
+    long version = world.history().getFreshness().getRevealedVersion();
     checkProgress(() -> reader.readVersion(new VersionSelector.Latest(), version));
     for (Request request : writer.getRequests()) {
       if (controller.getRandom().nextInt(4) == 0) {

@@ -5,6 +5,7 @@ import dev.lockstep.simulation.check.GuardedStore;
 import dev.lockstep.simulation.check.History;
 import dev.lockstep.simulation.cluster.Cluster;
 import dev.lockstep.simulation.cluster.NodeAdapter;
+import dev.lockstep.simulation.cluster.Witnesses;
 import dev.lockstep.simulation.runtime.CatalogServer;
 import dev.lockstep.simulation.runtime.EventLoop;
 import dev.lockstep.simulation.runtime.FaultInjector;
@@ -25,6 +26,7 @@ record World(
     GuardedStore store,
     History history,
     CatalogObserver observer,
+    Witnesses witnesses,
     Cluster cluster,
     SimulatedProcess controller) {
   private static final Duration MAX_RUN_TIME = Duration.ofMinutes(10);
@@ -37,13 +39,15 @@ record World(
     CatalogServer catalog = new CatalogServer(network);
     GuardedStore store = new GuardedStore(loop);
     History history = new History();
+    Witnesses witnesses = new Witnesses(network, catalog, history.getFreshness(), adapter);
     return new World(
         loop,
         faults,
         store,
         history,
         new CatalogObserver(catalog, store, history),
-        new Cluster(network, catalog, store, adapter),
+        witnesses,
+        new Cluster(network, catalog, witnesses, store, adapter),
         new SimulatedProcess(loop, true));
   }
 
@@ -53,6 +57,7 @@ record World(
     controller.execute(
         () -> {
           cluster.startProcesses(controller);
+          history.getFreshness().recordRevealed(Cluster.SCHEMA_VERSION);
           script.run();
           completion.complete(true);
         });

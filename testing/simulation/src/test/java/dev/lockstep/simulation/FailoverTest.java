@@ -38,6 +38,32 @@ class FailoverTest {
   /** Runs on the calling process before each store request. */
   private Consumer<Scheduler> storeFault = _ -> {};
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsSoonAfterSequencerIsKilledOrFrozen(boolean isKilled) {
+    world.cluster().enableConnectionResets();
+    world.runScript(
+        () -> {
+          world.controller().sleep(Duration.ofSeconds(2));
+          long epoch = world.observer().getEpoch();
+          int writerIndex = findNode(false);
+          SimulatedProcess sequencer = world.cluster().getProcess(findNode(true));
+          if (isKilled) {
+            sequencer.killProcess();
+          } else {
+            sequencer.pauseProcess(OBSERVATION_TIME);
+          }
+
+          assertThat(
+                  world
+                      .controller()
+                      .waitFor(startCommit(writerIndex), Duration.ofMillis(isKilled ? 700 : 2000)))
+              .isTrue();
+          assertThat(world.history().countCommits()).isEqualTo(1);
+          assertThat(world.observer().getEpoch()).isEqualTo(epoch + 1);
+        });
+  }
+
   @Test
   void replacesSequencerThatOtherNodesCannotReach() {
     world.runScript(

@@ -180,7 +180,7 @@ enum ProtocolBug implements NodeAdapter {
     return brokenPromise;
   }
 
-  private static boolean isCalledFrom(Class<?> caller) {
+  static boolean isCalledFrom(Class<?> caller) {
     return StackWalker.getInstance()
         .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(caller.getName())));
   }

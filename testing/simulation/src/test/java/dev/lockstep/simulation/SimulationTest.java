@@ -42,20 +42,31 @@ class SimulationTest {
   @ParameterizedTest
   @EnumSource
   void catchesDeliberateBug(ProtocolBug bug) {
+    assertBreaksPromise(bug, bug.getBrokenPromise());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void catchesDeliberateWitnessBug(WitnessBug bug) {
+    assertBreaksPromise(bug, bug.getBrokenPromise());
+  }
+
+  private static void assertBreaksPromise(NodeAdapter bug, Promise promise) {
     OptionalLong firstSeed =
-        LongStream.range(0, MAX_SEEDS_PER_BUG).filter(seed -> breaksPromise(bug, seed)).findFirst();
+        LongStream.range(0, MAX_SEEDS_PER_BUG)
+            .filter(seed -> breaksPromise(bug, promise, seed))
+            .findFirst();
 
     System.out.println(bug + ": " + firstSeed);
     assertThat(firstSeed).isPresent();
   }
 
-  private static boolean breaksPromise(ProtocolBug bug, long seed) {
+  private static boolean breaksPromise(NodeAdapter bug, Promise promise, long seed) {
     try {
       runSeed(seed, bug);
       return false;
     } catch (AssertionError e) {
-      return e instanceof Promise.Violation violation
-          && violation.getPromise() == bug.getBrokenPromise();
+      return e instanceof Promise.Violation violation && violation.getPromise() == promise;
     }
   }
 

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * and all standbys fail together. A mistaken takeover costs time, never correctness.
  */
 public final class Candidate implements AutoCloseable {
-  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(1500);
-  private static final Duration STANDBY_POLL_INTERVAL = Duration.ofMillis(150);
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration STANDBY_POLL_INTERVAL = Duration.ofMillis(125);
   private static final Duration BACKGROUND_POLL_INTERVAL = Duration.ofSeconds(3);
 
   private final Catalog catalog;

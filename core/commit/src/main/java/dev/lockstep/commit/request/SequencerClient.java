@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 
 /** Sends requests to whichever node is the sequencer, and follows failovers. Thread-safe. */
 public final class SequencerClient {
-  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(100));
   private static final Duration LEASE_MAX_AGE = Duration.ofSeconds(5);
   private static final Duration LEASE_MAX_AGE_AFTER_FAILURE = Duration.ofMillis(100);
   private static final Duration FAILOVER_CHECK_INTERVAL = Duration.ofMillis(250);

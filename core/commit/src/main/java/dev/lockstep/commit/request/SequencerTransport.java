@@ -11,7 +11,7 @@ public interface SequencerTransport {
 
   /**
    * Returns the response of the node at {@code address}. Must fail or return within about 15
-   * seconds.
+   * seconds. Only a connection that is reset or refused may fail within 1 second.
    */
   byte[] sendRequest(String address, byte[] request);
 }

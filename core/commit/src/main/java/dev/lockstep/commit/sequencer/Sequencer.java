@@ -11,7 +11,9 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.request.SequencerService;
 import dev.lockstep.commit.request.SequencerTransport;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.runtime.Signal;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.root.Head;
@@ -42,6 +44,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private final FilterCache filterCache;
   private final StoreProbe storeProbe;
   private final SequencerMonitor monitor;
+  private final Signal dutyChanged;
   private final AtomicReference<@Nullable Lease> failingLease = new AtomicReference<>();
   private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
 
@@ -56,6 +59,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
       SequencerTransport transport) {
     this.context = context;
     this.scheduler = context.scheduler();
+    this.dutyChanged = new Signal(scheduler);
     this.candidate = new Candidate(context.catalog(), identity, scheduler);
     this.filterCache = new FilterCache(context.store()::getRange, scheduler);
     this.storeProbe = new StoreProbe(context.store(), scheduler);
@@ -85,7 +89,11 @@ public final class Sequencer implements SequencerService, AutoCloseable {
 
   private SequencerResponse createResponse(SequencerRequest request) {
     if (request.hasVoteOnEpoch()) {
-      return Responses.createVote(isEpochFailing(request.getVoteOnEpoch()));
+      boolean isFailing = isEpochFailing(request.getVoteOnEpoch());
+      if (!isFailing && request.getIsLongPoll()) {
+        scheduler.sleep(SequencerMonitor.PROBE_INTERVAL);
+      }
+      return Responses.createVote(isFailing);
     }
     Term current = term;
     return current == null
@@ -97,6 +105,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   @Override
   public void close() {
     stopRequest.complete(true);
+    dutyChanged.wakeWaiters();
     scheduler.waitFor(duty, DRAIN_TIMEOUT.multipliedBy(2));
   }
 
@@ -110,7 +119,8 @@ public final class Sequencer implements SequencerService, AutoCloseable {
         } else if (mayHoldLease) {
           mayHoldLease = false;
         } else {
-          scheduler.waitFor(stopRequest, candidate.getPollDelay());
+          dutyChanged.waitUntil(
+              () -> stopRequest.isDone() || failingLease.get() != null, candidate.getPollDelay());
         }
       } catch (RuntimeException e) {
         LOG.warn("cannot take part in the sequencer election: {}", e.getMessage());
@@ -128,10 +138,13 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   }
 
   private void runMonitor() {
-    while (!scheduler.waitFor(stopRequest, SequencerMonitor.PROBE_INTERVAL)) {
+    Deadline nextProbe = Deadline.createAfter(scheduler, SequencerMonitor.PROBE_INTERVAL);
+    while (!scheduler.waitFor(stopRequest, nextProbe.getRemaining())) {
+      nextProbe = Deadline.createAfter(scheduler, SequencerMonitor.PROBE_INTERVAL);
       try {
         if (candidate.isStandby() && termStore == null) {
           monitor.probeSequencer().ifPresent(failingLease::set);
+          dutyChanged.wakeWaiters();
         }
       } catch (RuntimeException e) {
         LOG.debug("cannot probe the sequencer", e);

@@ -19,26 +19,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects, on a standby, a sequencer that writes heartbeats but cannot serve commits.
+ * Detects, on a standby, a sequencer that has died, or writes heartbeats but cannot serve commits.
  *
- * <p>Either it reports that it has lost the store, or a majority of the standbys cannot reach it.
- * The standbys vote directly, so the winner is connected to that majority, and one isolated standby
- * deposes nobody. Only {@link #getSuspectedEpoch} is thread-safe.
+ * <p>A probe is always in flight, so the reset of its connection reveals a dead process at once.
+ *
+ * <p>A live sequencer is replaced if it reports that it has lost the store, or if a majority of the
+ * standbys cannot reach it. The standbys vote directly, so the winner is connected to that
+ * majority, and one isolated standby deposes nobody. Only {@link #getSuspectedEpoch} is
+ * thread-safe.
  */
 final class SequencerMonitor {
   static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
   private static final Logger LOG = LoggerFactory.getLogger(SequencerMonitor.class);
 
-  /** Longer than the heartbeat timeout, which handles a sequencer that is dead or paused. */
+  /** Longer than the heartbeat timeout, which handles a paused sequencer or a lost machine. */
   private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A probe that fails sooner was reset or refused: silence takes the transport 1 s to detect. */
+  private static final Duration MAX_RESET_DELAY = Duration.ofMillis(750);
+
   private enum Vote {
     KEEP,
     REPLACE,
-    NO_RESPONSE
+    NO_RESPONSE,
+    CONNECTION_RESET
   }
 
   private record Outage(long epoch, Deadline timeout) {}
@@ -52,6 +59,9 @@ final class SequencerMonitor {
 
   private @Nullable Outage outage;
   private volatile long suspectedEpoch;
+
+  /** The epoch whose holder answered the previous probe, or 0. */
+  private long connectedEpoch;
 
   SequencerMonitor(
       NodeIdentity identity,
@@ -78,7 +88,12 @@ final class SequencerMonitor {
     if (!lease.hasHolder() || lease.holder().equals(identity)) {
       return Optional.empty();
     }
-    Vote ownVote = requestVote(lease.holder(), lease.epoch());
+    Vote ownVote = requestVote(lease.holder(), lease.epoch(), connectedEpoch == lease.epoch());
+    if (hasDied(lease, ownVote)) {
+      LOG.warn(
+          "replacing sequencer epoch={}: node={} has died", lease.epoch(), lease.holder().name());
+      return Optional.of(lease);
+    }
     updateOutage(lease.epoch(), ownVote);
     boolean isFailing =
         ownVote == Vote.REPLACE || (suspectedEpoch == lease.epoch() && hasMajority(lease));
@@ -93,8 +108,18 @@ final class SequencerMonitor {
     return Optional.of(lease);
   }
 
+  /** A standby that is always refused, or that can connect again, deposes nobody by this rule. */
+  private boolean hasDied(Lease lease, Vote vote) {
+    boolean wasConnected = connectedEpoch == lease.epoch();
+    connectedEpoch = vote == Vote.KEEP ? lease.epoch() : 0;
+    return wasConnected
+        && vote == Vote.CONNECTION_RESET
+        && requestVote(lease.holder(), lease.epoch(), /* isLongPoll= */ false)
+            == Vote.CONNECTION_RESET;
+  }
+
   private void updateOutage(long epoch, Vote vote) {
-    if (vote != Vote.NO_RESPONSE) {
+    if (vote == Vote.KEEP || vote == Vote.REPLACE) {
       outage = null;
     } else if (outage == null || outage.epoch() != epoch) {
       outage = new Outage(epoch, Deadline.createAfter(scheduler, UNREACHABLE_TIMEOUT));
@@ -107,7 +132,10 @@ final class SequencerMonitor {
     List<CompletableFuture<Vote>> votes =
         candidate.listStandbys().stream()
             .filter(standby -> !standby.equals(identity) && !standby.equals(lease.holder()))
-            .map(standby -> scheduler.startTask(() -> requestVote(standby, lease.epoch())))
+            .map(
+                standby ->
+                    scheduler.startTask(
+                        () -> requestVote(standby, lease.epoch(), /* isLongPoll= */ false)))
             .toList();
     Deadline deadline = Deadline.createAfter(scheduler, VOTE_TIMEOUT);
     int replaceCount = 1;
@@ -120,8 +148,14 @@ final class SequencerMonitor {
     return 2 * replaceCount > votes.size() + 2;
   }
 
-  private Vote requestVote(NodeIdentity voter, long epoch) {
-    byte[] request = SequencerRequest.newBuilder().setVoteOnEpoch(epoch).build().toByteArray();
+  private Vote requestVote(NodeIdentity voter, long epoch, boolean isLongPoll) {
+    long startNanos = scheduler.getNanos();
+    byte[] request =
+        SequencerRequest.newBuilder()
+            .setVoteOnEpoch(epoch)
+            .setIsLongPoll(isLongPoll)
+            .build()
+            .toByteArray();
     try {
       byte[] response = transport.sendRequest(voter.address(), request);
       return Messages.parse(SequencerResponse.parser(), response).getIsEpochFailing()
@@ -129,7 +163,9 @@ final class SequencerMonitor {
           : Vote.KEEP;
     } catch (RuntimeException e) {
       LOG.debug("node={} did not vote on epoch={}: {}", voter.name(), epoch, e.getMessage());
-      return Vote.NO_RESPONSE;
+      return scheduler.hasElapsed(startNanos, MAX_RESET_DELAY)
+          ? Vote.NO_RESPONSE
+          : Vote.CONNECTION_RESET;
     }
   }
 }

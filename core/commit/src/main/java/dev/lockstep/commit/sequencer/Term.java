@@ -72,6 +72,8 @@ final class Term {
     CompletableFuture<Optional<PackId>> newerPack =
         store.startCall(() -> PackHistory.findNewerPack(store, root.pointer(), fence.getEpoch()));
 
+    // The last pack has the top levels of every tree that the first commits will change.
+    store.runWithRetries(() -> nodeCache.prefetchPack(root.pointer().head()));
     Head head = store.callWithRetries(() -> Head.read(nodeCache, root.pointer()));
     fence.startTask(
         "loading filters",

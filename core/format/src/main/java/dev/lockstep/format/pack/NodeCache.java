@@ -3,6 +3,7 @@ package dev.lockstep.format.pack;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeCache implements NodeReader {
   private static final int HEAP_BYTES_PER_STORED_BYTE = 8;
   private static final int HEAP_BYTES_PER_NODE = 300;
+  private static final int MAX_PREFETCH_BYTES = 1 << 20;
 
   private final RangeReader rangeReader;
   private final Cache<NodeRef, Node> current;
@@ -64,6 +66,32 @@ public final class NodeCache implements NodeReader {
     }
   }
 
+  /**
+   * Caches {@code head} and its descendants in the same pack with one request, instead of one for
+   * each level. A node is written after its children, so they precede it.
+   */
+  public void prefetchPack(NodeRef head) {
+    if (findCached(head) != null) {
+      return;
+    }
+    int start = Math.max(0, head.offset() - MAX_PREFETCH_BYTES);
+    byte[] content =
+        rangeReader.readRange(
+            head.pack().getObjectKey(), start, head.offset() + head.length() - start);
+    NodeReader packReader =
+        new NodeFetcher(
+            (_, offset, length) ->
+                Arrays.copyOfRange(content, (int) offset - start, (int) offset - start + length));
+    for (List<NodeRef> level = List.of(head); !level.isEmpty(); ) {
+      level =
+          fetchAndCache(packReader, level).stream()
+              .flatMap(node -> node.getChildren().stream())
+              .filter(child -> child.pack().equals(head.pack()) && child.offset() >= start)
+              .distinct()
+              .toList();
+    }
+  }
+
   @Override
   public NodeReader getCachedOnlyReader() {
     return new NodeReader() {
@@ -98,11 +126,12 @@ public final class NodeCache implements NodeReader {
 
   @Override
   public List<Node> readNodes(List<NodeRef> refs) {
-    return NodeFetcher.fillMissing(refs, this::findCached, this::fetchAndCache);
+    return NodeFetcher.fillMissing(
+        refs, this::findCached, missing -> fetchAndCache(new NodeFetcher(rangeReader), missing));
   }
 
-  private List<Node> fetchAndCache(List<NodeRef> refs) {
-    List<Node> nodes = new NodeFetcher(rangeReader).readNodes(refs);
+  private List<Node> fetchAndCache(NodeReader fetcher, List<NodeRef> refs) {
+    List<Node> nodes = fetcher.readNodes(refs);
     for (int i = 0; i < refs.size(); i++) {
       current.put(refs.get(i), nodes.get(i));
     }

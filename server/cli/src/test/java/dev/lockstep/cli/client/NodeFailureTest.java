@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kills, freezes and wipes real node processes. */
@@ -111,6 +112,30 @@ class NodeFailureTest {
   private static void restartNode(String nodeName) throws InterruptedException {
     cluster.startProcess(nodeName);
     cluster.awaitReady(nodeName);
+  }
+
+  @Test
+  @Timeout(60)
+  void readsLatestVersionFromDiscoveredWitness() throws Exception {
+    ClusterFile file = cluster.readClusterFile();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      for (String nodeName : nodeNames) {
+        HttpRequest request =
+            HttpRequest.newBuilder(
+                    file.getNodeUrls().get(nodeNames.indexOf(nodeName)).resolve("/metrics"))
+                .header("Authorization", "Bearer " + file.token())
+                .build();
+        int batchCount;
+        do {
+          batchCount = countBatches(nodeName);
+        } while (!client
+            .send(request, HttpResponse.BodyHandlers.ofString())
+            .body()
+            .contains("\nlockstep_witnesses_enabled 1"));
+        commitBatch(getOtherNode(nodeName), "witness-" + nodeName);
+        assertThat(countBatches(nodeName)).isEqualTo(batchCount + 1);
+      }
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.lockstep.chaos.check;
 import dev.lockstep.chaos.history.Event.Submission;
 import dev.lockstep.chaos.model.Commit;
 import dev.lockstep.chaos.model.Operation.AddColumn;
+import dev.lockstep.chaos.model.Operation.Copy;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
 import dev.lockstep.chaos.model.Operation.ReplaceTable;
 import dev.lockstep.chaos.model.Scan;
@@ -96,8 +97,21 @@ final class ConflictCheck {
             entry -> {
               SchemaChange change = entry.getValue().getSchemaChange();
               return change == SchemaChange.INCOMPATIBLE
-                  || (change == SchemaChange.COMPATIBLE && changesSchema(commit, entry.getKey()));
+                  || (change == SchemaChange.COMPATIBLE
+                      && (changesSchema(commit, entry.getKey())
+                          || readsSchema(commit, entry.getKey())));
             });
+  }
+
+  /** DML that reads a table other than its target depends on all of that table's columns. */
+  private static boolean readsSchema(Commit commit, Table table) {
+    return commit.base() == Commit.Base.NUMERIC
+        && commit.operations().stream()
+            .anyMatch(
+                operation ->
+                    operation instanceof Copy(Table target, Scan source)
+                        && source.table().equals(table)
+                        && !target.equals(table));
   }
 
   private static boolean changesSchema(Commit commit, Table table) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -82,6 +83,11 @@ final class FaultInjector {
       case CATALOG_ONE_WAY -> blockLinks(findCatalogLeader(), everyone, pickDirection());
       case CATALOG_OLD_DISK -> restoreOldDisk(pickProcess(Role.CATALOG));
       case CATALOG_EMPTY_DISK -> wipeDisk(pickProcess(Role.CATALOG));
+      case WITNESS_KILL -> killProcesses(pickCatalogFollower());
+      case WITNESS_PAUSE -> pauseProcess(pickCatalogFollower());
+      case WITNESS_PARTITION -> partitionWitnesses();
+      case EVERY_WITNESS_KILL ->
+          killProcesses(cluster.getProcessNames(Role.CATALOG).toArray(String[]::new));
       case STORE_KILL -> killProcesses(pickProcess(Role.STORE));
       case STORE_PAUSE -> pauseProcess(pickProcess(Role.STORE));
       case STORE_PARTITION ->
@@ -151,6 +157,21 @@ final class FaultInjector {
     return name + " " + direction + " " + others;
   }
 
+  private String partitionWitnesses() throws IOException, InterruptedException {
+    List<String> members = new ArrayList<>(cluster.getProcessNames(Role.CATALOG));
+    Collections.shuffle(members, random);
+    List<String> sequencer = List.of(findSequencer());
+    List<String> readers = new ArrayList<>(cluster.getProcessNames(Role.NODE));
+    readers.removeAll(sequencer);
+    setLinksBlocked(members.getFirst(), sequencer, Direction.BOTH, true);
+    setLinksBlocked(members.getLast(), readers, Direction.BOTH, true);
+    Thread.sleep(duration);
+    setLinksBlocked(members.getFirst(), sequencer, Direction.BOTH, false);
+    setLinksBlocked(members.getLast(), readers, Direction.BOTH, false);
+    return "%s from %s, %s from %s"
+        .formatted(members.getFirst(), sequencer, members.getLast(), readers);
+  }
+
   private void setLinksBlocked(
       String name, List<String> peers, Direction direction, boolean blocked)
       throws IOException, InterruptedException {
@@ -211,6 +232,12 @@ final class FaultInjector {
 
   private String findCatalogLeader() {
     return cluster.findCatalogLeader().orElse(pickProcess(Role.CATALOG));
+  }
+
+  private String pickCatalogFollower() {
+    List<String> members = new ArrayList<>(cluster.getProcessNames(Role.CATALOG));
+    members.remove(findCatalogLeader());
+    return pickElement(members);
   }
 
   private String pickOtherNode() throws IOException, InterruptedException {

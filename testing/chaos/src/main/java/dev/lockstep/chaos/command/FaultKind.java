@@ -33,6 +33,12 @@ enum FaultKind {
   CATALOG_ONE_WAY,
   CATALOG_OLD_DISK,
   CATALOG_EMPTY_DISK,
+  WITNESS_KILL,
+  WITNESS_PAUSE,
+  /** The sequencer and the other nodes have only one witness in common. */
+  WITNESS_PARTITION,
+  /** Every witness loses its memory while the nodes keep running. */
+  EVERY_WITNESS_KILL,
   STORE_KILL,
   STORE_PAUSE,
   STORE_PARTITION,
@@ -52,6 +58,7 @@ enum FaultKind {
           SEQUENCER_PARTIAL,
           CATALOG_PARTITION,
           CATALOG_ONE_WAY,
+          WITNESS_PARTITION,
           STORE_PARTITION,
           STORE_ONE_WAY ->
           true;

@@ -21,6 +21,7 @@ import dev.lockstep.chaos.history.Selector;
 import dev.lockstep.chaos.model.Commit;
 import dev.lockstep.chaos.model.Filter;
 import dev.lockstep.chaos.model.Operation.AddColumn;
+import dev.lockstep.chaos.model.Operation.Copy;
 import dev.lockstep.chaos.model.Operation.Insert;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
 import dev.lockstep.chaos.model.Row;
@@ -226,6 +227,17 @@ final class HistoryCheckerTest {
   void acceptsRefusalOfChangedKey() {
     history.addFailedCommit("second", createUpsert(1, MOVED_ACCOUNT), "CONFLICT", "refused");
     assertViolations();
+  }
+
+  @Test
+  void acceptsRefusalForAddedColumnOnlyInSourceOfCopy() {
+    history.addCommit("alter", 3, Commit.forLatest(List.of(new AddColumn(ACCOUNTS, "extra"))));
+    Commit copy =
+        new Commit(Commit.Base.NUMERIC, 2, List.of(new Copy(EVENTS, BUCKET_3)), List.of());
+    history.addFailedCommit("copy", copy, "CONFLICT", "refused");
+    assertViolations(Promise.COMPLETE_HISTORY);
+    history.addFailedCommit("upsert", createUpsert(2, ACCOUNT), "CONFLICT", "refused");
+    assertViolations(Promise.NO_FALSE_CONFLICT, Promise.COMPLETE_HISTORY);
   }
 
   @Test

@@ -120,6 +120,7 @@ public final class CatalogObserver {
     for (long version = history.getLatestVersion() + 1; version <= next.version(); version++) {
       checkVersion(versions.findSnapshot(version).orElseThrow(), previousAttemptIds);
     }
+    history.recordDatasets(next.version(), Snapshot.open(reader, next).listDatasets());
     store.setHead(next.version(), new HashSet<>(listObjects(next.head())));
   }
 

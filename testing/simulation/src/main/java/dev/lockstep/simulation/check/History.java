@@ -7,11 +7,13 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.simulation.cluster.Cluster;
 import dev.lockstep.simulation.cluster.Request;
 import dev.lockstep.simulation.cluster.Row;
 import dev.lockstep.simulation.cluster.Tables;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +37,9 @@ public final class History {
   /** By version, then by table. */
   private final List<List<Multiset<Row>>> expectedRows = new ArrayList<>();
 
+  private final Map<Long, List<Dataset>> datasetsByVersion = new HashMap<>();
+  private final FreshnessCheck freshness = new FreshnessCheck();
+
   public History() {
     for (long version = 0; version <= Cluster.SCHEMA_VERSION; version++) {
       expectedRows.add(Collections.nCopies(Tables.TABLE_COUNT, ImmutableMultiset.of()));
@@ -43,6 +48,10 @@ public final class History {
 
   public long getLatestVersion() {
     return expectedRows.size() - 1L;
+  }
+
+  public FreshnessCheck getFreshness() {
+    return freshness;
   }
 
   public int countCommits() {
@@ -74,6 +83,9 @@ public final class History {
     Promise.DURABILITY.checkKept(expected != null, "key=%s got the unpublished %s", key, outcome);
     Promise.IDEMPOTENCY.checkKept(
         outcome.equals(expected), "key=%s got %s after %s", key, outcome, expected);
+    if (outcome instanceof Outcome.Committed(long version)) {
+      freshness.recordRevealed(version);
+    }
   }
 
   /** Checks a lookup; {@code wasFinished} tells whether the key had an outcome when it started. */
@@ -83,6 +95,17 @@ public final class History {
     } else {
       Promise.IDEMPOTENCY.checkKept(!wasFinished, "key=%s is %s after its outcome", key, state);
     }
+  }
+
+  /** Checks references that let a reader skip the root manifest of {@code version}. */
+  public void checkDatasets(long version, Collection<Dataset> datasets) {
+    List<Dataset> expected = datasetsByVersion.getOrDefault(version, List.of());
+    Promise.SNAPSHOT_READ.checkKept(
+        expected.containsAll(datasets), "version=%s has %s, not %s", version, expected, datasets);
+  }
+
+  void recordDatasets(long version, List<Dataset> datasets) {
+    datasetsByVersion.put(version, datasets);
   }
 
   /** Checks the rows that a reader found in one table. */

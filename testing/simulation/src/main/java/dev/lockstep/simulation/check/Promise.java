@@ -11,7 +11,7 @@ public enum Promise {
   ATOMICITY,
   /** A read sees exactly one version. */
   SNAPSHOT_READ,
-  /** A read sees every commit that was published before it started. */
+  /** A read sees every version that was acknowledged or read before it started. */
   FRESHNESS,
   /** Intents are resolved in time, and only together with their commit or refusal. */
   RECOVERY,

@@ -9,8 +9,12 @@ import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.outcome.OutcomePolicy;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.sequencer.PublicationListener;
+import dev.lockstep.commit.sequencer.SequencerHooks;
+import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.simulation.runtime.CatalogServer;
 import dev.lockstep.simulation.runtime.EventLoop;
 import dev.lockstep.simulation.runtime.FaultInjector;
@@ -23,9 +27,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The nodes, the catalog and the store of one simulation. A killed node restarts, empty. */
@@ -48,19 +55,27 @@ public final class Cluster {
   private final FaultInjector faults;
   private final Network network;
   private final CatalogServer catalogServer;
+  private final Witnesses witnesses;
   private final ObjectStore store;
   private final NodeAdapter adapter;
   private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
   private final Map<Integer, Node> nodes = new HashMap<>();
   private final Set<Integer> isolatedNodes = new HashSet<>();
 
+  private boolean resetsConnections;
   private Consumer<Node> startListener = _ -> {};
 
-  public Cluster(Network network, CatalogServer catalog, ObjectStore store, NodeAdapter adapter) {
+  public Cluster(
+      Network network,
+      CatalogServer catalog,
+      Witnesses witnesses,
+      ObjectStore store,
+      NodeAdapter adapter) {
     this.loop = network.getLoop();
     this.faults = network.getFaults();
     this.network = network;
     this.catalogServer = catalog;
+    this.witnesses = witnesses;
     this.store = store;
     this.adapter = adapter;
   }
@@ -96,6 +111,11 @@ public final class Cluster {
     isolatedNodes.add(nodeIndex);
   }
 
+  /** Makes a crash that of a process, which its peers notice, instead of a silent machine. */
+  public void enableConnectionResets() {
+    resetsConnections = true;
+  }
+
   public int chooseNode() {
     return loop.getRandom().nextInt(NODE_COUNT);
   }
@@ -127,8 +147,28 @@ public final class Cluster {
       source.sleep(SILENCE_TIMEOUT);
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the node is unreachable");
     }
-    return sendRequest(
-        source, targetIndex, node -> node.commits().getSequencerService().handleRequest(request));
+    Supplier<byte[]> call =
+        () ->
+            sendRequest(
+                source,
+                targetIndex,
+                node -> node.commits().getSequencerService().handleRequest(request));
+    SimulatedProcess target = getProcess(targetIndex);
+    if (!resetsConnections || !target.isAlive()) {
+      return call.get();
+    }
+    CompletableFuture<byte[]> response = source.startTask(call);
+    var _ =
+        target
+            .getExit()
+            .thenRun(
+                () -> {
+                  if (!response.isDone()) {
+                    response.completeExceptionally(
+                        new LockstepException(ErrorCode.UNAVAILABLE, "connection reset"));
+                  }
+                });
+    return source.getResult(response);
   }
 
   private void deliverTask(int nodeIndex, Runnable task) {
@@ -157,7 +197,9 @@ public final class Cluster {
 
   private void startNode(int nodeIndex, SimulatedProcess process) {
     Scheduler scheduler = adapter.adaptScheduler(process);
-    Catalog catalog = adapter.adaptCatalog(catalogServer.connectClient(process), process);
+    WitnessTransport transport = adapter.adaptWitnesses(witnesses.connectClient(process), process);
+    Catalog catalog =
+        adapter.adaptCatalog(catalogServer.connectClient(process), transport, process);
     ObjectStore nodeStore = adapter.adaptStore(connectStore(process), process);
     ConflictChecker checker = adapter.adaptChecker(new PartitionChecker(nodeStore, scheduler));
     CommitConfig config =
@@ -165,6 +207,8 @@ public final class Cluster {
                 new NodeIdentity("node-" + nodeIndex, String.valueOf(nodeIndex)),
                 (address, request) ->
                     sendToSequencer(nodeIndex, process, Integer.parseInt(address), request))
+            .withWitnesses(transport)
+            .withHooks(SequencerHooks.DEFAULT.withListener(new Feed(process)))
             .withScheduler(scheduler)
             .withOutcomePolicy(OUTCOMES);
     try {
@@ -176,6 +220,40 @@ public final class Cluster {
         throw e;
       }
       process.killProcess();
+    }
+  }
+
+  /** Stands in for the feed's RPCs: one node gets each pack's nodes, and one its pointer. */
+  private final class Feed implements PublicationListener {
+    private final SimulatedProcess sequencer;
+
+    Feed(SimulatedProcess sequencer) {
+      this.sequencer = sequencer;
+    }
+
+    @Override
+    public void onSealed(SealedPack pack) {
+      pushMessage(
+          node -> pack.listDatasetUpdates().forEach(update -> node.cache().add(update.nodes())));
+    }
+
+    @Override
+    public void onPublished(SealedPack pack) {
+      pushMessage(node -> node.commits().getHeadTracker().offer(pack.getPointer()));
+    }
+
+    private void pushMessage(Consumer<Node> handler) {
+      int nodeIndex = chooseNode();
+      var _ =
+          network.startRequest(
+              sequencer,
+              NODE_LINK,
+              task -> deliverTask(nodeIndex, task),
+              true,
+              () -> {
+                Optional.ofNullable(nodes.get(nodeIndex)).ifPresent(handler);
+                return true;
+              });
     }
   }
 }

@@ -43,7 +43,7 @@ public record Node(
         new NodeCache(
             new ConcurrentRangeReader(store::getRange, scheduler),
             hasSmallCache ? SMALL_CACHE_BYTES : LARGE_CACHE_BYTES);
-    SequencerHooks hooks = SequencerHooks.DEFAULT.withRecoveryChecker(checker);
+    SequencerHooks hooks = config.hooks().withRecoveryChecker(checker);
     CommitService commits = CommitService.start(config.withHooks(hooks), catalog, store, cache);
     Retention retention =
         Retention.open(catalog, store, commits.getHeadTracker(), RETENTION, scheduler);

@@ -3,6 +3,7 @@ package dev.lockstep.simulation.cluster;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.storage.ObjectStore;
 
 /**
@@ -13,6 +14,19 @@ public interface NodeAdapter {
   NodeAdapter NONE = new NodeAdapter() {};
 
   default Catalog adaptCatalog(Catalog catalog, Scheduler scheduler) {
+    return catalog;
+  }
+
+  default Catalog adaptCatalog(Catalog catalog, WitnessTransport witnesses, Scheduler scheduler) {
+    return adaptCatalog(catalog, scheduler);
+  }
+
+  default WitnessTransport adaptWitnesses(WitnessTransport witnesses, Scheduler scheduler) {
+    return witnesses;
+  }
+
+  /** Adapts the catalog from which a witness starts. */
+  default Catalog adaptWitnessCatalog(Catalog catalog) {
     return catalog;
   }
 

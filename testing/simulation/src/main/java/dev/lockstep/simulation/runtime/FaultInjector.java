@@ -22,8 +22,10 @@ public final class FaultInjector {
     DUPLICATE_REQUEST(0.03),
     LOST_RESPONSE(0.02),
     LATE_RESPONSE(0.03),
+    /** A node reaches no witness for a while, so that its root swap stays unrevealed. */
+    WITNESS_OUTAGE(0.02),
     STALE_READ(0.3),
-    FAILED_DELETE(0.3);
+    FAILED_DELETE(0.6);
 
     private final double maxProbability;
 
@@ -61,7 +63,7 @@ public final class FaultInjector {
     return Collections.unmodifiableMap(counts);
   }
 
-  boolean drawFault(Fault fault) {
+  public boolean drawFault(Fault fault) {
     boolean occurs = random.nextDouble() < probabilities.getOrDefault(fault, 0.0);
     if (occurs) {
       counts.merge(fault, 1L, Long::sum);
@@ -70,7 +72,7 @@ public final class FaultInjector {
   }
 
   /** May crash or pause {@code process}, or move its wall clock. */
-  void disturbProcess(SimulatedProcess process) {
+  public void disturbProcess(SimulatedProcess process) {
     if (!process.isAlive() || process.isReliable()) {
       return;
     }

@@ -36,6 +36,21 @@ public final class Network {
       Executor server,
       boolean mayDuplicate,
       Supplier<T> handler) {
+    CompletableFuture<T> response = startRequest(caller, link, server, mayDuplicate, handler);
+    faults.disturbProcess(caller);
+    if (!caller.waitFor(response, link.timeout())) {
+      throw new LockstepException(ErrorCode.UNAVAILABLE, "the simulated request timed out");
+    }
+    return Futures.await(response);
+  }
+
+  /** Like {@link #sendRequest}, without waiting. The response may never arrive. */
+  public <T> CompletableFuture<T> startRequest(
+      SimulatedProcess caller,
+      Link link,
+      Executor server,
+      boolean mayDuplicate,
+      Supplier<T> handler) {
     caller.checkAlive();
     CompletableFuture<T> response = new CompletableFuture<>();
     Runnable delivery = () -> server.execute(() -> handleRequest(caller, link, handler, response));
@@ -45,11 +60,7 @@ public final class Network {
     if (mayDuplicate && faults.drawFault(Fault.DUPLICATE_REQUEST)) {
       loop.scheduleEvent(faults.drawDuration(link.minDelay(), MAX_LATE_DELAY), delivery);
     }
-    faults.disturbProcess(caller);
-    if (!caller.waitFor(response, link.timeout())) {
-      throw new LockstepException(ErrorCode.UNAVAILABLE, "the simulated request timed out");
-    }
-    return Futures.await(response);
+    return response;
   }
 
   public EventLoop getLoop() {

@@ -2,6 +2,7 @@ package dev.lockstep.simulation.workload;
 
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.witness.ConfirmedRoot;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileEntry;
@@ -39,20 +40,37 @@ public final class Reader {
 
   public void runStep() {
     RandomGenerator random = loop.getRandom();
-    long latestVersion = history.getLatestVersion();
+    long latestVersion = history.getFreshness().getRevealedVersion();
     switch (random.nextInt(6)) {
       case 0, 1 -> readVersion(new VersionSelector.Latest(), latestVersion);
       case 2 -> readVersion(new VersionSelector.AtLeast(latestVersion), latestVersion);
       case 3 -> readVersion(new VersionSelector.Exact(pinnedVersion), pinnedVersion);
-      default ->
-          pinnedVersion = cluster.sendRequest(process, cluster.chooseNode(), this::pinOldVersion);
+      default -> createPin();
     }
+  }
+
+  public void createPin() {
+    pinnedVersion = cluster.sendRequest(process, cluster.chooseNode(), this::pinOldVersion);
   }
 
   /** Reads all tables at the version that {@code selector} names. */
   public long readVersion(VersionSelector selector, long minVersion) {
     return cluster.sendRequest(
         process, cluster.chooseNode(), node -> readTables(node, selector, minVersion));
+  }
+
+  /** Confirms the latest version as a replica does, and checks the datasets that come with it. */
+  public void readLatestDatasets() {
+    long minVersion = history.getFreshness().getRevealedVersion();
+    ConfirmedRoot root =
+        cluster.sendRequest(
+            process,
+            cluster.chooseNode(),
+            node -> node.commits().getHeadTracker().readLatest(List.of("d0", "d1", "absent")));
+    long version = root.pointer().version();
+    Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
+    history.getFreshness().recordRevealed(version);
+    history.checkDatasets(version, root.datasets().values());
   }
 
   /** Pins the first version of the retained history, the next one to expire, or a later one. */
@@ -62,7 +80,7 @@ public final class Reader {
         Math.clamp(
             oldestVersion + loop.getRandom().nextInt(3),
             Cluster.SCHEMA_VERSION,
-            history.getLatestVersion());
+            history.getFreshness().getRevealedVersion());
     long startNanos = loop.getNanos();
     node.snapshots().createPin(new VersionSelector.Exact(version));
     store.protectVersion(version, startNanos);
@@ -75,6 +93,7 @@ public final class Reader {
       Snapshot snapshot = lease.getSnapshot();
       long version = snapshot.getVersion();
       Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
+      history.getFreshness().recordRevealed(version);
       store.protectVersion(version, startNanos);
       for (int index = 0; index < Tables.TABLE_COUNT; index++) {
         List<FileEntry> entries = Tables.listEntries(snapshot, index);
