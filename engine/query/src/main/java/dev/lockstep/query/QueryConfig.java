@@ -42,7 +42,7 @@ public record QueryConfig(
         Runtime.getRuntime().availableProcessors(),
         2L << 30,
         8L << 30,
-        Runtime.getRuntime().maxMemory() / 4,
+        Runtime.getRuntime().maxMemory() / 3,
         Runtime.getRuntime().maxMemory() / 6,
         Duration.ofMinutes(5),
         true);

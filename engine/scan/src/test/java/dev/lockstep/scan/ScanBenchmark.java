@@ -21,6 +21,8 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,15 +84,41 @@ class ScanBenchmark extends ScanTestBase {
       }
       followCommits();
       ScanRequest request = createRequest(Filter.all(), 2, 3, 5);
-      String cost = measureTask(5_000, () -> scanTenant(request));
+      String cost =
+          measureTask(
+              5_000,
+              () ->
+                  runScan(request, Filter.equalTo(1, Value.ofLong(random.nextInt(TENANT_COUNT)))));
       if (commit >= 32 && commit % 8 == 0) {
         System.out.printf("key_columns=%d small_files=%d: %s per scan%n", keyCount, commit, cost);
       }
     }
   }
 
-  private long scanTenant(ScanRequest request) {
-    Filter filter = Filter.equalTo(1, Value.ofLong(random.nextInt(TENANT_COUNT)));
+  /** Three columns of 500,000 rows, with filters that no block bound decides. */
+  @Test
+  void measureWideScans() {
+    createTable(0);
+    history.writeEntries(
+        history.stageRows(createClusteredRows(500), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT));
+    ScanRequest request = createRequest(Filter.all(), 2, 3, 5);
+    Filter range = new Filter.Range(4, Value.ofDouble(0.9), true, null, false);
+    Filter list =
+        Filter.or(
+            random
+                .longs(50, 0, 500)
+                .mapToObj(minute -> Filter.equalTo(2, Value.ofLong(minute)))
+                .toList());
+    for (int round = 0; round < 4; round++) {
+      System.out.printf(
+          "all rows %s; range %s; list %s%n",
+          Stream.of(Filter.all(), range, list)
+              .map(filter -> measureTask(100, () -> runScan(request, filter)))
+              .toArray());
+    }
+  }
+
+  private long runScan(ScanRequest request, Filter filter) {
     long rowCount = 0;
     try (Scan scan =
         scanner.openScan(this, ScanRequest.of(request.table(), request.columns(), filter))) {

@@ -5,14 +5,23 @@ import com.google.common.collect.Range;
 import dev.lockstep.format.filter.Value;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Disjoint closed ranges of codes, in ascending order. Immutable once it is returned. */
 public final class CodeRanges {
+  private static final int MAX_BITMAP_BITS_PER_RANGE = 1024;
+
   private final long[] lowers;
   private final long[] uppers;
   private int count;
+
+  /**
+   * If there are several ranges and they are close together: a bit for each code from the least.
+   */
+  private final @Nullable BitSet bitmap;
 
   /**
    * The codes from {@code first} to {@code last} equal a value. If there is none, {@code first} is
@@ -28,6 +37,19 @@ public final class CodeRanges {
     for (Range<Value> range : ranges) {
       addRange(range, locator);
     }
+    bitmap = createBitmap();
+  }
+
+  private @Nullable BitSet createBitmap() {
+    long maxSpan = Math.min(1 << 24, (long) count * MAX_BITMAP_BITS_PER_RANGE);
+    if (count < 2 || Long.compareUnsigned(uppers[count - 1] - lowers[0], maxSpan) > 0) {
+      return null;
+    }
+    BitSet bits = new BitSet();
+    for (int i = count - 1; i >= 0; i--) {
+      bits.set((int) (lowers[i] - lowers[0]), (int) (uppers[i] - lowers[0]) + 1);
+    }
+    return bits;
   }
 
   /** Returns the ranges for a column whose codes are its values. */
@@ -105,6 +127,13 @@ public final class CodeRanges {
       }
     }
     return low < count && lowers[low] <= max && min <= max ? low : -1;
+  }
+
+  boolean contains(long code) {
+    if (bitmap == null) {
+      return findOverlap(code, code) >= 0;
+    }
+    return code >= lowers[0] && code <= uppers[count - 1] && bitmap.get((int) (code - lowers[0]));
   }
 
   long getLower(int index) {

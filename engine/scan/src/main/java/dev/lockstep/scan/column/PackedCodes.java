@@ -19,6 +19,7 @@ public final class PackedCodes {
 
   private final int rowCount;
   private final long base;
+  private final long maxCode;
   private final int byteWidth;
   private final long mask;
   private final byte[] bytes;
@@ -49,6 +50,7 @@ public final class PackedCodes {
     groupBounds = mergeBounds(blockBounds, GROUP_BLOCKS);
     long[] bounds = mergeBounds(groupBounds, groupBounds.length);
     base = bounds[0];
+    maxCode = bounds[1];
     long span = bounds[0] > bounds[1] ? 0 : bounds[1] - bounds[0];
     byteWidth = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(span), Byte.SIZE);
     mask = byteWidth == Long.BYTES ? -1 : (1L << (byteWidth * Byte.SIZE)) - 1;
@@ -95,6 +97,12 @@ public final class PackedCodes {
     return block < nullWords.length ? nullWords[block] : 0;
   }
 
+  /** Returns whether one of {@code ranges} covers every row. */
+  public boolean isCoveredBy(CodeRanges ranges) {
+    int index = hasNulls() ? -1 : ranges.findOverlap(base, maxCode);
+    return index >= 0 && ranges.getLower(index) <= base && maxCode <= ranges.getUpper(index);
+  }
+
   public boolean mayMatchGroup(int group, CodeRanges ranges) {
     return ranges.findOverlap(groupBounds[2 * group], groupBounds[2 * group + 1]) >= 0;
   }
@@ -114,6 +122,9 @@ public final class PackedCodes {
       return rows;
     }
     boolean isOnlyRange = upper >= max || ranges.findOverlap(upper + 1, max) < 0;
+    if (isOnlyRange && rows < 0 && Long.bitCount(rows) > BLOCK_ROWS / 2) {
+      return rows & matchFullBlock(block, Math.max(lower, min), Math.min(upper, max));
+    }
     long matches = 0;
     for (; rows != 0; rows &= rows - 1) {
       int bit = Long.numberOfTrailingZeros(rows);
@@ -121,8 +132,19 @@ public final class PackedCodes {
       boolean isMatch =
           isOnlyRange
               ? Long.compareUnsigned(code - lower, upper - lower) <= 0
-              : ranges.findOverlap(code, code) >= 0;
+              : ranges.contains(code);
       matches |= (isMatch ? 1L : 0L) << bit;
+    }
+    return matches;
+  }
+
+  /** Tests all rows of a block whose last row exists, without a branch that depends on the data. */
+  private long matchFullBlock(int block, long lower, long upper) {
+    long limit = upper - lower + Long.MIN_VALUE;
+    long matches = 0;
+    for (int bit = 0; bit < BLOCK_ROWS; bit++) {
+      matches |=
+          (getCode(block * BLOCK_ROWS + bit) - lower + Long.MIN_VALUE <= limit ? 1L : 0L) << bit;
     }
     return matches;
   }

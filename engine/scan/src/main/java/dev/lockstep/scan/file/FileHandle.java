@@ -28,6 +28,13 @@ public final class FileHandle {
     return slot == null ? null : slot.peek();
   }
 
+  /** Counts a use of the segments, without which their columns are unreachable. */
+  public void touchSegments() {
+    if (slot != null) {
+      var _ = slot.get();
+    }
+  }
+
   /** Returns what {@link #loadSegments} would read. */
   public List<FileRange> listRequiredRanges() {
     return peekSegments() == null ? List.of(FileRange.ofFooter(file.location())) : List.of();

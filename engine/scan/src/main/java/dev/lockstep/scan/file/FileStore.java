@@ -53,10 +53,14 @@ public final class FileStore {
     }
   }
 
-  public FileStore(ObjectStore store, CacheBudget memory, DiskCache disk) {
+  /**
+   * {@code memory} bounds what is decoded, and {@code smallFileMemory} the bytes of small files.
+   */
+  public FileStore(
+      ObjectStore store, CacheBudget memory, CacheBudget smallFileMemory, DiskCache disk) {
     this.memory = memory;
     this.disk = disk;
-    this.smallFiles = new SlotMap<>(memory);
+    this.smallFiles = new SlotMap<>(smallFileMemory);
     this.segments = new SlotMap<>(memory);
     this.fetcher = new RangeFetcher(store, this::findCachedContent, this::cacheContent);
   }

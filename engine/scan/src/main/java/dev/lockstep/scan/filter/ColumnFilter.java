@@ -174,10 +174,11 @@ final class ColumnFilter implements CompiledFilter {
       }
     }
     DecodedColumn decoded = segment.loadOrderedColumn(context, column);
-    return new CodeMatcher(
-        decoded.getCodes(),
-        decoded instanceof DictionaryColumn dictionary ? dictionary.findCodes(ranges) : plainCodes,
-        matchesNull);
+    CodeRanges codes =
+        decoded instanceof DictionaryColumn dictionary ? dictionary.findCodes(ranges) : plainCodes;
+    return decoded.getCodes().isCoveredBy(codes)
+        ? RowMatcher.Constant.ALL
+        : new CodeMatcher(decoded.getCodes(), codes, matchesNull);
   }
 
   private record CodeMatcher(PackedCodes codes, CodeRanges ranges, boolean matchesNull)

@@ -51,6 +51,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
 
   private final MonotonicClock clock;
   private final CacheBudget memory;
+  private final CacheBudget smallFileMemory;
   private final DiskCache disk;
   private final FileStore store;
   private final IndexCache index;
@@ -69,9 +70,11 @@ public final class ScanService implements TableScanner, AutoCloseable {
       long diskBytes,
       MonotonicClock clock) {
     this.clock = clock;
-    this.memory = new CacheBudget(memoryBytes);
+    // Most pushed files are never read. In one queue, they would push out newly decoded columns.
+    this.smallFileMemory = new CacheBudget(memoryBytes / 4);
+    this.memory = new CacheBudget(memoryBytes - smallFileMemory.getCapacityBytes());
     this.disk = new DiskCache(directory, diskBytes);
-    this.store = new FileStore(objectStore, memory, disk);
+    this.store = new FileStore(objectStore, memory, smallFileMemory, disk);
     this.index = new IndexCache(store);
     disk.recoverFiles(Instant.now().minus(MAX_UNUSED_TIME));
     long seconds = SWEEP_INTERVAL.toSeconds();
@@ -85,6 +88,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
     followers.values().removeIf(follower -> follower.getWatches().isEmpty());
     int sweepCount = (int) MAX_UNUSED_TIME.dividedBy(SWEEP_INTERVAL);
     memory.evictIdleValues(sweepCount);
+    smallFileMemory.evictIdleValues(sweepCount);
     disk.getBudget().evictIdleValues(sweepCount);
   }
 
@@ -243,7 +247,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   }
 
   public long getMemoryCacheBytes() {
-    return memory.getUsedBytes();
+    return memory.getUsedBytes() + smallFileMemory.getUsedBytes();
   }
 
   public long getDiskCacheBytes() {

@@ -78,6 +78,7 @@ final class TablePreparer {
                   .toList());
         }
         segments.forEach(segment -> decodeSegment(segment, columns));
+        file.touchSegments();
       }
     }
   }
