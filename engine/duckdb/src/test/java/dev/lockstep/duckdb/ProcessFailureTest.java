@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,7 +54,7 @@ final class ProcessFailureTest {
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     CompletableFuture<Object> paused = startPausedQuery(openExecution("paused"), "", resumption);
 
-    assertFails(ErrorCode.INTERNAL, "crashed the SQL engine", () -> query(CRASHING));
+    crashProcess();
 
     resumption.complete(null);
     assertThat(paused.join()).isEqualTo(7);
@@ -62,7 +63,7 @@ final class ProcessFailureTest {
 
     Execution later = openExecution("later");
     later.startQuery("FROM range(200000)");
-    assertFails(ErrorCode.INTERNAL, "crashed the SQL engine", () -> query(CRASHING));
+    crashProcess();
     readRemainingRows(later);
   }
 
@@ -178,6 +179,20 @@ final class ProcessFailureTest {
       IO.println(database.openExecution(Duration.ofMinutes(1)).queryAll("SELECT 1").getScalar());
       Thread.sleep(Duration.ofMinutes(1));
     }
+  }
+
+  /** The statement's behavior is undefined: now and then DuckDB throws instead of crashing. */
+  private void crashProcess() {
+    assertThat(
+            Stream.generate(() -> assertThrows(LockstepException.class, () -> query(CRASHING)))
+                .limit(20)
+                .filter(error -> !error.getMessage().contains("failed inside the SQL engine"))
+                .findFirst())
+        .hasValueSatisfying(
+            error -> {
+              assertThat(error).hasMessageContaining("crashed the SQL engine");
+              assertThat(error.getCode()).isEqualTo(ErrorCode.INTERNAL);
+            });
   }
 
   private static Duration getChildCpuTime() {
