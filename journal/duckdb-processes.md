@@ -53,6 +53,10 @@ A large scan first copied each row group to its own file. Writing eight files at
 for 8 million rows. The guess that creating files dominates was also wrong: 32 row groups to a file still take 39 to 55 ms.
 A profile spreads that over parsing and writing footers, reading the disk cache, and the rows of small files.
 
+At a load average of 150 on 32 cores, with every query in DuckDB, most reads of a chaos run failed even between faults. The query process,
+at niceness 5, waited for a core 19 times as long as it ran, against 7 times for the others. It also had 218 connections, because
+a query connected before it waited for its permit; it now waits first. At a load average near 25, no read had failed.
+
 ## Cost against `a850cde`
 
 CPU milliseconds per statement over HTTP, without JIT compilation; one node with four query threads. The load average was 50 to 200 on 32 cores,

@@ -64,7 +64,7 @@ final class RemoteSession {
     }
     for (int attempt = 1; ; attempt++) {
       try {
-        Message result = checkResult(sendWithPermit(connect(), request));
+        Message result = checkResult(sendWithPermit(request));
         if (request.getType() == MessageType.EXECUTE) {
           stateRequests.add(request);
         }
@@ -76,9 +76,10 @@ final class RemoteSession {
   }
 
   /** A query holds its permit until its first rows, so a client that reads slowly holds none. */
-  private Message sendWithPermit(Lease current, Message request) throws IOException {
-    if (workload != Workload.QUERIES || isIsolated()) {
-      return current.sendRequest(request);
+  private Message sendWithPermit(Message request) throws IOException {
+    boolean runsAlone = getLease() == null ? acquireIsolation() : isIsolated();
+    if (workload != Workload.QUERIES || runsAlone) {
+      return connect().sendRequest(request);
     }
     if (!execution.acquirePermit(database.getQueryPermits(), QUEUE_TIMEOUT)) {
       throw new LockstepException(
@@ -87,7 +88,7 @@ final class RemoteSession {
               .formatted(QUEUE_TIMEOUT.toSeconds()));
     }
     try {
-      return current.sendRequest(request);
+      return connect().sendRequest(request);
     } finally {
       database.getQueryPermits().release();
     }
@@ -135,7 +136,7 @@ final class RemoteSession {
       return current;
     }
     ChildProcess target =
-        acquireIsolation() ? processes.getIsolatedProcess() : processes.getSharedProcess();
+        isIsolated() ? processes.getIsolatedProcess() : processes.getSharedProcess();
     process = target;
     ConnectionPool pool = database.getIdleConnections();
     ChildConnection idle = pool.takeConnection(target, settings);
