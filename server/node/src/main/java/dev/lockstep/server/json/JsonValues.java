@@ -3,6 +3,7 @@ package dev.lockstep.server.json;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.base.CharMatcher;
 import dev.lockstep.server.service.Limits;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.List;
@@ -111,16 +113,31 @@ public final class JsonValues {
       case LocalDate date ->
           formatTemporal(date, LocalDate.MIN, LocalDate.MAX, LocalDate::toString);
       case LocalDateTime time ->
-          formatTemporal(
-              time,
-              LocalDateTime.MIN,
-              LocalDateTime.MAX,
-              DateTimeFormatter.ISO_LOCAL_DATE_TIME::format);
-      case Instant instant -> formatTemporal(instant, Instant.MIN, Instant.MAX, Instant::toString);
+          formatTemporal(time, LocalDateTime.MIN, LocalDateTime.MAX, JsonValues::formatTimestamp);
+      case Instant instant ->
+          formatTemporal(instant, Instant.MIN, Instant.MAX, JsonValues::formatInstant);
       case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
       case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
       case null, default -> String.valueOf(value);
     };
+  }
+
+  /** Equals {@code ISO_LOCAL_DATE_TIME}, at a fraction of a formatter's cost. */
+  private static String formatTimestamp(LocalDateTime time) {
+    String text = formatWithSeconds(time);
+    return time.getNano() == 0 ? text : CharMatcher.is('0').trimTrailingFrom(text);
+  }
+
+  /** Equals {@link Instant#toString}, which uses a formatter. */
+  private static String formatInstant(Instant instant) {
+    return formatWithSeconds(
+            LocalDateTime.ofEpochSecond(
+                instant.getEpochSecond(), instant.getNano(), ZoneOffset.UTC))
+        + "Z";
+  }
+
+  private static String formatWithSeconds(LocalDateTime time) {
+    return time.getSecond() == 0 && time.getNano() == 0 ? time + ":00" : time.toString();
   }
 
   private static <T> String formatTemporal(T value, T min, T max, Function<T, String> formatter) {
