@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
@@ -23,6 +24,7 @@ import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.ForwardedQuery;
+import dev.lockstep.server.proto.ForwardedStatement;
 import dev.lockstep.server.proto.ResultBatch;
 import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.query.Caller;
@@ -46,6 +48,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -53,6 +56,7 @@ import org.junit.jupiter.api.Test;
 
 /** A query service whose two replicas are mocks. */
 class ForwardingTest extends SingleNodeTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final RpcSecurity SECURITY = new RpcSecurity("secret", null);
   private static final RpcMethod<ForwardedQuery, ResultBatch> STREAM_PAGE =
       RpcMethod.createStreaming(
@@ -69,7 +73,7 @@ class ForwardingTest extends SingleNodeTest {
   }
 
   private final Queue<Behavior> behaviors = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger callCount = new AtomicInteger();
+  private final Queue<Boolean> fatalFlags = new ConcurrentLinkedQueue<>();
   private final AtomicInteger cancelCount = new AtomicInteger();
   private final List<RpcServer> servers = new ArrayList<>();
   @AutoClose private final RpcClient rpcClient = new RpcClient(SECURITY, MonotonicClock.SYSTEM);
@@ -96,11 +100,35 @@ class ForwardingTest extends SingleNodeTest {
   }
 
   @Test
-  void doesNotResendANewStatementWhoseNodeDied() {
-    behaviors.add(Behavior.CRASH);
+  void doesNotRepeatANewStatementWhoseNodeDied() {
+    behaviors.addAll(List.of(Behavior.CRASH, Behavior.DRAIN));
 
     assertThatThrownBy(this::runQuery).hasMessageContaining("not repeated");
-    assertThat(callCount).hasValue(1);
+    assertThat(fatalFlags).containsExactly(false, true);
+  }
+
+  @Test
+  void repeatsAStatementOnANodeWhereItHasSucceeded() {
+    Member node = cluster.getNode(0).getServices().membership().getSelf();
+    ForwardedQuery query =
+        ForwardedQuery.newBuilder()
+            .setGrants(Grants.ADMIN.toMessage())
+            .setMayBeFatal(true)
+            .addStatements(
+                ForwardedStatement.newBuilder()
+                    .setSql("FROM " + vehicles)
+                    .setParameters(ByteString.copyFrom(new byte[1])))
+            .build();
+    try (RpcClient peer =
+        new RpcClient(new RpcSecurity(TestCluster.CLUSTER_SECRET, null), MonotonicClock.SYSTEM)) {
+      Supplier<ResultBatch> call =
+          () -> peer.call(node.rpcAddress(), STREAM_PAGE, query, TIMEOUT, TIMEOUT);
+      assertThatThrownBy(call::get).hasMessageContaining("not repeated");
+
+      client.query("FROM " + vehicles).expectOk();
+
+      assertThat(call.get().getIsLast()).isTrue();
+    }
   }
 
   @Test
@@ -109,7 +137,7 @@ class ForwardingTest extends SingleNodeTest {
     runQuery();
 
     assertThat(runQuery()).startsWith("replica");
-    assertThat(callCount).hasValue(3);
+    assertThat(fatalFlags).containsExactly(false, false, false);
   }
 
   @Test
@@ -140,7 +168,7 @@ class ForwardingTest extends SingleNodeTest {
             new ReadSource.Selected(new VersionSelector.Latest()),
             ResultFormat.JSON,
             null,
-            Duration.ofSeconds(30),
+            TIMEOUT,
             ExpectedSchemas.NONE);
     try (Page page = queries.openPage(caller, request)) {
       return page.getNodeName();
@@ -169,7 +197,12 @@ class ForwardingTest extends SingleNodeTest {
   private Member startReplica() {
     RpcServer server =
         RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY);
-    server.registerStream(STREAM_PAGE, (_, sink) -> handleQuery(server, sink));
+    server.registerStream(
+        STREAM_PAGE,
+        (query, sink) -> {
+          fatalFlags.add(query.getMayBeFatal());
+          handleQuery(server, sink);
+        });
     servers.add(server);
     return new Member(
         "replica-" + servers.size(),
@@ -180,7 +213,7 @@ class ForwardingTest extends SingleNodeTest {
   }
 
   private void handleQuery(RpcServer server, ResponseSink<ResultBatch> sink) {
-    callCount.incrementAndGet();
+
     switch (requireNonNullElse(behaviors.poll(), Behavior.ANSWER)) {
       case ANSWER -> sink.sendResponse(ResultBatch.newBuilder().setIsLast(true).build());
       case REFUSE -> throw new LockstepException(ErrorCode.OVERLOADED, "overloaded");

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class TestCluster implements AutoCloseable {
   static final String ADMIN_TOKEN = "admin-token-for-tests";
 
-  private static final String CLUSTER_SECRET = "cluster-secret-for-tests";
+  static final String CLUSTER_SECRET = "cluster-secret-for-tests";
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
 
   private record LocalWitness(Witness witness) implements WitnessTransport {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.cli.LockstepCommand;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.common.Futures;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,6 +187,26 @@ class ClientCommandsTest {
     assertThat(report.required("file_count").asLong()).isPositive();
     assertThat(runSuccessfully("gc", "--dry-run")).contains("object_count");
     assertThat(runSuccessfully("intents", "--format", "json")).startsWith("[");
+  }
+
+  @Test
+  void listsCancelsAndLogsASlowWrite() throws IOException {
+    String sql =
+        "CREATE TABLE fleet.endless AS SELECT max(range) AS id FROM range(1000000000000000)";
+    var write = CompletableFuture.supplyAsync(() -> run("sql", sql), Futures.VIRTUAL_THREADS);
+    JsonNode query;
+    do {
+      assertThat(write).isNotDone();
+      query = ApiClient.JSON.readTree(runSuccessfully("queries", "--format", "json")).path(0);
+    } while (query.path("elapsed_ms").asLong() < 1000);
+
+    runSuccessfully("cancel", query.path("id").asText());
+
+    assertThat(write.join().errors()).contains("cancelled");
+    assertThat(cluster.getLogFile("node-0"))
+        .content()
+        .containsPattern("outcome=CANCELLED .* FROM range\\(\\?\\)");
+    assertThat(run("cancel", query.path("id").asText()).errors()).contains("no running statement");
   }
 
   @Test

@@ -57,6 +57,9 @@ public final class ForwardedQueryHandler {
             new Cancellation());
     sink.addCancelListener(caller.cancellation()::cancel);
     QueryRequest request = ForwardedQueries.decodeRequest(query);
+    if (query.getMayBeFatal()) {
+      executor.checkRepeatable(request);
+    }
     List<String> datasets = request.guessDatasets();
     if (!datasets.isEmpty() && warmer.isWarming(datasets.getFirst())) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the replica is warming up");

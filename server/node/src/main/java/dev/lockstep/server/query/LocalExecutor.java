@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryContext;
@@ -35,6 +37,7 @@ public final class LocalExecutor {
   private final Membership membership;
   private final SlowQueryLog slowQueryLog;
   private final WorkingSets workingSets = new WorkingSets();
+  private final ShapeHistory shapes = new ShapeHistory();
   private final LongAdder openPageCount = new LongAdder();
 
   public LocalExecutor(
@@ -62,9 +65,19 @@ public final class LocalExecutor {
     return scheduler.hasWaiters();
   }
 
+  /** Throws unless a page like {@code request}, during which a node died, has succeeded here. */
+  void checkRepeatable(QueryRequest request) {
+    if (shapes.findLatency(ShapeHistory.computeShape(request.listSqlTexts())).isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "a node failed while it ran the statement, which was not repeated because it may be the cause");
+    }
+  }
+
   /** Opens the version of {@code request}, and waits for a slot. */
   PageSource openPage(Caller caller, QueryRequest request, List<String> datasets) {
     caller.cancellation().checkActive();
+    scheduler.checkAdmissible();
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     AccessPolicy policy = caller.principal().grants()::canRead;
     LocalPage page = new LocalPage(caller, request, datasets);
@@ -210,6 +223,10 @@ public final class LocalExecutor {
       if (!datasets.isEmpty()) {
         // Waiting for the store or a core does not count, or slow replicas would add cold ones.
         membership.recordQueryTime(datasets.getFirst(), stats.timings().executeCpu());
+        if (statementIndex == request.statements().size()) {
+          shapes.recordSuccess(
+              ShapeHistory.computeShape(request.listSqlTexts()), stats.timings().execute());
+        }
         if (statementIndex == request.statements().size()
             && stats.timings().executeCpu().compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
           workingSets.recordQuery(datasets.getFirst(), caller.principal(), request);

@@ -2,6 +2,7 @@ package dev.lockstep.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.routing.QueryRouter;
@@ -11,6 +12,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.metrics.NodeMetrics;
+import dev.lockstep.server.proto.ForwardedQuery;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +35,11 @@ public final class QueryService {
   /** Bounds the nodes that one page can overload or kill. */
   private static final int MAX_EXECUTIONS = 2;
 
+  private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(2);
+
+  /** A page is hedged after this multiple of its shape's usual latency. */
+  private static final int HEDGE_DELAY_FACTOR = 3;
+
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
   private final LocalExecutor executor;
@@ -40,7 +47,8 @@ public final class QueryService {
   private final StatementRegistry registry;
   private final QueryRouter router;
   private final RpcClient rpcClient;
-  private final HedgePolicy hedgePolicy = new HedgePolicy();
+  private final ShapeHistory shapes = new ShapeHistory();
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LongAdder forwardedCount = new LongAdder();
   private final LongAdder failedForwardCount = new LongAdder();
   private final LongAdder hedgeCount = new LongAdder();
@@ -101,6 +109,7 @@ public final class QueryService {
     private final Semaphore events = new Semaphore(0);
     private long shape;
     private int lostCount;
+    private boolean mayBeFatal;
     private @Nullable LockstepException refusal;
 
     Dispatch(RunningStatement statement, QueryRequest request, List<String> datasets) {
@@ -140,6 +149,9 @@ public final class QueryService {
     }
 
     private Optional<PageSource> tryLocally() {
+      if (mayBeFatal) {
+        executor.checkRepeatable(request);
+      }
       try {
         return Optional.of(executor.openPage(statement.getCaller(), request, datasets));
       } catch (LockstepException e) {
@@ -154,13 +166,16 @@ public final class QueryService {
     private Optional<PageSource> tryRemotely(Member target, Deque<Member> alternatives) {
       long startNanos = CLOCK.getNanos();
       startCall(target);
-      shape = HedgePolicy.computeShape(request.listSqlTexts());
+      shape = ShapeHistory.computeShape(request.listSqlTexts());
       boolean canHedge =
           lostCount == 0 && !alternatives.isEmpty() && !router.isSelf(alternatives.getFirst());
       // A hedge of a long statement would cost more than the budget allows for.
       Optional<Duration> hedgeDelay =
-          hedgePolicy
-              .findDelay(shape)
+          shapes
+              .findLatency(shape)
+              .map(
+                  latency ->
+                      Comparators.max(MIN_HEDGE_DELAY, latency.multipliedBy(HEDGE_DELAY_FACTOR)))
               .filter(delay -> canHedge && delay.compareTo(RemotePage.POLL_INTERVAL) < 0);
       while (!calls.isEmpty()) {
         if (Uninterruptibles.tryAcquireUninterruptibly(
@@ -168,13 +183,14 @@ public final class QueryService {
           Optional<PageSource> page = pollCalls();
           if (page.isPresent()) {
             forwardedCount.increment();
-            hedgePolicy.recordSuccess(shape, CLOCK.getElapsedSince(startNanos));
+            hedgeBudget.recordPage();
+            shapes.recordSuccess(shape, CLOCK.getElapsedSince(startNanos));
             return page;
           }
         } else if (hedgeDelay.isEmpty()) {
           removeSilentCalls(
               alternatives.isEmpty() ? QueryRouter.FAILURE_TIMEOUT : RpcClient.SUSPICION_TIMEOUT);
-        } else if (hedgePolicy.tryAcquireHedge()) {
+        } else if (hedgeBudget.tryAcquireHedge()) {
           hedgeCount.increment();
           startCall(alternatives.removeFirst());
         }
@@ -185,11 +201,12 @@ public final class QueryService {
 
     private void startCall(Member target) {
       Caller caller = statement.getCaller();
+      ForwardedQuery query = ForwardedQueries.encodeQuery(caller.principal(), request);
       var stream =
           rpcClient.openStream(
               target.rpcAddress(),
               ForwardedQueryHandler.STREAM_PAGE,
-              ForwardedQueries.encodeQuery(caller.principal(), request),
+              mayBeFatal ? query.toBuilder().setMayBeFatal(true).build() : query,
               events);
       calls.add(new RemotePage(target, stream, events, caller.cancellation(), router));
     }
@@ -203,7 +220,8 @@ public final class QueryService {
             return Optional.of(call);
           }
         } catch (PeerUnavailableException e) {
-          recordLoss(call, e, /* isRepeatable= */ hedgePolicy.findDelay(shape).isPresent());
+          mayBeFatal |= call.getStream().isRequestSent() && shapes.findLatency(shape).isEmpty();
+          recordLoss(call, e);
         } catch (LockstepException e) {
           if (!e.getCode().isRetryable()) {
             throw e;
@@ -225,20 +243,16 @@ public final class QueryService {
         try {
           call.getStream().checkResponsive(silenceTimeout);
         } catch (PeerUnavailableException e) {
-          recordLoss(call, e, /* isRepeatable= */ true);
+          recordLoss(call, e);
         }
       }
     }
 
-    private void recordLoss(RemotePage call, PeerUnavailableException error, boolean isRepeatable) {
+    private void recordLoss(RemotePage call, PeerUnavailableException error) {
       removeCall(call);
-      if (call.getStream().isRequestSent() && (++lostCount == MAX_EXECUTIONS || !isRepeatable)) {
-        hedgePolicy.removeShape(shape);
-        throw new LockstepException(
-            ErrorCode.UNAVAILABLE,
-            "node %s failed while it ran the statement, which was not repeated because it may be the cause"
-                .formatted(call.getTarget().name()),
-            error);
+      if (call.getStream().isRequestSent() && ++lostCount == MAX_EXECUTIONS) {
+        shapes.removeShape(shape);
+        throw error;
       }
     }
 

@@ -38,7 +38,7 @@ final class WorkingSets {
     ForwardedQuery query = ForwardedQueries.encodeQuery(principal, request);
     if (query.getSerializedSize() <= MAX_QUERY_BYTES) {
       synchronized (sample) {
-        sample.queriesByShape.putLast(HedgePolicy.computeShape(request.listSqlTexts()), query);
+        sample.queriesByShape.putLast(ShapeHistory.computeShape(request.listSqlTexts()), query);
         if (sample.queriesByShape.size() > MAX_QUERIES_PER_DATASET) {
           sample.queriesByShape.pollFirstEntry();
         }

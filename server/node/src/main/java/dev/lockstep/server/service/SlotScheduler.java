@@ -95,6 +95,19 @@ public final class SlotScheduler {
     return slot;
   }
 
+  /** Throws if {@link #admitStatement} would refuse now, so that a refusal costs no other work. */
+  public void checkAdmissible() {
+    if (hasWaiters()) {
+      checkQueueDelay(newStatements);
+    }
+  }
+
+  private synchronized void checkQueueDelay(WorkClass workClass) {
+    if (workClass.queue.refusesArrival()) {
+      throw createRefusal(WaitQueue.TARGET_DELAY);
+    }
+  }
+
   public boolean hasWaiters() {
     return poller != null;
   }
@@ -116,8 +129,8 @@ public final class SlotScheduler {
 
   private synchronized void enqueueSlot(Slot slot, boolean isRefusable) {
     WorkClass workClass = slot.workClass;
-    if (isRefusable && workClass.queue.refusesArrival()) {
-      throw createRefusal(WaitQueue.TARGET_DELAY);
+    if (isRefusable) {
+      checkQueueDelay(workClass);
     }
     workClass.virtualNanos = Math.max(workClass.virtualNanos, virtualNanos);
     // The thread of a suspended portal would otherwise wait for itself.
