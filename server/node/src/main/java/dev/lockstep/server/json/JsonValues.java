@@ -125,7 +125,7 @@ public final class JsonValues {
   /** Equals {@code ISO_LOCAL_DATE_TIME}, at a fraction of a formatter's cost. */
   private static String formatTimestamp(LocalDateTime time) {
     String text = formatWithSeconds(time);
-    return time.getNano() == 0 ? text : CharMatcher.is('0').trimTrailingFrom(text);
+    return text.indexOf('.') < 0 ? text : CharMatcher.is('0').trimTrailingFrom(text);
   }
 
   /** Equals {@link Instant#toString}, which uses a formatter. */

@@ -77,10 +77,11 @@ public final class LocalExecutor {
   /** Opens the version of {@code request}, and waits for a slot. */
   PageSource openPage(Caller caller, QueryRequest request, List<String> datasets) {
     caller.cancellation().checkActive();
-    scheduler.checkAdmissible();
+    long shape = ShapeHistory.computeShape(request.listSqlTexts());
+    scheduler.checkAdmissible(shapes.findLatency(shape).orElse(Duration.ZERO));
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     AccessPolicy policy = caller.principal().grants()::canRead;
-    LocalPage page = new LocalPage(caller, request, datasets);
+    LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
       QueryContext context =
           switch (request.source()) {
@@ -106,6 +107,8 @@ public final class LocalExecutor {
     private final QueryRequest request;
     private final List<String> datasets;
     private final Deque<Runnable> cleanups = new ArrayDeque<>(4);
+    private final long shape;
+    private Duration cpuTime = Duration.ZERO;
     private Duration snapshotTime = Duration.ZERO;
     private @Nullable QueryContext context;
     private @Nullable QueryResult result;
@@ -113,7 +116,8 @@ public final class LocalExecutor {
     private long statementStartNanos;
     private long rowCount;
 
-    LocalPage(Caller caller, QueryRequest request, List<String> datasets) {
+    LocalPage(Caller caller, QueryRequest request, List<String> datasets, long shape) {
+      this.shape = shape;
       this.caller = caller;
       this.request = request;
       this.datasets = datasets;
@@ -223,9 +227,9 @@ public final class LocalExecutor {
       if (!datasets.isEmpty()) {
         // Waiting for the store or a core does not count, or slow replicas would add cold ones.
         membership.recordQueryTime(datasets.getFirst(), stats.timings().executeCpu());
+        cpuTime = cpuTime.plus(stats.timings().executeCpu());
         if (statementIndex == request.statements().size()) {
-          shapes.recordSuccess(
-              ShapeHistory.computeShape(request.listSqlTexts()), stats.timings().execute());
+          shapes.recordSuccess(shape, cpuTime);
         }
         if (statementIndex == request.statements().size()
             && stats.timings().executeCpu().compareTo(MAX_SAMPLED_CPU_TIME) < 0) {

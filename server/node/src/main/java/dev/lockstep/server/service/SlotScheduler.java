@@ -25,11 +25,20 @@ public final class SlotScheduler {
   /** A statement that holds its slot for this long yields, and is demoted. */
   static final Duration QUANTUM = Duration.ofMillis(1);
 
+  /**
+   * Up to this many quanta, demoted statements run in arrival order. Taking turns would delay all
+   * of them, and hold the memory of all at once. Longer ones do take turns.
+   */
+  static final int MAX_MEDIUM_QUANTA = 50;
+
   /** After this long, a statement that reaches no checkpoint stops holding back new ones. */
   static final Duration MAX_HOLD_TIME = Duration.ofMillis(250);
 
   /** By then the client has probably retried. */
   static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(5);
+
+  /** Drops the backlog that built up before an overload was detected. */
+  static final Duration OVERLOADED_QUEUE_TIME = Duration.ofMillis(500);
 
   /** Bounds the new statements that wait for the store or for DuckDB without a slot. */
   static final int MIN_STARTED_LIMIT = 16;
@@ -51,6 +60,7 @@ public final class SlotScheduler {
   private final MonotonicClock clock;
   private final WorkClass newStatements;
   private final WorkClass resumedStatements;
+  private final WorkClass mediumStatements;
   private final WorkClass longStatements;
   private final WorkClass commits;
   private final List<WorkClass> workClasses;
@@ -72,14 +82,16 @@ public final class SlotScheduler {
     newStatements = new WorkClass(8);
     resumedStatements = new WorkClass(8);
     commits = new WorkClass(8);
+    mediumStatements = new WorkClass(4);
     longStatements = new WorkClass(1);
-    workClasses = List.of(resumedStatements, newStatements, commits, longStatements);
+    workClasses =
+        List.of(resumedStatements, newStatements, commits, mediumStatements, longStatements);
   }
 
   /** Waits for a slot, or throws {@code OVERLOADED} or the cause of {@code cancellation}. */
   public Slot admitStatement(Cancellation cancellation) {
     Slot slot = new Slot(newStatements, cancellation);
-    slot.acquire(/* isRefusable= */ true);
+    slot.acquire();
     // Without a yield, arrivals would queue for a carrier thread, where nothing can refuse them.
     if (nanosSinceYield.get() >= QUANTUM.toNanos()) {
       yieldThread();
@@ -90,15 +102,22 @@ public final class SlotScheduler {
   /** Like {@link #admitStatement}. A commit keeps its slot until it first waits. */
   public Slot admitCommit(Cancellation cancellation) {
     Slot slot = new Slot(commits, cancellation);
-    slot.acquire(/* isRefusable= */ true);
+    slot.acquire();
     yieldThread();
     return slot;
   }
 
-  /** Throws if {@link #admitStatement} would refuse now, so that a refusal costs no other work. */
-  public void checkAdmissible() {
+  /**
+   * Throws if a statement that needs {@code expectedCpuTime} would now be refused, on arrival or at
+   * a demotion. A refusal here wastes no work.
+   */
+  public void checkAdmissible(Duration expectedCpuTime) {
     if (hasWaiters()) {
       checkQueueDelay(newStatements);
+      long quantumCount = expectedCpuTime.toNanos() / QUANTUM.toNanos();
+      if (quantumCount > 0) {
+        checkQueueDelay(getDemotedClass(quantumCount));
+      }
     }
   }
 
@@ -137,7 +156,11 @@ public final class SlotScheduler {
     heldSlots.removeIf(held -> held.thread.equals(slot.thread));
     slot.isGranted = false;
     slot.isAcquiring = true;
-    workClass.queue.addLast(slot);
+    if (workClass == mediumStatements && slot.quantumCount > 1) {
+      workClass.queue.addFirst(slot);
+    } else {
+      workClass.queue.addLast(slot);
+    }
     dispatchSlots();
   }
 
@@ -227,22 +250,46 @@ public final class SlotScheduler {
     dispatchSlots();
   }
 
+  /** Queues {@code slot} for another quantum. Returns whether that demotes it. */
+  private synchronized boolean requeueSlot(Slot slot) {
+    boolean isDemoted = endQuantum(slot);
+    enqueueSlot(slot, /* isRefusable= */ isDemoted);
+    return isDemoted;
+  }
+
+  private synchronized void checkQueueTimeout(Slot slot, long startNanos) {
+    Duration timeout = slot.workClass.queue.isOverloaded() ? OVERLOADED_QUEUE_TIME : MAX_QUEUE_TIME;
+    if (clock.hasElapsed(startNanos, timeout)) {
+      throw createRefusal(timeout);
+    }
+  }
+
   /** Moves {@code slot} to the class of its next quantum. Returns whether that demotes it. */
   private synchronized boolean endQuantum(Slot slot) {
-    boolean heldCore = releaseCore(slot);
-    if (slot.workClass == longStatements) {
+    WorkClass previous = slot.workClass;
+    if (releaseCore(slot)) {
+      slot.quantumCount++;
+    }
+    if (slot.quantumCount == 0) {
+      slot.workClass = resumedStatements;
       return false;
     }
-    slot.workClass = heldCore ? longStatements : resumedStatements;
-    if (heldCore) {
-      startedSlots.remove(slot);
-      if (longStatements.queue.isEmpty()) {
-        // The statement has just had a turn, which was charged to another class.
-        longStatements.virtualNanos =
-            Math.max(longStatements.virtualNanos, virtualNanos + QUANTUM.toNanos());
-      }
+    WorkClass next = getDemotedClass(slot.quantumCount);
+    if (next == previous) {
+      return false;
     }
-    return heldCore;
+    slot.workClass = next;
+    startedSlots.remove(slot);
+    if (next.queue.isEmpty()) {
+      // The statement has just had a turn, which was charged to another class.
+      next.virtualNanos =
+          Math.max(next.virtualNanos, virtualNanos + QUANTUM.toNanos() / next.weight);
+    }
+    return true;
+  }
+
+  private WorkClass getDemotedClass(long quantumCount) {
+    return quantumCount < MAX_MEDIUM_QUANTA ? mediumStatements : longStatements;
   }
 
   private LockstepException createRefusal(Duration waitTime) {
@@ -260,6 +307,7 @@ public final class SlotScheduler {
     private WorkClass workClass;
     private long admissionNanos;
     private long grantNanos;
+    private long quantumCount;
     private boolean isClosed;
     private volatile boolean isGranted;
     private volatile boolean isAcquiring;
@@ -274,13 +322,17 @@ public final class SlotScheduler {
       if (thread.equals(Thread.currentThread())
           && clock.hasElapsed(grantNanos, QUANTUM)
           && !isClosed) {
-        acquire(/* isRefusable= */ endQuantum(this));
+        awaitTurn(/* isRefusable= */ requeueSlot(this));
         yieldThread();
       }
     }
 
-    private void acquire(boolean isRefusable) {
-      enqueueSlot(this, isRefusable);
+    private void acquire() {
+      enqueueSlot(this, /* isRefusable= */ true);
+      awaitTurn(/* isRefusable= */ true);
+    }
+
+    private void awaitTurn(boolean isRefusable) {
       if (!isGranted) {
         awaitGrant(isRefusable);
       }
@@ -294,14 +346,10 @@ public final class SlotScheduler {
       try {
         while (!isGranted) {
           cancellation.checkActive();
-          Duration timeout =
-              isRefusable
-                  ? MAX_QUEUE_TIME.minus(clock.getElapsedSince(startNanos))
-                  : MAX_QUEUE_TIME;
-          if (!timeout.isPositive()) {
-            throw createRefusal(MAX_QUEUE_TIME);
+          if (isRefusable) {
+            checkQueueTimeout(this, startNanos);
           }
-          LockSupport.parkNanos((poller == this ? QUANTUM : timeout).toNanos());
+          LockSupport.parkNanos((poller == this ? QUANTUM : OVERLOADED_QUEUE_TIME).toNanos());
           if (!isGranted) {
             dispatchSlots();
           }

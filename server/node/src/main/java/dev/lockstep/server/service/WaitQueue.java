@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -33,17 +34,27 @@ final class WaitQueue<T> {
       lastShortDelayNanos = clock.getNanos();
       return false;
     }
-    // A queue that is short only because of recent refusals is still overloaded.
-    if (clock.hasElapsed(lastShortDelayNanos, INTERVAL)
-        || !clock.hasElapsed(lastRefusalNanos, INTERVAL)) {
+
+    if (clock.hasElapsed(lastShortDelayNanos, INTERVAL) || isOverloaded()) {
       lastRefusalNanos = clock.getNanos();
       return true;
     }
     return false;
   }
 
+  /** A queue that is short only because of recent refusals is still overloaded. */
+  boolean isOverloaded() {
+    return !clock.hasElapsed(lastRefusalNanos, INTERVAL);
+  }
+
   void addLast(T element) {
     arrivalNanos.put(element, clock.getNanos());
+  }
+
+  /** Puts {@code element} at the head, without changing the queue's delay. */
+  void addFirst(T element) {
+    Map.Entry<T, Long> head = arrivalNanos.firstEntry();
+    arrivalNanos.putFirst(element, head == null ? clock.getNanos() : head.getValue());
   }
 
   T getLast() {

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -43,10 +44,29 @@ class SlotSchedulerTest {
       slot.yieldIfDue();
       assertThat(order).isEmpty();
 
-      nanos.addAndGet(SlotScheduler.QUANTUM.toNanos());
-      slot.yieldIfDue();
+      useQuantum(slot);
 
       assertThat(order).containsExactly("commit", "first", "second");
+    }
+  }
+
+  @Test
+  void runsDemotedStatementsInArrivalOrderUntilTheyAreLong() {
+    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation())) {
+      var _ =
+          enqueueWork(
+              "medium",
+              () -> {
+                SlotScheduler.Slot second = scheduler.admitStatement(new Cancellation());
+                useQuantum(second);
+                return second;
+              });
+      IntStream.range(1, SlotScheduler.MAX_MEDIUM_QUANTA).forEach(_ -> useQuantum(slot));
+      assertThat(order).isEmpty();
+
+      useQuantum(slot);
+
+      assertThat(order).containsExactly("medium");
     }
   }
 
@@ -95,6 +115,11 @@ class SlotSchedulerTest {
             Futures.VIRTUAL_THREADS);
     spinUntil(() -> scheduler.getWaiterCount() > waiterCount);
     return work;
+  }
+
+  private void useQuantum(SlotScheduler.Slot slot) {
+    nanos.addAndGet(SlotScheduler.QUANTUM.toNanos());
+    slot.yieldIfDue();
   }
 
   private static void spinUntil(BooleanSupplier condition) {
