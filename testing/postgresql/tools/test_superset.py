@@ -90,7 +90,7 @@ def test_connects_explores_and_refreshes_dashboard(
     metadata = superset.call_api(
         f"database/{database_id}/table_metadata/?name=vehicles&schema={dataset}"
     )
-    assert metadata["primaryKey"]["name"] == "vehicles_pkey"
+    assert [column["name"] for column in metadata["columns"]] == ["vehicle_id", "depot"]
 
     sql_lab = {"database_id": database_id, "schema": dataset, "sql": "SELECT count(*) FROM events"}
     assert superset.call_api("sqllab/execute/", sql_lab)["data"] == [{"count": 3}]
