@@ -5,6 +5,8 @@ import io
 
 import asyncpg
 import pytest
+import sqlalchemy as sa
+from sqlalchemy.ext.asyncio import create_async_engine
 
 from differential.servers import Node
 
@@ -40,5 +42,18 @@ def test_copies_and_nests_transactions(node: Node, dataset: str) -> None:
         await connection.copy_from_query(query, 7, output=output, format="csv")
         assert output.getvalue() == b'1,"a,b"\n2,\n'
         await connection.close()
+
+    asyncio.run(run_queries())
+
+
+def test_sqlalchemy_reflects_and_reads(node: Node, dataset: str) -> None:
+    async def run_queries() -> None:
+        engine = create_async_engine(node.uri.replace("postgresql", "postgresql+asyncpg", 1))
+        async with engine.connect() as connection:
+            metadata = sa.MetaData(schema=dataset)
+            await connection.run_sync(metadata.reflect)
+            rows = await connection.execute(metadata.tables[f"{dataset}.vehicles"].select())
+            assert sorted(rows) == [(7, "North"), (8, "South")]
+        await engine.dispose()
 
     asyncio.run(run_queries())

@@ -103,7 +103,7 @@ def test_connects_explores_and_refreshes_dashboard(
     charts: list[tuple[int, list[object]]] = [
         (physical_id, []),
         (physical_id, ["vehicle_id"]),
-        (physical_id, [create_time_axis("PT5M")]),
+        (physical_id, [create_time_axis("PT1H")]),
         (virtual_id, []),
         (virtual_id, ["depot"]),
         (virtual_id, [create_time_axis("P1W"), "depot"]),

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -9,20 +11,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class ActivityTest extends EndpointTestBase {
-  @Test
+  @ParameterizedTest @CsvSource({"pg_cancel_backend, 57014", "pg_terminate_backend, 57P01"})
   @Timeout(60)
-  void listsAndCancelsStatementOfAnotherNode() throws Exception {
+  void listsAndCancelsStatementOfAnotherNode(String function, String state) throws Exception {
     try (Connection other = nodes.startNode().connect(TestNodes.ADMIN_TOKEN, "");
         var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       String processId = query(other, "SELECT pg_backend_pid()").getFirst();
       var outcome =
           executor.submit(
               () ->
-                  assertSqlState(
-                      "57014",
+                  assertSqlState(state,
                       () -> query(other, "SELECT max(md5(n::text)) FROM range(10000000000) r(n)")));
       String cancel =
-          "SELECT pg_cancel_backend(pid), state FROM pg_stat_activity WHERE query LIKE '%md5%' AND pid = "
+          "SELECT " + function + "(pid), state FROM pg_stat_activity WHERE query LIKE '%md5%' AND pid = "
               + processId;
       List<String> rows;
       do {

@@ -55,7 +55,7 @@ public final class ClusterStatements {
     rpcServer.registerMethod(
         CANCEL_STATEMENT,
         request ->
-            BoolValue.of(registry.cancelStatement(decodePrincipal(request), request.getId())));
+            BoolValue.of(registry.cancelStatement(decodePrincipal(request), request.getId(), request.getTerminatesSession())));
   }
 
   public Listing listStatements(Principal principal) {
@@ -81,11 +81,11 @@ public final class ClusterStatements {
   }
 
   /** Returns whether the statement was running and visible to {@code principal}. */
-  public boolean cancelStatement(Principal principal, String id) {
+  public boolean cancelStatement(Principal principal, String id, boolean terminatesSession) {
     String address = getAddresses().get(StatementRegistry.parseNodeName(id));
     return address != null
         && rpcClient
-            .call(address, CANCEL_STATEMENT, encodeRequest(principal, id), TIMEOUT, TIMEOUT)
+            .call(address, CANCEL_STATEMENT, encodeRequest(principal, id).toBuilder().setTerminatesSession(terminatesSession).build(), TIMEOUT, TIMEOUT)
             .getValue();
   }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.proto.StatementInfo;
@@ -87,12 +89,13 @@ public final class StatementRegistry implements AutoCloseable {
   }
 
   /** Returns whether {@code principal} can see a statement with this {@code id}. */
-  boolean cancelStatement(Principal principal, String id) {
+  boolean cancelStatement(Principal principal, String id, boolean terminatesSession) {
     Optional<RunningStatement> match =
         statements.stream()
             .filter(statement -> statement.isVisibleTo(principal) && formatId(statement).equals(id))
             .findAny();
-    match.ifPresent(statement -> statement.getCaller().cancellation().cancel());
+    match.map(RunningStatement::getCaller).ifPresent(caller -> {
+if (terminatesSession && caller.processId() != 0) { caller.cancellation().cancel(new LockstepException(ErrorCode.UNAUTHENTICATED, "terminating connection due to administrator command")); } else { caller.cancellation().cancel(); } });
     return match.isPresent();
   }
 

@@ -157,7 +157,7 @@ public final class CatalogRewriter {
     } else if (isAt(index + 1, "(") && Definitions.isDefined(Definitions.MACRO_PREFIX + name)) {
       usesCatalog = true;
       pieces[index] = useMacro(name);
-      sideEffectCount += name.equals("set_config") || name.equals("pg_cancel_backend") ? 1 : 0;
+      sideEffectCount += name.matches("set_config|pg_(cancel|terminate)_backend") ? 1 : 0;
     } else if (isTablePosition(index)
         && name.startsWith("pg_")
         && !isAt(index + 1, ".")

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import java.util.Collections;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -70,8 +71,11 @@ final class ParsedStatement {
     return new ParsedStatement(query, parameterOids, selector);
   }
 
-  /** Returns n for the token {@code $n}, and 0 for any other token. */
-  private static int getParameterNumber(Token token) {
+  /** Parses {@code text}, which has the parameters of this statement {@code count} times. */
+ParsedStatement parseRepetition(String text, int count) { return new ParsedStatement(text, Ints.concat(Collections.nCopies(count, parameterOids).toArray(int[][]::new)), selector); }
+
+/** Returns n for the token {@code $n}, and 0 for any other token. */
+  static int getParameterNumber(Token token) {
     if (token.kind() != Token.Kind.PARAMETER || token.text().equals("?")) {
       return 0;
     }

@@ -35,7 +35,11 @@ final class Portal {
     this.writer = writer;
   }
 
-  Command getCommand() {
+  ParsedStatement getStatement() { return statement; }
+
+List<@Nullable Object> getParameters() { return parameters; }
+
+Command getCommand() {
     return statement.getCommand();
   }
 
@@ -71,13 +75,9 @@ final class Portal {
   }
 
   /** Runs a command without a result, and returns its tag. */
-  String runCommand(CommandRunner commands) {
-    if (hasRun) {
-      throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.createError("the portal has already run");
-    }
-    hasRun = true;
-    return commands.runCommand(statement, parameters, cancellation);
-  }
+  String runCommand(CommandRunner commands) { markRun(); return commands.runCommand(statement, parameters, cancellation); }
+
+void markRun() { if (hasRun) { throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.createError("the portal has already run"); } hasRun = true; }
 
   /** Starts the query if necessary, and returns a view of its next {@code maxRowCount} rows. */
   Rows openNextRows(QueryRunner queries, long maxRowCount) {

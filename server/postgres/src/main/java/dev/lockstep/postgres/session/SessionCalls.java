@@ -20,7 +20,7 @@ record SessionCalls(
     NodeServices services, Principal principal, Settings settings, TransactionBlock block) {
   private static final String SET_CONFIG_TYPE =
       "STRUCT(lockstep_setting VARCHAR, new_value VARCHAR, is_local BOOLEAN)";
-  private static final String CANCEL_TYPE = "STRUCT(lockstep_cancelled_pid INTEGER)";
+  private static final String CANCEL_TYPE = "STRUCT(lockstep_cancelled_pid INTEGER, ends_session BOOLEAN)";
 
   /** Returns {@code column} with the result type of its call, if it has one. */
   static ResultColumn describeColumn(ResultColumn column) {
@@ -38,7 +38,7 @@ record SessionCalls(
         != query.sideEffectCount()) {
       rows.closer().run();
       throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-          "a call of set_config or pg_cancel_backend must be a column of the result by itself");
+          "a call of set_config, pg_cancel_backend or pg_terminate_backend must be a column of the result by itself");
     }
     return query.sideEffectCount() == 0
         ? rows
@@ -62,7 +62,7 @@ record SessionCalls(
               case SET_CONFIG_TYPE -> assignSetting(call);
               case CANCEL_TYPE ->
                   call.get("lockstep_cancelled_pid") instanceof Integer processId
-                      ? cancelStatement(processId)
+                      ? cancelStatement(processId, call.get("ends_session") instanceof Boolean ends && ends)
                       : null;
               default -> call;
             });
@@ -81,12 +81,12 @@ record SessionCalls(
     return settings.getValue(setting);
   }
 
-  private boolean cancelStatement(int processId) {
+  private boolean cancelStatement(int processId, boolean terminatesSession) {
     boolean isCancelled = false;
     for (StatementInfo statement : listStatements()) {
       isCancelled |=
           statement.getProcessId() == processId
-              && services.clusterStatements().cancelStatement(principal, statement.getId());
+              && services.clusterStatements().cancelStatement(principal, statement.getId(), terminatesSession);
     }
     return isCancelled;
   }

@@ -129,7 +129,10 @@ final class TransactionBlock {
     return settings.getValue(Setting.SNAPSHOT_READS).equals("on");
   }
 
-  void checkWritable() {
+  /** Combined writes have another fingerprint, so a transaction with a key keeps them apart. */
+boolean canCombineWrites() { return (state == State.IMPLICIT || state == State.EXPLICIT) && settings.findValue(Setting.IDEMPOTENCY_KEY).isEmpty(); }
+
+void checkWritable() {
     if (isReadOnly()) {
       throw SqlState.READ_ONLY_SQL_TRANSACTION.createError(
           "cannot write in a read-only transaction");

@@ -62,7 +62,8 @@ public final class Errors {
           new Rule("table \\S+ has no column", SqlState.UNDEFINED_COLUMN),
           new Rule("dataset .* does not exist", SqlState.INVALID_SCHEMA_NAME),
           new Rule("dataset .* already exists", SqlState.DUPLICATE_SCHEMA),
-          new Rule("the statement exceeded its timeout", SqlState.QUERY_CANCELED));
+          new Rule("terminating connection", SqlState.ADMIN_SHUTDOWN),
+new Rule("the statement exceeded its timeout", SqlState.QUERY_CANCELED));
 
   /** The message of a call such as {@code error('22012: division by zero')} in translated SQL. */
   private static final Pattern RAISED_ERROR = Pattern.compile("Invalid Input Error: (\\w{5}): ");
@@ -107,7 +108,7 @@ public final class Errors {
       case LIMIT_EXCEEDED -> refineState(error, SqlState.PROGRAM_LIMIT_EXCEEDED);
       case INVALID_REQUEST, BASE_VERSION_REQUIRED, VERSION_NOT_FOUND ->
           refineState(error, SqlState.INVALID_PARAMETER_VALUE);
-      case UNAUTHENTICATED -> SqlState.INVALID_PASSWORD;
+      case UNAUTHENTICATED -> refineState(error, SqlState.INVALID_PASSWORD);
       case PERMISSION_DENIED -> SqlState.INSUFFICIENT_PRIVILEGE;
       case TABLE_NOT_FOUND -> refineState(error, SqlState.UNDEFINED_TABLE);
       case CONFLICT, ATTEMPT_DISCARDED -> SqlState.SERIALIZATION_FAILURE;

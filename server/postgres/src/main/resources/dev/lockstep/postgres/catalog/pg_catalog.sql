@@ -53,7 +53,10 @@ CREATE TEMP MACRO postgres_pg_backend_pid() AS $process_id;
 -- SessionCalls recognizes these structs in a result, and executes them.
 CREATE TEMP MACRO postgres_set_config(key_text, value_text, is_local) AS
   {'lockstep_setting': key_text::VARCHAR, 'new_value': value_text::VARCHAR, 'is_local': is_local::BOOLEAN};
-CREATE TEMP MACRO postgres_pg_cancel_backend(given_pid) AS {'lockstep_cancelled_pid': given_pid::INTEGER};
+CREATE TEMP MACRO postgres_pg_cancel_backend(given_pid) AS
+  {'lockstep_cancelled_pid': given_pid::INTEGER, 'ends_session': false};
+CREATE TEMP MACRO postgres_pg_terminate_backend(given_pid) AS
+  {'lockstep_cancelled_pid': given_pid::INTEGER, 'ends_session': true};
 
 CREATE TEMP VIEW pg_stat_activity AS
   SELECT 1 AS datid, 'lockstep' AS datname, statement_pid AS pid, statement_token AS usename,
