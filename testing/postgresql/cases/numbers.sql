@@ -196,3 +196,5 @@ SELECT sum(price) FROM events UNION ALL SELECT 0.001
 least(ratio, 16777217) FROM events
 nullif(id, 1.5) / 2 FROM events
 round(-99999999999999.999999, 65)
+'1e-300'::float8::float4
+0.000001 ^ 10

@@ -77,3 +77,5 @@ CREATE TABLE scratch (v varchar(3)) ;; INSERT INTO scratch VALUES ('abc') ;; UPD
 CREATE TABLE scratch (v varchar(3)) ;; INSERT INTO scratch SELECT code FROM events
 CREATE TABLE scratch (v varchar(3)) ;; COPY scratch FROM STDIN <<< abcd
 CREATE TABLE scratch (v varchar(3)) ;; ALTER TABLE scratch ALTER v TYPE varchar(4) ;; INSERT INTO scratch VALUES ('abcd')
+BEGIN ;; SAVEPOINT a ;; DELETE FROM events WHERE id > 2 ;; ROLLBACK TO a ;; SELECT count(*) FROM events
+BEGIN ;; DECLARE c CURSOR FOR SELECT id FROM events ORDER BY id ;; MOVE 2 c ;; FETCH 3 c ;; FETCH ALL c

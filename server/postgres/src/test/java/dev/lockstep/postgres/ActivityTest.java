@@ -1,17 +1,17 @@
 package dev.lockstep.postgres;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.Executors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ActivityTest extends EndpointTestBase {
-  @ParameterizedTest @CsvSource({"pg_cancel_backend, 57014", "pg_terminate_backend, 57P01"})
+  @ParameterizedTest
+  @CsvSource({"pg_cancel_backend, 57014", "pg_terminate_backend, 57P01"})
   @Timeout(60)
   void listsAndCancelsStatementOfAnotherNode(String function, String state) throws Exception {
     try (Connection other = nodes.startNode().connect(TestNodes.ADMIN_TOKEN, "");
@@ -20,10 +20,13 @@ class ActivityTest extends EndpointTestBase {
       var outcome =
           executor.submit(
               () ->
-                  assertSqlState(state,
+                  assertSqlState(
+                      state,
                       () -> query(other, "SELECT max(md5(n::text)) FROM range(10000000000) r(n)")));
       String cancel =
-          "SELECT " + function + "(pid), state FROM pg_stat_activity WHERE query LIKE '%md5%' AND pid = "
+          "SELECT "
+              + function
+              + "(pid), state FROM pg_stat_activity WHERE query LIKE '%md5%' AND pid = "
               + processId;
       List<String> rows;
       do {

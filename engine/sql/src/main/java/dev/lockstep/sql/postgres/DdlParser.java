@@ -108,6 +108,11 @@ final class DdlParser {
           "a numeric column without a precision",
           "write numeric(p,s) with p up to 38, or double precision");
     }
+    if (name.name().matches("(small|big)?serial[248]?")) {
+      throw DialectException.createUnsupported(
+          "a serial column",
+          "use bigint or uuid with keys from the client (in SQLAlchemy, autoincrement=False)");
+    }
     if (type.kind() == Kind.JSONB) {
       throw DialectException.createUnsupported(
           "a jsonb column", "use json, which has the operators of jsonb here");

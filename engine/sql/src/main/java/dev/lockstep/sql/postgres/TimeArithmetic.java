@@ -61,7 +61,7 @@ final class TimeArithmetic {
           : Templates.expandTemplate(
               SqlType.DATE,
               Templates.failIf(
-                  "isfinite(%1$s) AND %1$s - DATE '1970-01-01' NOT BETWEEN -2440588 AND 2145042905",
+                  "isfinite(%1$s) AND (%1$s - DATE '1970-01-01' < -2440588 OR %1$s - DATE '1970-01-01' > 2145042905)",
                   "22008: date out of range", "%1$s"),
               date);
     }

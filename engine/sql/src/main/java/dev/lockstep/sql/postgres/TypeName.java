@@ -164,7 +164,10 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
   /** Returns the explicit cast of {@code value} to this type. */
   Expression castValue(Context context, Expression value) {
     // Only a blank has padding semantics, and tools compare catalog columns with 'p'::char.
-    if (name.equals("bpchar") && !value.isNull() && !value.isUnboundParameter() && value.findConstant().filter(text -> text.matches("\\S")).isEmpty()) {
+    if (name.equals("bpchar")
+        && !value.isNull()
+        && !value.isUnboundParameter()
+        && value.findConstant().filter(text -> text.matches("\\S")).isEmpty()) {
       throw DialectException.createUnsupported("a cast to character", "use left(value, 1)");
     }
     Expression result;

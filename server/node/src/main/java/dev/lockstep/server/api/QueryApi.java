@@ -163,7 +163,10 @@ final class QueryApi {
   private void cancelQuery(Exchange exchange) {
     if (!services
         .clusterStatements()
-        .cancelStatement(exchange.getPrincipal(), exchange.getPathParameter("id"), /* terminatesSession= */ false)) {
+        .cancelStatement(
+            exchange.getPrincipal(),
+            exchange.getPathParameter("id"),
+            /* terminatesSession= */ false)) {
       throw new ApiException(
           HttpURLConnection.HTTP_NOT_FOUND,
           ErrorCode.INVALID_REQUEST,

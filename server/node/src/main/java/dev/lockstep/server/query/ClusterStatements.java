@@ -55,7 +55,9 @@ public final class ClusterStatements {
     rpcServer.registerMethod(
         CANCEL_STATEMENT,
         request ->
-            BoolValue.of(registry.cancelStatement(decodePrincipal(request), request.getId(), request.getTerminatesSession())));
+            BoolValue.of(
+                registry.cancelStatement(
+                    decodePrincipal(request), request.getId(), request.getTerminatesSession())));
   }
 
   public Listing listStatements(Principal principal) {
@@ -85,7 +87,14 @@ public final class ClusterStatements {
     String address = getAddresses().get(StatementRegistry.parseNodeName(id));
     return address != null
         && rpcClient
-            .call(address, CANCEL_STATEMENT, encodeRequest(principal, id).toBuilder().setTerminatesSession(terminatesSession).build(), TIMEOUT, TIMEOUT)
+            .call(
+                address,
+                CANCEL_STATEMENT,
+                encodeRequest(principal, id).toBuilder()
+                    .setTerminatesSession(terminatesSession)
+                    .build(),
+                TIMEOUT,
+                TIMEOUT)
             .getValue();
   }
 

@@ -1,7 +1,7 @@
 package dev.lockstep.server.query;
 
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.proto.StatementInfo;
@@ -94,8 +94,21 @@ public final class StatementRegistry implements AutoCloseable {
         statements.stream()
             .filter(statement -> statement.isVisibleTo(principal) && formatId(statement).equals(id))
             .findAny();
-    match.map(RunningStatement::getCaller).ifPresent(caller -> {
-if (terminatesSession && caller.processId() != 0) { caller.cancellation().cancel(new LockstepException(ErrorCode.UNAUTHENTICATED, "terminating connection due to administrator command")); } else { caller.cancellation().cancel(); } });
+    match
+        .map(RunningStatement::getCaller)
+        .ifPresent(
+            caller -> {
+              if (terminatesSession && caller.processId() != 0) {
+                caller
+                    .cancellation()
+                    .cancel(
+                        new LockstepException(
+                            ErrorCode.UNAUTHENTICATED,
+                            "terminating connection due to administrator command"));
+              } else {
+                caller.cancellation().cancel();
+              }
+            });
     return match.isPresent();
   }
 

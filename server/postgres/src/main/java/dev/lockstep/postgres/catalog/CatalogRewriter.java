@@ -188,8 +188,13 @@ public final class CatalogRewriter {
           isAt(index + 1, "[") ? "OID[]" : "OID");
     }
     if (!OID_ALIAS_TYPES.contains(name)) {
-      // Without quotes, char is character(1) and not the type of catalog columns.
-      pieces[index] = tokens.get(index).matches("char") ? name : ENGINE_TYPES.get(name);
+      // Without quotes, char is character(1) and not the type of catalog columns. SQLAlchemy
+      // casts parameters to it, and compares them with those columns.
+      pieces[index] =
+          tokens.get(index).matches("char")
+                  && (index < 2 || tokens.get(index - 2).kind() != Kind.PARAMETER)
+              ? name
+              : ENGINE_TYPES.get(name);
       return;
     }
     usesCatalog = true;

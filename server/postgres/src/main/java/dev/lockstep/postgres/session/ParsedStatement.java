@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import java.util.Collections;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -21,6 +20,7 @@ import dev.lockstep.transaction.sql.SqlStatements;
 import dev.lockstep.transaction.sql.StatementKind;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -72,9 +72,14 @@ final class ParsedStatement {
   }
 
   /** Parses {@code text}, which has the parameters of this statement {@code count} times. */
-ParsedStatement parseRepetition(String text, int count) { return new ParsedStatement(text, Ints.concat(Collections.nCopies(count, parameterOids).toArray(int[][]::new)), selector); }
+  ParsedStatement parseRepetition(String text, int count) {
+    return new ParsedStatement(
+        text,
+        Ints.concat(Collections.nCopies(count, parameterOids).toArray(int[][]::new)),
+        selector);
+  }
 
-/** Returns n for the token {@code $n}, and 0 for any other token. */
+  /** Returns n for the token {@code $n}, and 0 for any other token. */
   static int getParameterNumber(Token token) {
     if (token.kind() != Token.Kind.PARAMETER || token.text().equals("?")) {
       return 0;

@@ -35,11 +35,15 @@ final class Portal {
     this.writer = writer;
   }
 
-  ParsedStatement getStatement() { return statement; }
+  ParsedStatement getStatement() {
+    return statement;
+  }
 
-List<@Nullable Object> getParameters() { return parameters; }
+  List<@Nullable Object> getParameters() {
+    return parameters;
+  }
 
-Command getCommand() {
+  Command getCommand() {
     return statement.getCommand();
   }
 
@@ -75,9 +79,17 @@ Command getCommand() {
   }
 
   /** Runs a command without a result, and returns its tag. */
-  String runCommand(CommandRunner commands) { markRun(); return commands.runCommand(statement, parameters, cancellation); }
+  String runCommand(CommandRunner commands) {
+    markRun();
+    return commands.runCommand(statement, parameters, cancellation);
+  }
 
-void markRun() { if (hasRun) { throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.createError("the portal has already run"); } hasRun = true; }
+  void markRun() {
+    if (hasRun) {
+      throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.createError("the portal has already run");
+    }
+    hasRun = true;
+  }
 
   /** Starts the query if necessary, and returns a view of its next {@code maxRowCount} rows. */
   Rows openNextRows(QueryRunner queries, long maxRowCount) {

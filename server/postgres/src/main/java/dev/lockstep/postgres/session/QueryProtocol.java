@@ -1,15 +1,15 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.transaction.sql.StatementKind;
-import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.Message;
 import dev.lockstep.postgres.wire.MessageReader;
 import dev.lockstep.postgres.wire.MessageWriter;
+import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.transaction.sql.SqlStatements;
+import dev.lockstep.transaction.sql.StatementKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -108,12 +108,12 @@ final class QueryProtocol {
 
   void handleBind(Message message) {
     String portalName = message.readString();
-objects.addPortal(portalName, readPortal(message), message.getLength());
-writer.sendEmptyMessage(MessageWriter.BIND_COMPLETE);
-}
+    objects.addPortal(portalName, readPortal(message), message.getLength());
+    writer.sendEmptyMessage(MessageWriter.BIND_COMPLETE);
+  }
 
-/** Reads a Bind message after the name of its portal. */
-private Portal readPortal(Message message) {
+  /** Reads a Bind message after the name of its portal. */
+  private Portal readPortal(Message message) {
     ParsedStatement statement = objects.getStatement(message.readString());
     block.checkAllowed(statement.getCommand());
     Formats formats = Formats.read(message);
@@ -205,48 +205,80 @@ private Portal readPortal(Message message) {
             || reader.peekMessage().getType() != Message.SYNC)) {
       block.beginImplicit();
     }
-    Optional<InsertBatch> batch = portal.getCommand() instanceof Command.Write write && write.kind() == StatementKind.INSERT && block.canCombineWrites() && reader.peekMessage().getType() == Message.BIND ? InsertBatch.startBatch(portal, writer) : Optional.empty();
-if (batch.isPresent()) { runBatch(portal, batch.get()); return; }
-runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, sendsDescription).run();
+    Optional<InsertBatch> batch =
+        portal.getCommand() instanceof Command.Write write
+                && write.kind() == StatementKind.INSERT
+                && block.canCombineWrites()
+                && reader.peekMessage().getType() == Message.BIND
+            ? InsertBatch.startBatch(portal, writer)
+            : Optional.empty();
+    if (batch.isPresent()) {
+      runBatch(portal, batch.get());
+      return;
+    }
+    runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, sendsDescription).run();
   }
 
-/** Adds the following executions of the same statement to {@code batch}, and runs it. */
-private void runBatch(Portal first, InsertBatch batch) {
-Runnable unfinishedBind = () -> {};
-while (batch.hasCapacity() && peekRepeatedBind(first.getStatement()) instanceof Portal portal) {
-int bindBytes = reader.readMessage().getLength();
-boolean isDescribed = acceptMessage(Message.DESCRIBE, new byte[] {PORTAL_TARGET, 0});
-Runnable acknowledgment = () -> { writer.sendEmptyMessage(MessageWriter.BIND_COMPLETE); if (isDescribed) { writer.sendEmptyMessage(MessageWriter.NO_DATA); } };
-if (!isAtUnnamedExecute()) {
-unfinishedBind = () -> { objects.addPortal("", portal, bindBytes); acknowledgment.run(); };
-break;
-}
-reader.readMessage();
-batch.addRow(portal, bindBytes, acknowledgment);
-}
-runCancellable(first.getCancellation(), () -> batch.insertRows(commands));
-unfinishedBind.run();
-}
+  /** Adds the following executions of the same statement to {@code batch}, and runs it. */
+  private void runBatch(Portal first, InsertBatch batch) {
+    Runnable unfinishedBind = () -> {};
+    while (batch.hasCapacity()) {
+      Portal portal = peekRepeatedBind(first.getStatement());
+      if (portal == null) {
+        break;
+      }
+      int bindBytes = reader.readMessage().getLength();
+      boolean isDescribed = acceptMessage(Message.DESCRIBE, new byte[] {PORTAL_TARGET, 0});
+      Runnable acknowledgment =
+          () -> {
+            writer.sendEmptyMessage(MessageWriter.BIND_COMPLETE);
+            if (isDescribed) {
+              writer.sendEmptyMessage(MessageWriter.NO_DATA);
+            }
+          };
+      if (!isAtUnnamedExecute()) {
+        unfinishedBind =
+            () -> {
+              objects.addPortal("", portal, bindBytes);
+              acknowledgment.run();
+            };
+        break;
+      }
+      reader.readMessage();
+      batch.addRow(portal, bindBytes, acknowledgment);
+    }
+    runCancellable(first.getCancellation(), () -> batch.insertRows(commands));
+    unfinishedBind.run();
+  }
 
-/** Returns the unnamed portal that the next message binds to {@code statement}, if it does. */
-private @Nullable Portal peekRepeatedBind(ParsedStatement statement) {
-Message next = reader.peekMessage();
-try {
-Portal portal = next.getType() == Message.BIND && next.readString().isEmpty() ? readPortal(next) : null;
-return portal != null && portal.getStatement().equals(statement) ? portal : null;
-} catch (PostgresException _) {
-// The message fails again in its turn.
-return null; }
-}
+  /** Returns the unnamed portal that the next message binds to {@code statement}, if it does. */
+  private @Nullable Portal peekRepeatedBind(ParsedStatement statement) {
+    Message next = reader.peekMessage();
+    try {
+      Portal portal =
+          next.getType() == Message.BIND && next.readString().isEmpty() ? readPortal(next) : null;
+      return portal != null && portal.getStatement().equals(statement) ? portal : null;
+    } catch (PostgresException _) {
+      // The message fails again in its turn.
+      return null;
+    }
+  }
 
-private boolean isAtUnnamedExecute() { Message next = reader.peekMessage(); return next.getType() == Message.EXECUTE && next.getLength() == 1 + Integer.BYTES && next.readByte() == 0; }
+  private boolean isAtUnnamedExecute() {
+    Message next = reader.peekMessage();
+    return next.getType() == Message.EXECUTE
+        && next.getLength() == 1 + Integer.BYTES
+        && next.readByte() == 0;
+  }
 
-private boolean acceptMessage(char type, byte[] body) {
-Message next = reader.peekMessage();
-boolean matches = next.getType() == type && Arrays.equals(next.readRemainingBytes(), body);
-if (matches) { reader.readMessage(); }
-return matches;
-}
+  private boolean acceptMessage(char type, byte[] body) {
+    Message next = reader.peekMessage();
+    boolean matches = next.getType() == type && Arrays.equals(next.readRemainingBytes(), body);
+    if (matches) {
+      reader.readMessage();
+    }
+    return matches;
+  }
 
   void handleClose(Message message) {
     boolean isPortal = readIsPortal(message);

@@ -174,7 +174,8 @@ public final class Session implements AutoCloseable {
       throw failure;
     }
     PostgresException error = Errors.translate(block.translateFailure(cause));
-    if (error.getState() == SqlState.INVALID_PASSWORD || error.getState() == SqlState.ADMIN_SHUTDOWN) {
+    if (error.getState() == SqlState.INVALID_PASSWORD
+        || error.getState() == SqlState.ADMIN_SHUTDOWN) {
       throw new ConnectionFailure(error);
     }
     block.fail();

@@ -20,7 +20,8 @@ record SessionCalls(
     NodeServices services, Principal principal, Settings settings, TransactionBlock block) {
   private static final String SET_CONFIG_TYPE =
       "STRUCT(lockstep_setting VARCHAR, new_value VARCHAR, is_local BOOLEAN)";
-  private static final String CANCEL_TYPE = "STRUCT(lockstep_cancelled_pid INTEGER, ends_session BOOLEAN)";
+  private static final String CANCEL_TYPE =
+      "STRUCT(lockstep_cancelled_pid INTEGER, ends_session BOOLEAN)";
 
   /** Returns {@code column} with the result type of its call, if it has one. */
   static ResultColumn describeColumn(ResultColumn column) {
@@ -62,7 +63,8 @@ record SessionCalls(
               case SET_CONFIG_TYPE -> assignSetting(call);
               case CANCEL_TYPE ->
                   call.get("lockstep_cancelled_pid") instanceof Integer processId
-                      ? cancelStatement(processId, call.get("ends_session") instanceof Boolean ends && ends)
+                      ? cancelStatement(
+                          processId, call.get("ends_session") instanceof Boolean ends && ends)
                       : null;
               default -> call;
             });
@@ -86,7 +88,9 @@ record SessionCalls(
     for (StatementInfo statement : listStatements()) {
       isCancelled |=
           statement.getProcessId() == processId
-              && services.clusterStatements().cancelStatement(principal, statement.getId(), terminatesSession);
+              && services
+                  .clusterStatements()
+                  .cancelStatement(principal, statement.getId(), terminatesSession);
     }
     return isCancelled;
   }

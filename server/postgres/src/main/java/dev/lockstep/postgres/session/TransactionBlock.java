@@ -130,9 +130,12 @@ final class TransactionBlock {
   }
 
   /** Combined writes have another fingerprint, so a transaction with a key keeps them apart. */
-boolean canCombineWrites() { return (state == State.IMPLICIT || state == State.EXPLICIT) && settings.findValue(Setting.IDEMPOTENCY_KEY).isEmpty(); }
+  boolean canCombineWrites() {
+    return (state == State.IMPLICIT || state == State.EXPLICIT)
+        && settings.findValue(Setting.IDEMPOTENCY_KEY).isEmpty();
+  }
 
-void checkWritable() {
+  void checkWritable() {
     if (isReadOnly()) {
       throw SqlState.READ_ONLY_SQL_TRANSACTION.createError(
           "cannot write in a read-only transaction");

@@ -63,7 +63,7 @@ public final class Errors {
           new Rule("dataset .* does not exist", SqlState.INVALID_SCHEMA_NAME),
           new Rule("dataset .* already exists", SqlState.DUPLICATE_SCHEMA),
           new Rule("terminating connection", SqlState.ADMIN_SHUTDOWN),
-new Rule("the statement exceeded its timeout", SqlState.QUERY_CANCELED));
+          new Rule("the statement exceeded its timeout", SqlState.QUERY_CANCELED));
 
   /** The message of a call such as {@code error('22012: division by zero')} in translated SQL. */
   private static final Pattern RAISED_ERROR = Pattern.compile("Invalid Input Error: (\\w{5}): ");

@@ -116,8 +116,14 @@ final class DateFieldRules {
     if (field.equals("julian")) {
       return expandTemplate(isNumeric ? INEXACT_NUMERIC : DOUBLE, "julian(%s)", local);
     }
+    // A difference of timestamps has no years, so its epoch needs no correction.
+    boolean isElapsedTime =
+        field.equals("epoch")
+            && value.getSql().startsWith("(CAST(")
+            && value.getSql().endsWith(" AS TIMESTAMP))");
     Expression count =
-        expandTemplate(BIGINT, getCountTemplate(field, kind == Kind.INTERVAL), local, value);
+        expandTemplate(
+            BIGINT, getCountTemplate(field, kind == Kind.INTERVAL && !isElapsedTime), local, value);
     int scale =
         switch (field) {
           case "epoch", "second" -> 6;

@@ -31,6 +31,10 @@ final class MathRules {
   /** The rounding error of a numeric in a DOUBLE, which must not make floor(0.3 / 0.1) 2. */
   private static final String EPSILON = "2.3e-16";
 
+  /** The Java executor runs this, unlike {@code round_even}. */
+  private static final String ROUND_HALF_EVEN =
+      "CASE WHEN abs(%1$s - trunc(%1$s)) = 0.5 THEN round(%1$s / 2) * 2 ELSE round(%1$s) END";
+
   private MathRules() {}
 
   static void addRules(RuleTable rules) {
@@ -185,7 +189,7 @@ final class MathRules {
     Expression value = resolveArgument(call, 0, DOUBLE);
     if (value.getKind() != Kind.NUMERIC) {
       return computeInDouble(
-          call, call.name().equals("round") ? "round_even(%s, 0)" : call.name() + "(%s)");
+          call, call.name().equals("round") ? ROUND_HALF_EVEN : call.name() + "(%s)");
     }
     if (!value.getType().equals(INEXACT_NUMERIC)) {
       return value.getType().getScale() == 0 ? value : call.render();

@@ -65,7 +65,12 @@ final class StringRules {
     rules.addTemplate(
         "upper",
         TEXT,
-        "CASE WHEN contains(%1$s, 'ß') THEN array_to_string(list_transform(string_split(%1$s, 'ß'), lambda text_part: upper(text_part)), 'ß') ELSE upper(%1$s) END",
+        "CASE WHEN contains(%1$s, 'ß') THEN "
+            + failIf(
+                "contains(%1$s, 'ẞ')",
+                "0A000: upper of text with both forms of sharp s is not supported; replace one first",
+                "replace(upper(%1$s), 'ẞ', 'ß')")
+            + " ELSE upper(%1$s) END",
         TEXT);
     rules.addTemplate(
         "reverse", TEXT, "array_to_string(list_reverse(string_split(%s, '')), '')", TEXT);
