@@ -1,5 +1,6 @@
 package dev.lockstep.executor.operator;
 
+import java.util.function.IntBinaryOperator;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.plan.PlanNode;
@@ -36,7 +37,7 @@ final class TopRowsOperator extends BlockingOperator {
   private final RowBuffer keys;
   private final List<int[]> heaps = new ArrayList<>();
   private int[] heapSizes = {};
-  private int keptCount;
+  private IntBinaryOperator keyOrder = (_, _) -> 0; private int keptCount;
   private int[] candidates = {};
   private @Nullable Object threshold;
 
@@ -84,17 +85,17 @@ final class TopRowsOperator extends BlockingOperator {
       heaps.add(EMPTY_HEAP);
     }
     candidates = Capacity.ensureLength(candidates, batch.rowCount());
-    int count = 0;
+    IntBinaryOperator batchOrder = RowSorter.createComparator(sortKeys, batchKeys, keys.getVectors()); int count = 0;
     for (int i = 0; i < batch.rowCount(); i++) {
       if (heapSizes[ids[i]] < maxCount
-          || RowSorter.compareRows(sortKeys, batchKeys, i, keys.getVectors(), heaps.get(ids[i])[0])
+          || batchOrder.applyAsInt(i, heaps.get(ids[i])[0])
               < 0) {
         candidates[count++] = i;
       }
     }
     int firstRow = rows.getRowCount();
     rows.appendSelected(batch.vectors(), candidates, count);
-    keys.appendSelected(batchKeys, candidates, count);
+    keys.appendSelected(batchKeys, candidates, count); keyOrder = RowSorter.createComparator(sortKeys, keys.getVectors(), keys.getVectors());
     // In input that is sorted the opposite way, each row would evict the previous one.
     boolean isReversed = count > 1 && compareRows(firstRow, firstRow + count - 1) > 0;
     for (int i = 0; i < count; i++) {
@@ -105,7 +106,7 @@ final class TopRowsOperator extends BlockingOperator {
 
   /** Of two rows that tie, the earlier comes first, so pages of one version do not overlap. */
   private int compareRows(int left, int right) {
-    int order = RowSorter.compareRows(sortKeys, keys.getVectors(), left, keys.getVectors(), right);
+    int order = keyOrder.applyAsInt(left, right);
     return order != 0 ? order : Integer.compare(left, right);
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.operator;
 
+import java.util.function.IntBinaryOperator;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.executor.expression.Evaluator;
@@ -66,12 +67,12 @@ final class WindowRows {
 
   Runs getPeers() {
     if (peers == null) {
-      peers =
+      IntBinaryOperator order = RowSorter.createComparator(sortKeys, keys, keys); peers =
           new Runs(
               rows.rowCount(),
               row ->
                   partitions.getStart(row) == row
-                      || RowSorter.compareRows(sortKeys, keys, row - 1, keys, row) != 0);
+                      || order.applyAsInt(row - 1, row) != 0);
     }
     return peers;
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.rows;
 
+import java.util.function.IntBinaryOperator;
 import dev.lockstep.executor.expression.Ordering;
 import dev.lockstep.executor.plan.SortKey;
 import dev.lockstep.scan.vector.Batch;
@@ -15,7 +16,9 @@ import java.util.List;
  * remaining bits and by the later keys.
  */
 public final class RowSorter {
-  private final int rowCount;
+  private static final int MIN_COUNTING_SORT_LENGTH = 256;
+
+private final int rowCount;
   private final int indexBitCount;
 
   /** Arrays with one signed code per row, the most significant first. */
@@ -26,8 +29,17 @@ public final class RowSorter {
     this.indexBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount);
   }
 
-  /** Compares two rows, given one vector for each of {@code keys}. */
-  public static int compareRows(
+  /** Returns a comparator of a left and a right row, given one vector for each of {@code keys}. It is valid until a vector changes. */
+public static IntBinaryOperator createComparator(List<SortKey> keys, List<Vector> left, List<Vector> right) {
+if (left.isEmpty() || right.isEmpty() || !DenseIndex.acceptsKeys(new Batch(List.of(left.getFirst(), right.getFirst()), 0))) {
+return (leftRow, rightRow) -> compareRows(keys, left, leftRow, right, rightRow); }
+long[] leftValues = left.getFirst().getLongs();
+long[] rightValues = right.getFirst().getLongs();
+long inversion = keys.getFirst().descending() ? -1 : 0;
+return (leftRow, rightRow) -> leftValues[leftRow] == rightValues[rightRow] ? compareRows(keys, left, leftRow, right, rightRow) : Long.compare(leftValues[leftRow] ^ inversion, rightValues[rightRow] ^ inversion);
+}
+
+private static int compareRows(
       List<SortKey> keys, List<Vector> left, int leftRow, List<Vector> right, int rightRow) {
     for (int i = 0; i < keys.size(); i++) {
       int order = compareValues(keys.get(i), left.get(i), leftRow, right.get(i), rightRow);
@@ -141,7 +153,15 @@ public final class RowSorter {
     return rows;
   }
 
-  private void sortRange(int[] rows, long[] packed, int start, int end, int level) {
+  private void sortByCounting(long[] packed, int start, int end, int maxCode) {
+long[] unsorted = Arrays.copyOfRange(packed, start, end);
+int[] offsets = new int[maxCode + 2];
+for (long value : unsorted) { offsets[(int) (value >>> indexBitCount) + 1]++; }
+for (int code = 0; code < maxCode; code++) { offsets[code + 1] += offsets[code]; }
+for (long value : unsorted) { packed[start + offsets[(int) (value >>> indexBitCount)]++] = value; }
+}
+
+private void sortRange(int[] rows, long[] packed, int start, int end, int level) {
     if (end - start < 2 || level == levels.size()) {
       return;
     }
@@ -157,7 +177,7 @@ public final class RowSorter {
     for (int i = start; i < end; i++) {
       packed[i] = (((packed[i] - min) >>> droppedBitCount) << indexBitCount) | rows[i];
     }
-    Arrays.sort(packed, start, end);
+    if (end - start >= MIN_COUNTING_SORT_LENGTH && Long.compareUnsigned(max - min, end - start) < 0) { sortByCounting(packed, start, end, (int) (max - min)); } else { Arrays.sort(packed, start, end); }
     for (int i = start; i < end; i++) {
       rows[i] = (int) (packed[i] & ((1L << indexBitCount) - 1));
     }

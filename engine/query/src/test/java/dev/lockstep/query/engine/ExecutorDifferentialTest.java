@@ -40,7 +40,7 @@ import org.junit.jupiter.api.Test;
 final class ExecutorDifferentialTest extends EngineTestBase {
   private static final int SHAPES_PER_ROUND = 250;
   private static final int RUNS_PER_SHAPE = Integer.getInteger("executor.runs", 4);
-  private static final int VERSION_COUNT = 5;
+  private static final int MAX_DIFFERENCE_COUNT = 3; private static final int VERSION_COUNT = 5;
   private static final Pattern PLACEHOLDER = Pattern.compile("@(\\w+)@");
   private static final List<GeneratedType> TYPES = List.of(GeneratedType.values());
 
@@ -57,7 +57,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
           new TableSpec("tiny", 6, true, 2),
           new TableSpec("small", 40, true, 4),
           new TableSpec("unkeyed", 25, false, 3),
-          new TableSpec("large", 4_000, true, 1));
+          new TableSpec("large", 7_000, true, 1));
 
   private final Multiset<String> outcomes = TreeMultiset.create();
   private final List<String> differences = new ArrayList<>();
@@ -80,7 +80,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
       }
     }
     System.out.println("Outcomes: " + outcomes);
-    assertThat(differences.stream().sorted(Comparator.comparingInt(String::length)).limit(10))
+    assertThat(differences.stream().sorted(Comparator.comparingInt(String::length)))
         .isEmpty();
     assertThat(outcomes.count("java")).isGreaterThan(outcomes.size() * 3 / 4);
     assertThat(outcomes.count(AVOIDED_ERROR)).isLessThan(outcomes.size() / 100);
@@ -108,7 +108,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
         executePlain("SET schema = 'v%d'".formatted(version));
         int differenceCount = differences.size();
         compareStatement(template, new Random(formSeed), isOrdered, versions.get(version));
-        if (differences.size() > differenceCount) {
+        if (differences.size() >= MAX_DIFFERENCE_COUNT) { return; } if (differences.size() > differenceCount) {
           break;
         }
       }
@@ -138,7 +138,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
             new StatementGenerator.Source(
                 table.name,
                 columns.stream()
-                    .filter(column -> column.sql().equals("integer_") || random.nextInt(4) == 0)
+                    .filter(column -> column.sql().equals(sources.size() % 2 == 0 ? "integer_" : "code_") || random.nextInt(4) == 0)
                     .toList(),
                 table.keyCount));
       }
@@ -169,7 +169,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
                     TYPES.stream()
                         .map(
                             type ->
-                                random.nextInt(100) < nullPercent
+                                type != GeneratedType.CODE && random.nextInt(100) < nullPercent
                                     ? null
                                     : type.chooseValue(random)))
                 .toArray());

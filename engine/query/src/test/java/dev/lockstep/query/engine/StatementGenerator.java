@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * is a placeholder such as {@code @INTEGER@}, so that one cached plan can run with several.
  */
 final class StatementGenerator {
-  private static final int MAX_ROW_COUNT = 60_000;
+  private static final int MAX_ROW_COUNT = 80_000;
   private static final List<String> COMPARISONS =
       List.of(
           "=", "<>", "<", "<=", ">", ">=", ">=", "<=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM");
