@@ -18,11 +18,21 @@ public final class Accumulators {
   /** Returns the accumulator of {@code call}, or throws {@link UnsupportedPlanException}. */
   public static Accumulator create(AggregateCall call, MemoryAccount memory) {
     Accumulator accumulator = createFunction(call, memory);
-if (!call.sortKeys().isEmpty()) { accumulator = new SortingAccumulator(call, accumulator, memory); }
-if (call.distinct()) {
-boolean countsLongs = call.name().equals("count") && call.arguments().stream().map(Expression::type).anyMatch(type -> type.getLayout() == Layout.LONGS && !type.isWide());
-accumulator = countsLongs ? new DistinctCountAccumulator(memory) : new DistinctAccumulator(accumulator, memory); }
-return call.filter() == null ? accumulator : new FilteringAccumulator(accumulator);
+    if (!call.sortKeys().isEmpty()) {
+      accumulator = new SortingAccumulator(call, accumulator, memory);
+    }
+    if (call.distinct()) {
+      boolean countsLongs =
+          call.name().equals("count")
+              && call.arguments().stream()
+                  .map(Expression::type)
+                  .anyMatch(type -> type.getLayout() == Layout.LONGS && !type.isWide());
+      accumulator =
+          countsLongs
+              ? new DistinctCountAccumulator(memory)
+              : new DistinctAccumulator(accumulator, memory);
+    }
+    return call.filter() == null ? accumulator : new FilteringAccumulator(accumulator);
   }
 
   private static Accumulator createFunction(AggregateCall call, MemoryAccount memory) {

@@ -51,7 +51,10 @@ final class ExactSumAccumulator implements Accumulator {
       return;
     }
     long[] values = input.getLongs();
-if (sums.length == 1 && !input.mayHaveNulls()) { addToOnlyGroup(values, start, end); return; }
+    if (sums.length == 1 && !input.mayHaveNulls()) {
+      addToOnlyGroup(values, start, end);
+      return;
+    }
     for (int i = start; i < end; i++) {
       if (!input.isNull(i)) {
         addValue(groups[i], values[i]);
@@ -61,15 +64,23 @@ if (sums.length == 1 && !input.mayHaveNulls()) { addToOnlyGroup(values, start, e
   }
 
   /** Sums the halves of the values apart, which cannot overflow and so needs no branch. */
-private void addToOnlyGroup(long[] values, int start, int end) {
-long upperSum = 0; long lowerSum = 0;
-for (int i = start; i < end; i++) { upperSum += values[i] >> Integer.SIZE; lowerSum += values[i] & 0xFFFFFFFFL; }
-addValue(0, lowerSum);
-if (upperSum == (int) upperSum) { addValue(0, upperSum << Integer.SIZE); } else { addOverflow(0, BigInteger.valueOf(upperSum).shiftLeft(Integer.SIZE)); }
-counts[0] += end - start;
-}
+  private void addToOnlyGroup(long[] values, int start, int end) {
+    long upperSum = 0;
+    long lowerSum = 0;
+    for (int i = start; i < end; i++) {
+      upperSum += values[i] >> Integer.SIZE;
+      lowerSum += values[i] & 0xFFFFFFFFL;
+    }
+    addValue(0, lowerSum);
+    if (upperSum == (int) upperSum) {
+      addValue(0, upperSum << Integer.SIZE);
+    } else {
+      addOverflow(0, BigInteger.valueOf(upperSum).shiftLeft(Integer.SIZE));
+    }
+    counts[0] += end - start;
+  }
 
-private void addValue(int group, long value) {
+  private void addValue(int group, long value) {
     long previous = sums[group];
     long sum = previous + value;
     if (((previous ^ sum) & (value ^ sum)) < 0) {

@@ -1,6 +1,5 @@
 package dev.lockstep.executor.operator;
 
-import java.util.function.IntBinaryOperator;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.plan.PlanNode;
@@ -14,6 +13,7 @@ import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,8 @@ final class TopRowsOperator extends BlockingOperator {
   private final RowBuffer keys;
   private final List<int[]> heaps = new ArrayList<>();
   private int[] heapSizes = {};
-  private IntBinaryOperator keyOrder = (_, _) -> 0; private int keptCount;
+  private IntBinaryOperator keyOrder = (_, _) -> 0;
+  private int keptCount;
   private int[] candidates = {};
   private @Nullable Object threshold;
 
@@ -85,17 +86,18 @@ final class TopRowsOperator extends BlockingOperator {
       heaps.add(EMPTY_HEAP);
     }
     candidates = Capacity.ensureLength(candidates, batch.rowCount());
-    IntBinaryOperator batchOrder = RowSorter.createComparator(sortKeys, batchKeys, keys.getVectors()); int count = 0;
+    IntBinaryOperator batchOrder =
+        RowSorter.createComparator(sortKeys, batchKeys, keys.getVectors());
+    int count = 0;
     for (int i = 0; i < batch.rowCount(); i++) {
-      if (heapSizes[ids[i]] < maxCount
-          || batchOrder.applyAsInt(i, heaps.get(ids[i])[0])
-              < 0) {
+      if (heapSizes[ids[i]] < maxCount || batchOrder.applyAsInt(i, heaps.get(ids[i])[0]) < 0) {
         candidates[count++] = i;
       }
     }
     int firstRow = rows.getRowCount();
     rows.appendSelected(batch.vectors(), candidates, count);
-    keys.appendSelected(batchKeys, candidates, count); keyOrder = RowSorter.createComparator(sortKeys, keys.getVectors(), keys.getVectors());
+    keys.appendSelected(batchKeys, candidates, count);
+    keyOrder = RowSorter.createComparator(sortKeys, keys.getVectors(), keys.getVectors());
     // In input that is sorted the opposite way, each row would evict the previous one.
     boolean isReversed = count > 1 && compareRows(firstRow, firstRow + count - 1) > 0;
     for (int i = 0; i < count; i++) {

@@ -1,6 +1,5 @@
 package dev.lockstep.executor.operator;
 
-import java.util.function.IntBinaryOperator;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.executor.expression.Evaluator;
@@ -10,6 +9,7 @@ import dev.lockstep.executor.rows.RowSorter;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Vector;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -67,12 +67,11 @@ final class WindowRows {
 
   Runs getPeers() {
     if (peers == null) {
-      IntBinaryOperator order = RowSorter.createComparator(sortKeys, keys, keys); peers =
+      IntBinaryOperator order = RowSorter.createComparator(sortKeys, keys, keys);
+      peers =
           new Runs(
               rows.rowCount(),
-              row ->
-                  partitions.getStart(row) == row
-                      || order.applyAsInt(row - 1, row) != 0);
+              row -> partitions.getStart(row) == row || order.applyAsInt(row - 1, row) != 0);
     }
     return peers;
   }

@@ -51,6 +51,10 @@ public final class Expressions {
         : Optional.empty();
   }
 
+  static boolean isLarge(Expression expression) {
+    return countColumnRefs(expression) > MAX_SUBSTITUTED_COLUMN_REFS;
+  }
+
   private static int countColumnRefs(Expression expression) {
     int count = expression instanceof ColumnRef ? 1 : 0;
     if (expression instanceof Call call) {

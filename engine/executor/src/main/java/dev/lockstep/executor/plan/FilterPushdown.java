@@ -187,7 +187,7 @@ final class FilterPushdown {
     }
     List<Expression> branches = uses.stream().map(Expression::combineConjuncts).distinct().toList();
     List<Expression> pushed =
-        uses.contains(List.<Expression>of())
+        uses.contains(List.<Expression>of()) || branches.stream().anyMatch(Expressions::isLarge)
             ? List.of()
             : Expressions.extractConjuncts(
                 branches.size() == 1

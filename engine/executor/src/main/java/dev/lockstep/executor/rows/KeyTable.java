@@ -1,6 +1,5 @@
 package dev.lockstep.executor.rows;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.executor.expression.Ordering;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
@@ -8,12 +7,14 @@ import dev.lockstep.scan.vector.Vector;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers distinct keys from 0. NULL equals NULL, NaN equals NaN, and -0.0 equals 0.0.
  *
  * <p>A batch is hashed one column at a time, matched by its 64-bit hashes alone, and then verified
- * one column at a time. Only the rows that fail verification compare whole keys. Integer keys of a small range also get a {@link DenseIndex}, once the rows that were looked up justify it.
+ * one column at a time. Only the rows that fail verification compare whole keys. Integer keys of a
+ * small range also get a {@link DenseIndex}, once the rows that were looked up justify it.
  */
 public final class KeyTable {
   /** The id of a key that the table lacks. */
@@ -25,9 +26,9 @@ public final class KeyTable {
   private static final int MAX_SPARSE_SLOT_COUNT = 1 << 16;
 
   private static final long DENSE_ELEMENTS_PER_ROW = 16;
-private static final long DENSE_ELEMENTS_PER_KEY = 64;
+  private static final long DENSE_ELEMENTS_PER_KEY = 64;
 
-private final RowBuffer keys;
+  private final RowBuffer keys;
   private final Lookup insertion = new Lookup();
 
   /** Open addressing with linear probing. Each slot holds an id plus one, or 0. */
@@ -53,8 +54,10 @@ private final RowBuffer keys;
   /** Adds the absent keys, and returns the id of each row, valid until the next call. */
   public int[] insertKeys(Batch batch) {
     DenseIndex index = insertion.prepareIndex(batch);
-if (index != null && index.findKeys(batch, insertion.ids)) { return insertion.ids; }
-int[] ids = insertion.matchHashes(batch);
+    if (index != null && index.findKeys(batch, insertion.ids)) {
+      return insertion.ids;
+    }
+    int[] ids = insertion.matchHashes(batch);
     if (insertion.hasAbsentRows) {
       int firstNewId = size;
       insertedRows = Capacity.ensureLength(insertedRows, batch.rowCount());
@@ -92,29 +95,35 @@ int[] ids = insertion.matchHashes(batch);
     private boolean hasAbsentRows;
 
     private @Nullable DenseIndex denseIndex;
-private long hashedRowCount;
-private long nextAttemptRowCount = Batch.TARGET_ROW_COUNT;
+    private long hashedRowCount;
+    private long nextAttemptRowCount = Batch.TARGET_ROW_COUNT;
 
-private Lookup() {}
+    private Lookup() {}
 
-/** Returns an index of all keys that can serve {@code batch}, if there is one. */
-private @Nullable DenseIndex prepareIndex(Batch batch) {
-ids = Capacity.ensureLength(ids, batch.rowCount());
-if (denseIndex == null || denseIndex.getKeyCount() < size) {
-denseIndex = null;
-if (size > 0 && hashedRowCount >= Math.max(nextAttemptRowCount, size)) {
-nextAttemptRowCount = hashedRowCount + hashedRowCount / 2;
-denseIndex = DenseIndex.create(getKeys(), Math.min(DENSE_ELEMENTS_PER_ROW * hashedRowCount, DENSE_ELEMENTS_PER_KEY * size));
-}
-}
-return denseIndex != null && DenseIndex.acceptsKeys(batch) ? denseIndex : null;
-}
+    /** Returns an index of all keys that can serve {@code batch}, if there is one. */
+    private @Nullable DenseIndex prepareIndex(Batch batch) {
+      ids = Capacity.ensureLength(ids, batch.rowCount());
+      if (denseIndex == null || denseIndex.getKeyCount() < size) {
+        denseIndex = null;
+        if (size > 0 && hashedRowCount >= Math.max(nextAttemptRowCount, size)) {
+          nextAttemptRowCount = hashedRowCount + hashedRowCount / 2;
+          denseIndex =
+              DenseIndex.create(
+                  getKeys(),
+                  Math.min(DENSE_ELEMENTS_PER_ROW * hashedRowCount, DENSE_ELEMENTS_PER_KEY * size));
+        }
+      }
+      return denseIndex != null && DenseIndex.acceptsKeys(batch) ? denseIndex : null;
+    }
 
     /**
      * Returns the id of each row or {@link #ABSENT}. The caller may modify it until the next call.
      */
     public int[] findKeys(Batch batch) {
-      DenseIndex index = prepareIndex(batch); if (index != null) { var _ = index.findKeys(batch, ids); } else if (!verifyIds(batch, matchHashes(batch), /* adoptsInstances= */ false)) {
+      DenseIndex index = prepareIndex(batch);
+      if (index != null) {
+        var _ = index.findKeys(batch, ids);
+      } else if (!verifyIds(batch, matchHashes(batch), /* adoptsInstances= */ false)) {
         for (int i = 0; i < batch.rowCount(); i++) {
           ids[i] = findKey(hashes[i], batch, i);
         }

@@ -1,6 +1,5 @@
 package dev.lockstep.executor.rows;
 
-import java.util.function.IntBinaryOperator;
 import dev.lockstep.executor.expression.Ordering;
 import dev.lockstep.executor.plan.SortKey;
 import dev.lockstep.scan.vector.Batch;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 
 /**
  * Sorts rows without a comparator. Each key becomes an order-preserving long, whose leading bits
@@ -18,7 +18,7 @@ import java.util.List;
 public final class RowSorter {
   private static final int MIN_COUNTING_SORT_LENGTH = 256;
 
-private final int rowCount;
+  private final int rowCount;
   private final int indexBitCount;
 
   /** Arrays with one signed code per row, the most significant first. */
@@ -29,17 +29,27 @@ private final int rowCount;
     this.indexBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount);
   }
 
-  /** Returns a comparator of a left and a right row, given one vector for each of {@code keys}. It is valid until a vector changes. */
-public static IntBinaryOperator createComparator(List<SortKey> keys, List<Vector> left, List<Vector> right) {
-if (left.isEmpty() || right.isEmpty() || !DenseIndex.acceptsKeys(new Batch(List.of(left.getFirst(), right.getFirst()), 0))) {
-return (leftRow, rightRow) -> compareRows(keys, left, leftRow, right, rightRow); }
-long[] leftValues = left.getFirst().getLongs();
-long[] rightValues = right.getFirst().getLongs();
-long inversion = keys.getFirst().descending() ? -1 : 0;
-return (leftRow, rightRow) -> leftValues[leftRow] == rightValues[rightRow] ? compareRows(keys, left, leftRow, right, rightRow) : Long.compare(leftValues[leftRow] ^ inversion, rightValues[rightRow] ^ inversion);
-}
+  /**
+   * Returns a comparator of a left and a right row, given one vector for each of {@code keys}. It
+   * is valid until a vector changes.
+   */
+  public static IntBinaryOperator createComparator(
+      List<SortKey> keys, List<Vector> left, List<Vector> right) {
+    if (left.isEmpty()
+        || right.isEmpty()
+        || !DenseIndex.acceptsKeys(new Batch(List.of(left.getFirst(), right.getFirst()), 0))) {
+      return (leftRow, rightRow) -> compareRows(keys, left, leftRow, right, rightRow);
+    }
+    long[] leftValues = left.getFirst().getLongs();
+    long[] rightValues = right.getFirst().getLongs();
+    long inversion = keys.getFirst().descending() ? -1 : 0;
+    return (leftRow, rightRow) ->
+        leftValues[leftRow] == rightValues[rightRow]
+            ? compareRows(keys, left, leftRow, right, rightRow)
+            : Long.compare(leftValues[leftRow] ^ inversion, rightValues[rightRow] ^ inversion);
+  }
 
-private static int compareRows(
+  private static int compareRows(
       List<SortKey> keys, List<Vector> left, int leftRow, List<Vector> right, int rightRow) {
     for (int i = 0; i < keys.size(); i++) {
       int order = compareValues(keys.get(i), left.get(i), leftRow, right.get(i), rightRow);
@@ -154,14 +164,20 @@ private static int compareRows(
   }
 
   private void sortByCounting(long[] packed, int start, int end, int maxCode) {
-long[] unsorted = Arrays.copyOfRange(packed, start, end);
-int[] offsets = new int[maxCode + 2];
-for (long value : unsorted) { offsets[(int) (value >>> indexBitCount) + 1]++; }
-for (int code = 0; code < maxCode; code++) { offsets[code + 1] += offsets[code]; }
-for (long value : unsorted) { packed[start + offsets[(int) (value >>> indexBitCount)]++] = value; }
-}
+    long[] unsorted = Arrays.copyOfRange(packed, start, end);
+    int[] offsets = new int[maxCode + 2];
+    for (long value : unsorted) {
+      offsets[(int) (value >>> indexBitCount) + 1]++;
+    }
+    for (int code = 0; code < maxCode; code++) {
+      offsets[code + 1] += offsets[code];
+    }
+    for (long value : unsorted) {
+      packed[start + offsets[(int) (value >>> indexBitCount)]++] = value;
+    }
+  }
 
-private void sortRange(int[] rows, long[] packed, int start, int end, int level) {
+  private void sortRange(int[] rows, long[] packed, int start, int end, int level) {
     if (end - start < 2 || level == levels.size()) {
       return;
     }
@@ -177,7 +193,12 @@ private void sortRange(int[] rows, long[] packed, int start, int end, int level)
     for (int i = start; i < end; i++) {
       packed[i] = (((packed[i] - min) >>> droppedBitCount) << indexBitCount) | rows[i];
     }
-    if (end - start >= MIN_COUNTING_SORT_LENGTH && Long.compareUnsigned(max - min, end - start) < 0) { sortByCounting(packed, start, end, (int) (max - min)); } else { Arrays.sort(packed, start, end); }
+    if (end - start >= MIN_COUNTING_SORT_LENGTH
+        && Long.compareUnsigned(max - min, end - start) < 0) {
+      sortByCounting(packed, start, end, (int) (max - min));
+    } else {
+      Arrays.sort(packed, start, end);
+    }
     for (int i = start; i < end; i++) {
       rows[i] = (int) (packed[i] & ((1L << indexBitCount) - 1));
     }

@@ -23,16 +23,20 @@ import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One statement's attempt on the Java executor. It computes the whole result before it returns a
  * row, so DuckDB can still take over after any error, and can stream a result that is large.
  */
 final class JavaRun {
+  private static final Logger LOG = LoggerFactory.getLogger(JavaRun.class);
   private static final long MAX_RESULT_BYTES = 16 << 20;
 
   private final Components components;
@@ -110,6 +114,13 @@ final class JavaRun {
       fallbackReason = e.getMessage();
     } catch (ArithmeticException | DateTimeException _) {
       fallbackReason = "value out of range";
+    } catch (IndexOutOfBoundsException
+        | NullPointerException
+        | ClassCastException
+        | NoSuchElementException
+        | StackOverflowError e) {
+      LOG.error("The Java executor failed, so DuckDB runs the statement", e);
+      fallbackReason = "internal error";
     }
     return Optional.empty();
   }

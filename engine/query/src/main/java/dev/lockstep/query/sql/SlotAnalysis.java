@@ -15,8 +15,11 @@ public final class SlotAnalysis {
   private static final Set<String> TEMPORAL_TYPES =
       Set.of(
           "date", "timestamp", "datetime", "timestamptz", "timestamp with time zone", "interval");
-  private static final Set<String> TIME_CONSTRUCTORS =
-      Set.of("to_timestamp", "epoch_ms", "make_timestamp");
+
+  /** Functions that bind a slot as they bind a literal. */
+  private static final Set<String> PLAIN_FUNCTIONS =
+      Set.of("lower", "upper", "to_timestamp", "epoch_ms", "make_timestamp");
+
   private static final Set<String> PATTERN_OPERATORS =
       Set.of(
           "~~",
@@ -129,7 +132,7 @@ public final class SlotAnalysis {
                           Ast.hasClass(node, "COLUMN_REF") && slots.findVariable(node).isEmpty()));
       boolean acceptsSlot =
           isCompared
-              || TIME_CONSTRUCTORS.contains(Ast.getFunctionName(parent))
+              || PLAIN_FUNCTIONS.contains(Ast.getFunctionName(parent))
               || (isCast
                   && (isInOperand
                       || TEMPORAL_TYPES.contains(

@@ -56,19 +56,17 @@ public final class StatementParser {
   }
 
   /**
-   * Like {@link #parse}, but statements that differ in their tables also share the template's body
-   * and slots. Its tables may have generated aliases, so it is for planning only: DuckDB's error
-   * messages would show them.
+   * Like {@link #parse}, but statements that differ in their tables or comments also share the
+   * template's body and slots. Its tables may have generated aliases, so it is for planning only:
+   * DuckDB's error messages would show them.
    */
   public Parsed parseForPlanning(Supplier<Execution> execution, String sql) {
     checkText(sql);
     List<Token> tokens = Lexer.tokenize(sql);
     TablePlaceholders names = new TablePlaceholders(tokens);
-    if (names.isEmpty()) {
-      return parse(execution, sql);
-    }
+
     List<Literal> literals = Literal.findAll(sql, tokens);
-    String key = names.renameAll(sql, literals, Literal::getMarker);
+    String key = names.renameAll(literals, Literal::getMarker);
     Optional<Template> shared =
         Objects.requireNonNullElseGet(
             sharedTemplates.getIfPresent(key),
@@ -80,7 +78,7 @@ public final class StatementParser {
                       execution.get().setShape(createShape(sql, literals));
                       Optional<Template> compiled =
                           compileShared(
-                              execution, names.renameAll(sql, literals, StatementParser::getText));
+                              execution, names.renameAll(literals, StatementParser::getText));
                       sharedTemplates.put(key, compiled);
                       return compiled;
                     }));

@@ -24,6 +24,10 @@ final class TablePlaceholders {
   /** Bounds the time of the linear searches. Further names stay as they are. */
   private static final int MAX_NAME_COUNT = 16;
 
+  private static final int TYPICAL_TOKEN_LENGTH = 8;
+
+  private final List<Token> all;
+
   /** The tokens to rename, in order. */
   private final List<Token> tokens = new ArrayList<>();
 
@@ -31,6 +35,7 @@ final class TablePlaceholders {
 
   /** Selects the names that occur only in {@code dataset.table}, with that dataset after a FROM. */
   TablePlaceholders(List<Token> all) {
+    this.all = all;
     List<String> datasets = new ArrayList<>();
     for (int i = 1; i < all.size(); i++) {
       if (isQualifier(all, i)
@@ -92,31 +97,26 @@ final class TablePlaceholders {
     }
   }
 
-  boolean isEmpty() {
-    return tokens.isEmpty();
-  }
-
-  /** Returns {@code sql} with placeholders for the names, and with each literal replaced. */
-  String renameAll(String sql, List<Literal> literals, Function<Literal, String> toReplacement) {
-    StringBuilder renamed = new StringBuilder(sql.length() + 64);
-    int position = 0;
+  /**
+   * Returns the statement with placeholders for the names, with each literal replaced, and without
+   * comments, in which tools put request ids.
+   */
+  String renameAll(List<Literal> literals, Function<Literal, String> toReplacement) {
+    StringBuilder renamed = new StringBuilder(TYPICAL_TOKEN_LENGTH * all.size());
     int nameIndex = 0;
     int literalIndex = 0;
-    while (nameIndex < tokens.size() || literalIndex < literals.size()) {
-      boolean isName =
-          literalIndex == literals.size()
-              || (nameIndex < tokens.size()
-                  && tokens.get(nameIndex).offset() < literals.get(literalIndex).token().offset());
-      Token token = isName ? tokens.get(nameIndex) : literals.get(literalIndex).token();
-      renamed.append(sql, position, token.offset());
-      if (isName) {
+    for (Token token : all) {
+      renamed.append(token.separator());
+      if (nameIndex < tokens.size() && tokens.get(nameIndex).offset() == token.offset()) {
         renamed.append('"').append(placeholders.get(nameIndex++)).append('"');
-      } else {
+      } else if (literalIndex < literals.size()
+          && literals.get(literalIndex).token().offset() == token.offset()) {
         renamed.append(toReplacement.apply(literals.get(literalIndex++)));
+      } else {
+        renamed.append(token.text());
       }
-      position = token.getEndOffset();
     }
-    return renamed.append(sql, position, sql.length()).toString();
+    return renamed.toString();
   }
 
   /**

@@ -66,12 +66,15 @@ final class ExecutorBenchmark extends EngineTestBase {
     statements.forEach(fields -> measureNanos(context, fields.getLast(), WARM_UP_TIME));
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     for (List<String> fields : statements) {
-      long startCpuNanos = threads.getCurrentThreadCpuTime(); long startBytes = threads.getTotalThreadAllocatedBytes();
+      long startCpuNanos = threads.getCurrentThreadCpuTime();
+      long startBytes = threads.getTotalThreadAllocatedBytes();
       long[] nanos = measureNanos(context, fields.getLast(), MEASURED_TIME);
       System.out.printf(
           "%-28s min %8.3f  p50 %8.3f  caller's CPU %8.3f ms  %8d KiB%n",
           fields.getFirst(),
-          nanos[0] / 1e6, nanos[nanos.length / 2] / 1e6, (threads.getCurrentThreadCpuTime() - startCpuNanos) / 1e6 / nanos.length,
+          nanos[0] / 1e6,
+          nanos[nanos.length / 2] / 1e6,
+          (threads.getCurrentThreadCpuTime() - startCpuNanos) / 1e6 / nanos.length,
           (threads.getTotalThreadAllocatedBytes() - startBytes) / nanos.length / 1024);
     }
   }

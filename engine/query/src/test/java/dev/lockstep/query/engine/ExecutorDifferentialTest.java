@@ -40,7 +40,8 @@ import org.junit.jupiter.api.Test;
 final class ExecutorDifferentialTest extends EngineTestBase {
   private static final int SHAPES_PER_ROUND = 250;
   private static final int RUNS_PER_SHAPE = Integer.getInteger("executor.runs", 4);
-  private static final int MAX_DIFFERENCE_COUNT = 3; private static final int VERSION_COUNT = 5;
+  private static final int MAX_DIFFERENCE_COUNT = 3;
+  private static final int VERSION_COUNT = 5;
   private static final Pattern PLACEHOLDER = Pattern.compile("@(\\w+)@");
   private static final List<GeneratedType> TYPES = List.of(GeneratedType.values());
 
@@ -80,8 +81,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
       }
     }
     System.out.println("Outcomes: " + outcomes);
-    assertThat(differences.stream().sorted(Comparator.comparingInt(String::length)))
-        .isEmpty();
+    assertThat(differences.stream().sorted(Comparator.comparingInt(String::length))).isEmpty();
     assertThat(outcomes.count("java")).isGreaterThan(outcomes.size() * 3 / 4);
     assertThat(outcomes.count(AVOIDED_ERROR)).isLessThan(outcomes.size() / 100);
   }
@@ -108,7 +108,10 @@ final class ExecutorDifferentialTest extends EngineTestBase {
         executePlain("SET schema = 'v%d'".formatted(version));
         int differenceCount = differences.size();
         compareStatement(template, new Random(formSeed), isOrdered, versions.get(version));
-        if (differences.size() >= MAX_DIFFERENCE_COUNT) { return; } if (differences.size() > differenceCount) {
+        if (differences.size() >= MAX_DIFFERENCE_COUNT) {
+          return;
+        }
+        if (differences.size() > differenceCount) {
           break;
         }
       }
@@ -138,7 +141,10 @@ final class ExecutorDifferentialTest extends EngineTestBase {
             new StatementGenerator.Source(
                 table.name,
                 columns.stream()
-                    .filter(column -> column.sql().equals(sources.size() % 2 == 0 ? "integer_" : "code_") || random.nextInt(4) == 0)
+                    .filter(
+                        column ->
+                            column.sql().equals(sources.size() % 2 == 0 ? "integer_" : "code_")
+                                || random.nextInt(4) == 0)
                     .toList(),
                 table.keyCount));
       }
@@ -240,6 +246,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
     List<String> actual;
     try (QueryResult result = engine.execute(context, sql, parameters)) {
       String reason = result.getStats().fallbackReason();
+      assertThat(reason).as(inlined).isNotIn("internal error", "column reference");
       outcomes.add(reason == null ? "java" : "fallback: " + reason);
       if (reason != null) {
         return;
@@ -248,9 +255,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
     } catch (LockstepException e) {
       // Only DuckDB reports errors in SQL.
       outcomes.add("error: " + Ascii.truncate(e.getMessage().replaceAll("[0-9]+", ""), 50, ""));
-      if (e.getCode() != ErrorCode.INVALID_SQL) {
-        System.out.println(e + " in " + inlined);
-      }
+      assertThat(e.getCode()).as(inlined).isEqualTo(ErrorCode.INVALID_SQL);
       return;
     } catch (RuntimeException e) {
       throw new AssertionError(context.defaultDataset() + ": " + inlined, e);

@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import java.util.UUID;
 import com.google.common.base.Splitter;
 import dev.lockstep.sql.SqlLiterals;
 import java.math.BigDecimal;
@@ -18,8 +17,8 @@ enum GeneratedType {
   SMALLINT("SMALLINT", Short::valueOf, "0|1|2|3|-1|7|32767|-32768"),
   INTEGER("INTEGER", Integer::valueOf, "0|1|2|3|4|5|-1|70000|2147483647|-2147483648"),
   /** Few adjacent values and no NULL, so that keys are dense. */
-CODE("INTEGER", Integer::valueOf, "2|1|3|0|4|5|-1"),
-BIGINT(
+  CODE("INTEGER", Integer::valueOf, "2|1|3|0|4|5|-1"),
+  BIGINT(
       "BIGINT",
       Long::valueOf,
       "0|1|2|3|-5|4294967296|9007199254740993|6364136223846793005|9223372036854775807|-9223372036854775808"),

@@ -49,7 +49,7 @@ final class JavaExecutorTest extends EngineTestBase {
             IntStream.range(0, 16).boxed().toList(),
             i ->
                 queryInJava(
-                    "SELECT v FROM %s.t WHERE k = %d AND v <> '%d'"
+                    "SELECT v FROM %s.t WHERE k = %d AND v <> lower('%d') -- %3$d"
                         .formatted(i % 4 < 2 ? "f" : "g", 1 + i % 2, i)),
             Futures.VIRTUAL_THREADS);
 
