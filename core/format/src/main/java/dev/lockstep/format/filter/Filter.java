@@ -80,14 +80,20 @@ public sealed interface Filter {
     return new Or(List.of());
   }
 
+  default boolean isAll() {
+    return this instanceof And(var operands) && operands.isEmpty();
+  }
+
   static Filter and(List<Filter> operands) {
-    List<Filter> kept = operands.stream().filter(operand -> !operand.equals(all())).toList();
+    List<Filter> kept = operands.stream().filter(operand -> !operand.isAll()).toList();
     return kept.size() == 1 ? kept.getFirst() : new And(kept);
   }
 
   static Filter or(List<Filter> operands) {
-    if (operands.contains(all())) {
-      return all();
+    for (Filter operand : operands) {
+      if (operand.isAll()) {
+        return operand;
+      }
     }
     return operands.size() == 1 ? operands.getFirst() : new Or(operands);
   }

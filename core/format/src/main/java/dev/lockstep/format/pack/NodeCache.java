@@ -21,6 +21,9 @@ public final class NodeCache implements NodeReader {
   private static final int HEAP_BYTES_PER_NODE = 300;
   private static final int MAX_PREFETCH_BYTES = 1 << 20;
 
+  /** Seconds of commits, for conflict checks. More would only be marked by each collection. */
+  private static final long MAX_SUPERSEDED_BYTES = 256 << 20;
+
   private final RangeReader rangeReader;
   private final Cache<NodeRef, Node> current;
   private final Cache<NodeRef, Node> superseded;
@@ -29,7 +32,7 @@ public final class NodeCache implements NodeReader {
   public NodeCache(RangeReader rangeReader, long maxHeapBytes) {
     this.rangeReader = rangeReader;
     this.current = createCache(maxHeapBytes / 3 * 2);
-    this.superseded = createCache(maxHeapBytes / 3);
+    this.superseded = createCache(Math.min(maxHeapBytes / 3, MAX_SUPERSEDED_BYTES));
   }
 
   // LRU suits this workload: the most frequently read nodes are the next ones to be superseded.

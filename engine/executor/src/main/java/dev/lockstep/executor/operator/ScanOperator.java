@@ -58,7 +58,7 @@ final class ScanOperator implements Operator {
   @Override
   public void narrowRows(Expression predicate) {
     Filter filter = ScanFilters.split(List.of(predicate), request.columns()).filter();
-    if (!filter.equals(Filter.all())) {
+    if (!filter.isAll()) {
       getScan().narrow(filter);
     }
   }
