@@ -122,3 +122,12 @@ A killed sequencer cost the whole heartbeat timeout of 1.5 s, although its kerne
 | **Read the last pack with one request at the takeover** | Chosen. It holds the top levels of every tree. Without it, the commit in `FailoverTest` missed 0.7 s of simulated time. |
 
 The heartbeat timeout, which now only covers frozen processes and lost machines, is 1 s.
+
+Two runs of `lockstep chaos --duration 160s --store-profile s3`, with the sequencer, catalog-leader and witness faults, shared 32 cores with other work:
+
+| Load average | Longest commit gap in two kills | Commit gap in one freeze |
+|---|--:|--:|
+| 80 to 270, without the read of the last pack | 0.68 s | 1.47 s |
+| About 200, with it | 3.37 s | 1.81 s |
+
+The slow kill came in the first seconds of a cold cluster that was already refusing queries, and its epoch took 1.7 s to start. The later one in that run took 0.2 s.

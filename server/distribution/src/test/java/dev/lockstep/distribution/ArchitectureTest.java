@@ -33,7 +33,7 @@ final class ArchitectureTest {
       format: common
       storage: common
       catalog: common
-      catalogserver: catalog
+      catalogserver: commit
       storeserver: common
       parquet: format
       staging: parquet storage

@@ -127,11 +127,11 @@ final class NodeAssembly {
     filePusher = new FilePusher(getViewFor(Optimization.FILE_PUSH), pusher);
     RecentPacks recentPacks = createRecentPacks();
     store = new FilePushingStore(recentPacks, filePusher);
-    nodeCache =
-        new NodeCache(
-            new ConcurrentRangeReader(
-                new SequencerRangeReader(recentPacks, rpcClient, this::findFeedSource), SCHEDULER),
-            NODE_CACHE_BYTES);
+    SequencerRangeReader rangeReader =
+        new SequencerRangeReader(recentPacks, rpcClient, this::findFeedSource);
+    metrics.addCounter(
+        "metadata_reads", "Metadata ranges that were not cached", rangeReader::getReadCount);
+    nodeCache = new NodeCache(new ConcurrentRangeReader(rangeReader, SCHEDULER), NODE_CACHE_BYTES);
     QueryConfig queryConfig = createQueryConfig();
     engine =
         shutdown.add(

@@ -64,6 +64,26 @@ class MultiNodeTest {
   }
 
   @Test
+  void findsItsDatasetAtANewVersionWithoutReadingMetadata() {
+    TestCluster.waitUntil(
+        () ->
+            owner.query(COUNT_SQL).expectRows().equals("[[0]]")
+                && owner.readMetric("lockstep_witnesses_enabled") == 1);
+    writer.commitSql("CREATE VIEW fleet.one AS SELECT 1 AS n").expectOk();
+    owner.query(COUNT_SQL).expectOk();
+    var readCount = owner.readMetric("lockstep_metadata_reads_total");
+
+    for (int index = 0; index < 10; index++) {
+      long version = writer.commitSql("CREATE SCHEMA other" + index).expectVersion();
+      assertThat(owner.query(COUNT_SQL).expectVersion()).isEqualTo(version);
+    }
+
+    assertThat(owner.readMetric("lockstep_metadata_reads_total")).isEqualTo(readCount);
+    owner.query("SELECT * FROM information_schema.schemata").expectOk();
+    assertThat(owner.readMetric("lockstep_metadata_reads_total")).isGreaterThan(readCount);
+  }
+
+  @Test
   void answersLatestQueriesOnAnOwnerWithoutTheObjectStore() {
     for (int rowCount = 1; rowCount <= 30; rowCount++) {
       if (rowCount == 10) {

@@ -6,6 +6,7 @@ import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.format.pack.RangeReader;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +22,7 @@ public final class SequencerRangeReader implements RangeReader {
 
   private final RecentPacks localPacks;
   private final RpcClient rpcClient;
+  private final LongAdder readCount = new LongAdder();
   private final Supplier<Optional<String>> sequencerAddress;
 
   /** Creates a reader. {@code sequencerAddress} must not block. */
@@ -31,8 +33,13 @@ public final class SequencerRangeReader implements RangeReader {
     this.sequencerAddress = sequencerAddress;
   }
 
+  public long getReadCount() {
+    return readCount.sum();
+  }
+
   @Override
   public byte[] readRange(String objectKey, long offset, int length) {
+    readCount.increment();
     Optional<byte[]> bytes =
         localPacks
             .findRange(objectKey, offset, length)
