@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommitFollowerTest extends ScanTestBase {
   @BeforeEach
@@ -50,6 +52,18 @@ class CommitFollowerTest extends ScanTestBase {
     assertThat(scanner.getTotals().get(Counter.DECODED_VALUES) - decodedCount)
         .as("the key and the scanned column of ten rows")
         .isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000000, 0", "2000000, 2"})
+  void decodesOlderFilesOnlyOfSmallTable(long memoryBytes, int expectedRequestCount) {
+    scanner = openScanner(store, "sized", memoryBytes, LARGE_CACHE_BYTES);
+    assertThat(scanRows(selectIds(1, 1), 2)).hasSize(1);
+    history.writeEntries(history.stageRows(createRows(60_000, 1), 1));
+    followCommits();
+    store.resetCounts();
+    assertThat(scanRows(Filter.all(), 2)).hasSize(60_001);
+    assertThat(store.getRequestCount()).isEqualTo(expectedRequestCount);
   }
 
   @Test

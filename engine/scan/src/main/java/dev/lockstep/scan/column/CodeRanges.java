@@ -116,6 +116,9 @@ public final class CodeRanges {
 
   /** Returns the index of the first range with a code from {@code min} to {@code max}, or -1. */
   int findOverlap(long min, long max) {
+    if (count == 1) {
+      return (lowers[0] <= max && min <= uppers[0] && min <= max) ? 0 : -1;
+    }
     int low = 0;
     int high = count;
     while (low < high) {

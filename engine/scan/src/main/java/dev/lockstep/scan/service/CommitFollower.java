@@ -185,5 +185,17 @@ final class CommitFollower {
       LOG.debug("Preparing {} at version {} failed", update.name(), update.target().version(), e);
     }
     update.watch().setPrepared(update.target());
+    if (update.watch().hasNewColumns.getAndSet(false)) {
+      executor.execute(() -> prepareOlderFiles(update));
+    }
+  }
+
+  private void prepareOlderFiles(Update update) {
+    try {
+      new TablePreparer(contexts.get(), store, update.watch(), update.target().view())
+          .prepareSmallTable();
+    } catch (RuntimeException e) {
+      LOG.debug("Decoding the older files of {} failed", update.name(), e);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.service;
 
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileStore;
@@ -16,6 +17,7 @@ final class TablePreparer {
   /** The new files of one commit may take this fraction of the memory budget. */
   private static final int BUDGET_DIVISOR = 4;
 
+  private static final int SMALL_TABLE_DIVISOR = 8;
   private static final int TYPICAL_VALUE_BYTES = 4;
 
   private final ScanContext context;
@@ -49,6 +51,26 @@ final class TablePreparer {
       if (entry.hasFile() && !entry.getEntry().isBacklog()) {
         store.persistFile(entry.getHandle().getFile().location());
       }
+    }
+  }
+
+  /**
+   * Prepares all files, if they fit in a part of the unused memory. Otherwise the first scan of
+   * each tenant would fetch and decode its row groups.
+   */
+  void prepareSmallTable() {
+    CacheBudget budget = store.getMemoryBudget();
+    long byteCount =
+        view.getRowCount() * watch.listUsedColumns(view.getSchema()).size() * TYPICAL_VALUE_BYTES;
+    if (byteCount > 0
+        && byteCount <= (budget.getCapacityBytes() - budget.getUsedBytes()) / SMALL_TABLE_DIVISOR) {
+      List<ScanEntry> entries = view.listDataEntries();
+      store.loadRanges(
+          context,
+          entries.stream()
+              .flatMap(entry -> entry.getHandle().listRequiredRanges().stream())
+              .toList());
+      prepareEntries(entries);
     }
   }
 

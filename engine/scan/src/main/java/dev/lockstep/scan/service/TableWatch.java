@@ -42,6 +42,9 @@ final class TableWatch {
   /** Set while a thread prepares the table. */
   final AtomicBoolean isBusy = new AtomicBoolean();
 
+  /** Set when a scan reads a column for the first time. */
+  final AtomicBoolean hasNewColumns = new AtomicBoolean();
+
   private final MonotonicClock clock;
   private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
   private volatile long lastUseNanos;
@@ -68,8 +71,12 @@ final class TableWatch {
   void recordScan(ScanRequest request) {
     long now = clock.getNanos();
     lastUseNanos = now;
+    int columnCount = columnUses.size();
     request.columns().forEach(column -> getUse(column.id()).lastUseNanos = now);
     recordFilter(request.filter(), now);
+    if (columnUses.size() > columnCount) {
+      hasNewColumns.set(true);
+    }
   }
 
   private void recordFilter(Filter filter, long now) {

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Entries whose live rows are those of a table at one version. Immutable. */
@@ -123,6 +124,23 @@ public final class TableView {
       }
       level = selected.isEmpty() ? List.of() : loadNodes(selected);
     }
+  }
+
+  /** Returns the number of rows in data files, before deletes. */
+  public long getRowCount() {
+    return Stream.concat(
+            root.subtrees().stream(),
+            root.entries().stream().filter(entry -> !entry.getEntry().isDelete()))
+        .mapToLong(Split::getRowCount)
+        .sum();
+  }
+
+  /** Reads the whole index. */
+  public List<ScanEntry> listDataEntries() {
+    List<ScanEntry> entries = new ArrayList<>();
+    visitEntries(_ -> true, entries::add);
+    entries.removeIf(entry -> entry.getEntry().isDelete());
+    return entries;
   }
 
   /** Visits the entries of the index nodes that are in memory. */
