@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
@@ -42,6 +43,21 @@ final class ByteSink extends OutputStream {
     reserve(length);
     System.arraycopy(source, offset, bytes, size, length);
     size += length;
+  }
+
+  /** Allocates nothing for ASCII text. */
+  void writeUtf8(String text) {
+    reserve(text.length());
+    int allBits = 0;
+    for (int i = 0; i < text.length(); i++) {
+      allBits |= text.charAt(i);
+      bytes[size + i] = (byte) text.charAt(i);
+    }
+    if (allBits <= Byte.MAX_VALUE) {
+      size += text.length();
+    } else {
+      write(text.getBytes(UTF_8));
+    }
   }
 
   void writeInt(int value) {

@@ -29,7 +29,7 @@ public final class ColumnBuffer {
   private final int maxRowCount;
   private final int maxBytes;
   private final BitSet nullRows = new BitSet(0);
-  private final ByteSink bytes = new ByteSink(0);
+  private final ByteSink bytes;
 
   /** Each value's bits, sign-extended; for a binary type, its end offset in {@link #bytes}. */
   private final long[] numbers;
@@ -41,15 +41,26 @@ public final class ColumnBuffer {
    * The buffer is full at {@code maxRowCount} rows, or once binary values take {@code maxBytes}.
    */
   ColumnBuffer(Column column, int maxRowCount, int maxBytes) {
+    this(column, new long[maxRowCount], new ByteSink(0), maxBytes);
+  }
+
+  private ColumnBuffer(Column column, long[] numbers, ByteSink bytes, int maxBytes) {
     this.column = column;
     this.isBinary = ParquetTypes.isBinary(column);
-    this.maxRowCount = maxRowCount;
+    this.maxRowCount = numbers.length;
     this.maxBytes = maxBytes;
-    this.numbers = new long[maxRowCount];
+    this.numbers = numbers;
+    this.bytes = bytes;
   }
 
   ColumnBuffer(Column column, int maxRowCount) {
     this(column, maxRowCount, Integer.MAX_VALUE);
+  }
+
+  /** Returns an empty buffer for {@code nextColumn} in the memory of this one, which it replaces. */
+  ColumnBuffer reuseMemory(Column nextColumn) {
+    bytes.clear();
+    return new ColumnBuffer(nextColumn, numbers, bytes, maxBytes);
   }
 
   public Column getColumn() {
@@ -106,6 +117,11 @@ public final class ColumnBuffer {
     addBytes(value, 0, value.length);
   }
 
+  public void addString(String value) {
+    bytes.writeUtf8(value);
+    addLong(bytes.getSize());
+  }
+
   /** Adds null, or an instance of the Java class of the column's type that is in its range. */
   public void addObject(@Nullable Object value) {
     if (value == null) {
@@ -120,7 +136,7 @@ public final class ColumnBuffer {
       case FLOAT -> addFloat((Float) value);
       case DOUBLE -> addDouble((Double) value);
       case DECIMAL -> addDecimal(((BigDecimal) value).setScale(column.type().scale()));
-      case VARCHAR, JSON -> addBytes(((String) value).getBytes(UTF_8));
+      case VARCHAR, JSON -> addString((String) value);
       case BLOB -> addBytes((byte[]) value);
       case UUID -> addBytes(Value.ofUuid((UUID) value).bytes().toByteArray());
       case DATE -> addInt(Math.toIntExact(((LocalDate) value).toEpochDay()));
@@ -213,7 +229,8 @@ public final class ColumnBuffer {
     return nullRows;
   }
 
-  boolean isBinary() {
+  /** Returns whether values are stored as bytes, as is a DECIMAL of more than 18 digits. */
+  public boolean isBinary() {
     return isBinary;
   }
 

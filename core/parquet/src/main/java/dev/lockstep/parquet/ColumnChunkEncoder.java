@@ -82,7 +82,7 @@ final class ColumnChunkEncoder {
       writeDataPages(writer);
       ColumnMetaData metadata =
           writer
-              .describeChunk()
+              .finishChunk()
               .setType(ParquetTypes.getPhysicalType(column.type()))
               .setPath_in_schema(List.of(column.getPhysicalName()))
               .setNum_values(values.getRowCount())

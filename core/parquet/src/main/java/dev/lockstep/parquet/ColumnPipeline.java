@@ -24,7 +24,7 @@ public final class ColumnPipeline {
   private final List<Column> columns;
   private final ColumnReader reader;
   private final List<ColumnBuffer> buffers = new ArrayList<>();
-  private final Queue<List<CompletableFuture<EncodedChunk>>> pending = new ArrayDeque<>();
+  private final Queue<List<CompletableFuture<EncodedChunk.Buffered>>> pending = new ArrayDeque<>();
   private boolean exhausted;
 
   /** Those of {@code columns} that {@code reader} lacks are NULL. */
@@ -66,14 +66,14 @@ public final class ColumnPipeline {
           filledBuffers.put(buffer.getColumn(), buffer);
           return buffer.splitOff(rowCount);
         });
-    List<CompletableFuture<EncodedChunk>> chunks = new ArrayList<>();
+    List<CompletableFuture<EncodedChunk.Buffered>> chunks = new ArrayList<>();
     for (Column column : columns) {
       ColumnBuffer values =
           filledBuffers.computeIfAbsent(column, _ -> createNulls(column, rowCount));
       if (!column.nullable() && values.getNullCount() > 0) {
         throw InvalidInputException.forNullValue(column);
       }
-      chunks.add(CompletableFuture.supplyAsync(() -> EncodedChunk.encodeColumn(values)));
+      chunks.add(CompletableFuture.supplyAsync(() -> EncodedChunk.Buffered.encodeColumn(values)));
     }
     pending.add(chunks);
   }

@@ -13,7 +13,7 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
-/** Compresses the pages of one column chunk and appends them to an empty buffer. */
+/** Compresses the pages of consecutive column chunks and appends them to a buffer. */
 final class PageWriter {
   /** Below this size, setting up zstd costs the writer and every reader more than it saves. */
   private static final int MIN_COMPRESSED_PAGE_BYTES = 1024;
@@ -25,13 +25,15 @@ final class PageWriter {
       new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
 
   private final ByteSink output;
-  private final ByteSink page = new ByteSink();
+  private final ByteSink page = new ByteSink(MIN_COMPRESSED_PAGE_BYTES);
   private byte[] compressed = new byte[0];
   private @Nullable CompressionCodec codec;
   private long savedBytes;
+  private int chunkOffset;
 
   PageWriter(ByteSink output) {
     this.output = output;
+    this.chunkOffset = output.getSize();
   }
 
   /** Returns the buffer that receives the content of the next page. */
@@ -41,7 +43,7 @@ final class PageWriter {
 
   /** Returns the offset in the chunk of the next page. */
   int getOffset() {
-    return output.getSize();
+    return output.getSize() - chunkOffset;
   }
 
   /** Writes the buffered page. The first page of a chunk decides the codec for all of them. */
@@ -59,12 +61,17 @@ final class PageWriter {
     page.clear();
   }
 
-  /** Returns metadata with the chunk's codec and sizes. */
-  ColumnMetaData describeChunk() {
-    return new ColumnMetaData()
-        .setCodec(requireNonNull(codec))
-        .setTotal_compressed_size(output.getSize())
-        .setTotal_uncompressed_size(output.getSize() + savedBytes);
+  /** Returns metadata with the chunk's codec and sizes. The next page starts a new chunk. */
+  ColumnMetaData finishChunk() {
+    ColumnMetaData metadata =
+        new ColumnMetaData()
+            .setCodec(requireNonNull(codec))
+            .setTotal_compressed_size(getOffset())
+            .setTotal_uncompressed_size(getOffset() + savedBytes);
+    codec = null;
+    savedBytes = 0;
+    chunkOffset = output.getSize();
+    return metadata;
   }
 
   private int compressPage() {

@@ -1,5 +1,7 @@
 package dev.lockstep.parquet;
 
+import com.google.common.collect.Lists;
+import java.util.function.ObjIntConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.format.filter.Bounds;
@@ -59,19 +61,64 @@ public final class ParquetEncoder {
 
   /** Writes {@code rows}, which have the form of {@link RowReader#readRow} and are not empty. */
   public void writeRowGroup(List<@Nullable Object[]> rows) {
-    checkArgument(!rows.isEmpty(), "rows is empty");
-    writeChunks(encodeChunks(rows));
+    ObjIntConsumer<ColumnBuffer> filler =
+        (values, columnIndex) -> {
+          for (@Nullable Object[] row : rows) {
+            values.addObject(row[columnIndex]);
+          }
+        };
+    if (rows.size() < MIN_PARALLEL_ROW_COUNT) {
+      writeRowGroup(rows.size(), filler);
+      return;
+    }
+    writeChunks(
+        IntStream.range(0, columns.size())
+            .parallel()
+            .mapToObj(
+                index -> {
+                  ColumnBuffer values = new ColumnBuffer(columns.get(index), rows.size());
+                  filler.accept(values, index);
+                  return EncodedChunk.Buffered.encodeColumn(values);
+                })
+            .toList());
+  }
+
+  /**
+   * Writes a row group on this thread, with one set of buffers for all columns.
+   *
+   * @param filler adds {@code groupRowCount} values of the column at an index to an empty buffer
+   */
+  public void writeRowGroup(int groupRowCount, ObjIntConsumer<ColumnBuffer> filler) {
+    checkArgument(groupRowCount > 0, "groupRowCount=%s is not positive", groupRowCount);
+    int offset = getSize();
+    PageWriter writer = new PageWriter(output);
+    ColumnBuffer values = new ColumnBuffer(columns.getFirst(), groupRowCount);
+    List<EncodedChunk> chunks = new ArrayList<>(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      values = values.reuseMemory(columns.get(index));
+      filler.accept(values, index);
+      chunks.add(EncodedChunk.encodeColumn(values, writer));
+    }
+    addRowGroup(chunks, offset);
   }
 
   /** Writes a row group, given the chunk of each column. */
-  void writeChunks(List<EncodedChunk> encodedChunks) {
-    long groupRowCount = encodedChunks.getFirst().metadata().getNum_values();
+  void writeChunks(List<EncodedChunk.Buffered> chunks) {
     int offset = getSize();
+    chunks.forEach(chunk -> output.write(chunk.pages().getArray(), 0, chunk.pages().getSize()));
+    addRowGroup(Lists.transform(chunks, EncodedChunk.Buffered::chunk), offset);
+  }
+
+  /** Records the metadata of chunks whose pages were written from {@code offset} on. */
+  private void addRowGroup(List<EncodedChunk> encodedChunks, int offset) {
+    long groupRowCount = encodedChunks.getFirst().metadata().getNum_values();
+    long chunkOffset = offset;
     List<ColumnChunk> chunks = new ArrayList<>();
     long uncompressedBytes = 0;
     for (EncodedChunk chunk : encodedChunks) {
-      chunks.add(new ColumnChunk(0).setMeta_data(chunk.describeAt(getSize())));
-      output.write(chunk.pages().getArray(), 0, chunk.pages().getSize());
+      chunk.shiftOffsets(chunkOffset);
+      chunks.add(new ColumnChunk(0).setMeta_data(chunk.metadata()));
+      chunkOffset += chunk.metadata().getTotal_compressed_size();
       uncompressedBytes += chunk.metadata().getTotal_uncompressed_size();
       decodedBytes += chunk.decodedBytes();
       bounds.merge(chunk.columnId(), chunk.bounds(), ColumnBounds::union);
@@ -81,21 +128,6 @@ public final class ParquetEncoder {
             .setFile_offset(offset)
             .setTotal_compressed_size(getSize() - offset));
     rowCount += groupRowCount;
-  }
-
-  private List<EncodedChunk> encodeChunks(List<@Nullable Object[]> rows) {
-    IntStream indexes = IntStream.range(0, columns.size());
-    return (rows.size() < MIN_PARALLEL_ROW_COUNT ? indexes : indexes.parallel())
-        .mapToObj(index -> EncodedChunk.encodeColumn(extractColumn(rows, index)))
-        .toList();
-  }
-
-  private ColumnBuffer extractColumn(List<@Nullable Object[]> rows, int columnIndex) {
-    ColumnBuffer values = new ColumnBuffer(columns.get(columnIndex), rows.size());
-    for (@Nullable Object[] row : rows) {
-      values.addObject(row[columnIndex]);
-    }
-    return values;
   }
 
   /** Moves the bytes so far to {@code target}, so that they take no memory. */

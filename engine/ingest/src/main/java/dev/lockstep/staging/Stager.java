@@ -203,17 +203,8 @@ public final class Stager {
     return files;
   }
 
-  /** Encodes valid {@code rows} with unique primary keys as one file; no file for no rows. */
-  public Optional<DataFile> packRows(TableSchema schema, List<@Nullable Object[]> rows) {
-    if (rows.isEmpty()) {
-      return Optional.empty();
-    }
-    ParquetEncoder encoder = new ParquetEncoder(schema.columns());
-    encoder.writeRowGroup(rows);
-    return Optional.of(finishFile(schema, encoder));
-  }
-
-  private DataFile finishFile(TableSchema schema, ParquetEncoder encoder) {
+  /** Finishes and stages the file of {@code encoder}, whose primary keys must be unique. */
+  public DataFile finishFile(TableSchema schema, ParquetEncoder encoder) {
     return describeFile(schema, encoder, addFile(encoder.finish()));
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
@@ -38,11 +39,8 @@ public interface InternalSession extends AutoCloseable {
    */
   String bindLiveRows(Table table, Collection<FileEntry> entries);
 
-  /**
-   * Returns the rows of {@link #bindLiveRows} with canonical Java values, or empty if they are too
-   * many or need SQL to be merged.
-   */
-  Optional<List<@Nullable Object[]>> readLiveRows(Table table, Collection<FileEntry> entries);
+  /** Opens the rows of {@link #bindLiveRows} without SQL. The caller closes the source. */
+  BatchSource openLiveRows(Table table, Collection<FileEntry> entries);
 
   /**
    * Returns {@code columns} and {@link #SEQUENCE_COLUMN} for every row in the files of {@code

@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.scan.vector.BatchSource;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -98,18 +100,14 @@ final class TableRewriter {
   }
 
   private List<DataFile> writeLiveRows() {
-    if (plan.output() == CompactionPlan.Output.PACKED && inputDecodedBytes <= MAX_HEAP_BYTES) {
-      Optional<List<@Nullable Object[]>> rows = session.readLiveRows(table, plan.inputs());
-      if (rows.isPresent()) {
-        return stager.packRows(schema, sortRows(rows.get())).stream().toList();
-      }
-    }
-    String liveRows = session.bindLiveRows(table, plan.inputs());
     long weight = weights.sumWeights(plan.inputs());
     boolean mayKeepInput = plan.output() == CompactionPlan.Output.INPUT_IF_LIVE;
     if (!mayKeepInput && weight <= weights.getMaxOutputWeight()) {
-      return writeRanges(liveRows, 1);
+      return inputDecodedBytes <= MAX_HEAP_BYTES
+          ? writeInMemory()
+          : writeRanges(session.bindLiveRows(table, plan.inputs()), 1);
     }
+    String liveRows = session.bindLiveRows(table, plan.inputs());
     long liveRowCount = FileWeights.queryLong(session, "SELECT count(*) FROM " + liveRows);
     if (liveRowCount == 0) {
       return List.of();
@@ -143,27 +141,19 @@ final class TableRewriter {
     return files;
   }
 
-  private List<@Nullable Object[]> sortRows(List<@Nullable Object[]> rows) {
-    Comparator<@Nullable Object[]> order = (_, _) -> 0;
-    for (Column column : sortColumns) {
-      int index = schema.columns().indexOf(column);
-      order =
-          order.thenComparing((left, right) -> compareValues(column, left[index], right[index]));
+  private List<DataFile> writeInMemory() {
+    BatchEncoder batches = new BatchEncoder(schema.columns(), Math.toIntExact(inputRowCount));
+    try (BatchSource liveRows = session.openLiveRows(table, plan.inputs())) {
+      batches.addBatches(liveRows);
     }
-    rows.sort(order);
-    return rows;
+    ParquetEncoder file = batches.encodeRows(sortColumns, computeRowGroupRowCount());
+    Stager target = plan.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
+    return file.getRowCount() == 0 ? List.of() : List.of(target.finishFile(schema, file));
   }
 
-  /** Orders NULL last, as DuckDB does. */
-  private static int compareValues(Column column, @Nullable Object left, @Nullable Object right) {
-    if (left == null || right == null) {
-      return Boolean.compare(left == null, right == null);
-    }
-    return switch (left) {
-      case Long number -> number.compareTo((Long) right);
-      case LocalDateTime time -> time.compareTo((LocalDateTime) right);
-      default -> Value.of(column.type(), left).compareTo(Value.of(column.type(), right));
-    };
+  private int computeRowGroupRowCount() {
+    long  rowBytes = Math.max(1, inputDecodedBytes / Math.max(1, inputRowCount));
+    return Math.clamp(MAX_ROW_GROUP_BYTES /  rowBytes, 1, ROW_GROUP_ROW_COUNT);
   }
 
   // A key whose live row is in a newer file must not be listed: the delete would be newer still.
@@ -176,10 +166,9 @@ final class TableRewriter {
   }
 
   private Optional<DataFile> writeFile(String sql, List<Column> columns) {
-    long rowBytes = Math.max(1, inputDecodedBytes / Math.max(1, inputRowCount));
     InternalSession.ParquetOutput output =
         session.copyToParquet(
-            sql, columns, Math.clamp(MAX_ROW_GROUP_BYTES / rowBytes, 1, ROW_GROUP_ROW_COUNT));
+            sql, columns, computeRowGroupRowCount());
     if (output.rowCount() == 0) {
       return Optional.empty();
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.scan.vector.BatchSource;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.duckdb.Execution;
@@ -38,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 /** An {@link InternalSession} on one execution, and so on one connection. */
 final class Session implements InternalSession {
 
-  /** Beyond this many values, DuckDB's speed outweighs its fixed cost for each statement. */
-  private static final int MAX_HEAP_VALUES = 100_000;
-
   private final Components components;
   private final Execution execution;
   private final StatementBinder binder;
@@ -67,26 +65,8 @@ final class Session implements InternalSession {
   }
 
   @Override
-  public Optional<List<@Nullable Object[]>> readLiveRows(
-      Table table, Collection<FileEntry> entries) {
-    ScanRequest request = createRequest(table, entries);
-    List<Column> columns = request.columns();
-    try (Scan scan = sources.openScan(request)) {
-      if (scan.estimateRowCount() * columns.size() > MAX_HEAP_VALUES) {
-        return Optional.empty();
-      }
-      List<@Nullable Object[]> rows = new ArrayList<>();
-      for (Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
-        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-          @Nullable Object[] row = new Object[columns.size()];
-          for (int i = 0; i < row.length; i++) {
-            row[i] = CanonicalValues.readValue(batch.getVector(i), rowIndex, columns.get(i).type());
-          }
-          rows.add(row);
-        }
-      }
-      return Optional.of(rows);
-    }
+  public BatchSource openLiveRows(Table table, Collection<FileEntry> entries) {
+    return sources.openScan(createRequest(table, entries));
   }
 
   @Override

@@ -1,0 +1,110 @@
+package dev.lockstep.maintenance.compaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.scan.vector.CanonicalValues;
+import dev.lockstep.scan.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A stable radix sort of row indexes. Sort by the least significant column first. */
+final class RowSorter {
+
+  private static final int DIGIT_BITS = 8;
+  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+
+  /** By row index, a number that orders as the current column does. */
+  private final long[] keys;
+
+  private final int[] bucketOffsets = new int[DIGIT_MASK + 2];
+  private int[] rowIndexes;
+  private int[] nextRowIndexes;
+
+  RowSorter(int rowCount) {
+    this.keys = new long[rowCount];
+    this.rowIndexes = IntStream.range(0, rowCount).toArray();
+    this.nextRowIndexes = new int[rowCount];
+  }
+
+  int[] getRowIndexes() {
+    return rowIndexes;
+  }
+
+  /** Orders NULL last, as DuckDB does. */
+  void sortByColumn(Vector values, ColumnType type) {
+    switch (values.getLayout()) {
+      case LONGS -> System.arraycopy(values.getLongs(), 0, keys, 0, keys.length);
+      case DOUBLES -> Arrays.setAll(keys, row -> toSortKey(values.getDoubles()[row]));
+      case OBJECTS -> rankObjects(values, type);
+    }
+    if (values.mayHaveNulls()) {
+      Arrays.setAll(keys, row -> values.isNull(row) ? 0 : keys[row]);
+      sortByKeys();
+      Arrays.setAll(keys, row -> values.isNull(row) ? 1 : 0);
+    }
+    sortByKeys();
+  }
+
+  private static long toSortKey(double value) {
+    long bits = Double.doubleToLongBits(value == 0 ? 0.0 : value);
+    return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+  }
+
+  private void rankObjects(Vector values, ColumnType type) {
+    Map<Object, Integer> entryIndexes = new HashMap<>();
+    List<Value> entries = new ArrayList<>();
+    for (int row = 0; row < keys.length; row++) {
+      if (!values.isNull(row)) {
+        Integer entryIndex = entryIndexes.get(values.getObjects()[row]);
+        if (entryIndex == null) {
+          entryIndex = entries.size();
+          entryIndexes.put(values.getObjects()[row], entryIndex);
+          entries.add(Value.of(type, requireNonNull(CanonicalValues.readValue(values, row, type))));
+        }
+        keys[row] = entryIndex;
+      }
+    }
+    Object[] sorted = entries.stream().sorted().toArray();
+    int[] ranks = entries.stream().mapToInt(entry -> Arrays.binarySearch(sorted, entry)).toArray();
+    Arrays.setAll(keys, row -> values.isNull(row) ? 0 : ranks[(int) keys[row]]);
+  }
+
+  private void sortByKeys() {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (long key : keys) {
+      min = Math.min(min, key);
+      max = Math.max(max, key);
+    }
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+    for (int shift = 0; shift < bitCount; shift += DIGIT_BITS) {
+      sortByDigit(min, shift);
+    }
+  }
+
+  private void sortByDigit(long min, int shift) {
+    Arrays.fill(bucketOffsets, 0);
+    for (long key : keys) {
+      bucketOffsets[extractDigit(key - min, shift) + 1]++;
+    }
+    for (int digit = 0; digit < DIGIT_MASK; digit++) {
+      bucketOffsets[digit + 1] += bucketOffsets[digit];
+    }
+    int[] sorted = nextRowIndexes;
+    for (int row : rowIndexes) {
+      sorted[bucketOffsets[extractDigit(keys[row] - min, shift)]++] = row;
+    }
+    nextRowIndexes = rowIndexes;
+    rowIndexes = sorted;
+  }
+
+  private static int extractDigit(long unsignedKey, int shift) {
+    return (int) (unsignedKey >>> shift) & DIGIT_MASK;
+  }
+}
