@@ -89,8 +89,8 @@ final class ChunkStatistics {
     }
     return valueCount <= ColumnBounds.MAX_VALUE_COUNT && isListed(kind)
         ? ColumnBounds.ofValues(
-            IntStream.range(0, valueCount).mapToObj(this::toBound).toList(), nullCount > 0)
-        : ColumnBounds.of(toBound(minIndex), toBound(maxIndex), nullCount > 0);
+            IntStream.range(0, valueCount).mapToObj(values::getValue).toList(), nullCount > 0)
+        : ColumnBounds.of(values.getValue(minIndex), values.getValue(maxIndex), nullCount > 0);
   }
 
   /** Returns whether bounds list the distinct values of this type when they are few. */
@@ -98,22 +98,10 @@ final class ChunkStatistics {
     return !UNLISTED_TYPES.contains(kind);
   }
 
-  private Value toBound(int index) {
-    if (!values.isBinary()) {
-      return isFloatingPoint()
-          ? Value.ofDouble(toDouble(index))
-          : Value.ofLong(values.getNumber(index));
-    }
-    byte[] bytes = values.copyBytes(index);
-    return kind == TypeKind.DECIMAL
-        ? Value.ofUnscaled(new BigInteger(bytes))
-        : Value.ofBytes(bytes);
-  }
-
   Statistics toParquet() {
     Statistics statistics = new Statistics().setNull_count(nullCount);
     // Readers disagree about where NaN sorts, so the format forbids it in statistics.
-    if (values.getValueCount() == 0 || (isFloatingPoint() && Double.isNaN(toDouble(maxIndex)))) {
+    if (values.getValueCount() == 0 || (isFloatingPoint() && Double.isNaN(values.getDouble(maxIndex)))) {
       return statistics;
     }
     // The format requires a zero minimum to be -0.0 and a zero maximum to be +0.0.
@@ -130,7 +118,7 @@ final class ChunkStatistics {
       return values.copyBytes(index);
     }
     ByteSink output = new ByteSink(Long.BYTES);
-    if (!isFloatingPoint() || toDouble(index) != 0) {
+    if (!isFloatingPoint() || values.getDouble(index) != 0) {
       PlainEncoder.writeValues(values, index, index + 1, output);
     } else if (kind == TypeKind.FLOAT) {
       output.writeInt(Float.floatToIntBits(signedZero));
@@ -143,17 +131,10 @@ final class ChunkStatistics {
   boolean hasNegativeZero() {
     return isFloatingPoint()
         && IntStream.range(0, values.getValueCount())
-            .anyMatch(index -> Double.compare(toDouble(index), -0.0) == 0);
+            .anyMatch(index -> Double.compare(values.getDouble(index), -0.0) == 0);
   }
 
   private boolean isFloatingPoint() {
     return kind == TypeKind.FLOAT || kind == TypeKind.DOUBLE;
-  }
-
-  private double toDouble(int index) {
-    long bits = values.getNumber(index);
-    return kind == TypeKind.FLOAT
-        ? Float.intBitsToFloat((int) bits)
-        : Double.longBitsToDouble(bits);
   }
 }

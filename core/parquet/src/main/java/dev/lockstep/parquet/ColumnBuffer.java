@@ -1,5 +1,8 @@
 package dev.lockstep.parquet;
 
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import dev.lockstep.format.schema.TypeKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.format.filter.Value;
@@ -53,7 +56,7 @@ public final class ColumnBuffer {
     this.bytes = bytes;
   }
 
-  ColumnBuffer(Column column, int maxRowCount) {
+  public ColumnBuffer(Column column, int maxRowCount) {
     this(column, maxRowCount, Integer.MAX_VALUE);
   }
 
@@ -76,7 +79,7 @@ public final class ColumnBuffer {
     return (long) getRowCount() * DataFile.BYTES_PER_VALUE + bytes.getSize();
   }
 
-  int getNullCount() {
+  public int getNullCount() {
     return nullCount;
   }
 
@@ -89,6 +92,13 @@ public final class ColumnBuffer {
   public void addNulls(int count) {
     nullRows.set(getRowCount(), getRowCount() + count);
     nullCount += count;
+  }
+
+  /** Adds NULLs until the buffer has {@code rowCount} rows. */
+  public void padWithNulls(int rowCount) {
+    if (getRowCount() < rowCount) {
+      addNulls(rowCount - getRowCount());
+    }
   }
 
   /** Adds an integer, a boolean (0 or 1), epoch days, epoch microseconds or an unscaled decimal. */
@@ -219,6 +229,42 @@ public final class ColumnBuffer {
     nullCount = keptNullCount;
     valueCount = rowCount - keptNullCount;
     return rest;
+  }
+
+  /** Returns a buffer with the rows at {@code rowIndexes}. */
+  public ColumnBuffer selectRows(int[] rowIndexes) {
+    int[] valueIndexes = new int[getRowCount()];
+    for (int row = 1; row < valueIndexes.length; row++) {
+      valueIndexes[row] = valueIndexes[row - 1] + (nullRows.get(row - 1) ? 0 : 1);
+    }
+    ColumnBuffer selected = new ColumnBuffer(column, rowIndexes.length);
+    for (int row : rowIndexes) {
+      if (nullRows.get(row)) {
+        selected.addNulls(1);
+      } else {
+        selected.addValueOf(this, valueIndexes[row]);
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the non-null value at {@code index} in the form of bounds and keys. */
+  public Value getValue(int index) {
+    TypeKind kind = column.type().kind();
+    if (isBinary) {
+      return kind == TypeKind.DECIMAL
+          ? Value.ofUnscaled(new BigInteger(copyBytes(index)))
+          : new Value(ByteString.copyFrom(getBytes(), getOffset(index), getLength(index)));
+    }
+    return kind == TypeKind.FLOAT || kind == TypeKind.DOUBLE
+        ? Value.ofDouble(getDouble(index))
+        : Value.ofLong(numbers[index]);
+  }
+
+  double getDouble(int index) {
+    return column.type().kind() == TypeKind.FLOAT
+        ? Float.intBitsToFloat((int) numbers[index])
+        : Double.longBitsToDouble(numbers[index]);
   }
 
   int getValueCount() {

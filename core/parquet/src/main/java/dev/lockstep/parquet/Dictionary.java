@@ -26,23 +26,23 @@ final class Dictionary {
 
   private int size;
 
-  private Dictionary(ColumnBuffer values, int maxSize) {
+  private Dictionary(ColumnBuffer values, int maxSize, boolean keepsIndexes) {
     this.values = values;
-    this.entryIndexes = new int[values.getValueCount()];
+    this.entryIndexes = new int[keepsIndexes ? values.getValueCount() : 0];
     this.firstIndexes = new int[maxSize];
     this.keys = new long[maxSize];
     this.slots = new int[IntMath.ceilingPowerOfTwo(SLOTS_PER_ENTRY * maxSize)];
   }
 
   /** Returns empty if {@code values} has more than {@code maxSize} distinct values. */
-  static Optional<Dictionary> build(ColumnBuffer values, int maxSize) {
-    Dictionary dictionary = new Dictionary(values, maxSize);
+  static Optional<Dictionary> build(ColumnBuffer values, int maxSize, boolean keepsIndexes) {
+    Dictionary dictionary = new Dictionary(values, maxSize, keepsIndexes);
     return dictionary.tryAddValues() ? Optional.of(dictionary) : Optional.empty();
   }
 
   private boolean tryAddValues() {
     int shift = Long.numberOfLeadingZeros(slots.length - 1L);
-    for (int index = 0; index < entryIndexes.length; index++) {
+    for (int index = 0; index < values.getValueCount(); index++) {
       long key = computeKey(index);
       long product = key * HASH_MULTIPLIER;
       int slot = (int) (((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> shift);
@@ -60,7 +60,8 @@ final class Dictionary {
         firstIndexes[size] = index;
         slots[slot] = ++size;
       }
-      entryIndexes[index] = slots[slot] - 1;
+if (entryIndexes.length > 0) {
+ entryIndexes[index] = slots[slot] - 1;}
     }
     return true;
   }

@@ -102,6 +102,15 @@ public final class ParquetEncoder {
     addRowGroup(chunks, offset);
   }
 
+  /** Writes a row group, given the values of each column. */
+  public void writeColumns(List<ColumnBuffer> buffers) {
+    int offset = getSize();
+    PageWriter writer = new PageWriter(output);
+    List<EncodedChunk> chunks = new ArrayList<>(buffers.size());
+    buffers.forEach(values -> chunks.add(EncodedChunk.encodeColumn(values, writer)));
+    addRowGroup(chunks, offset);
+  }
+
   /** Writes a row group, given the chunk of each column. */
   void writeChunks(List<EncodedChunk.Buffered> chunks) {
     int offset = getSize();

@@ -1,5 +1,10 @@
 package dev.lockstep.input;
 
+import org.apache.arrow.vector.BaseVariableWidthVector;
+import org.apache.arrow.vector.BaseFixedWidthVector;
+import org.apache.arrow.vector.FieldVector;
+import java.io.IOException;
+import dev.lockstep.staging.ColumnBatch;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.arrow.ArrowColumnReader;
@@ -20,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class ArrowBatch implements RowSource {
   /** For smaller batches, setting up threads and buffers costs more than it gains. */
   private static final int MIN_BULK_ROW_COUNT = 20_000;
+
+  private static final int MAX_BATCH_BYTES = 8 << 20;
 
   private final VectorSchemaRoot batch;
   private final DictionaryProvider dictionaries;
@@ -61,6 +68,27 @@ public final class ArrowBatch implements RowSource {
     return cursor.getRowCount() < MIN_BULK_ROW_COUNT
         ? Optional.empty()
         : Optional.of(new ArrowColumnReader(cursor, () -> null, schema, InputOptions.DEFAULT));
+  }
+
+  @Override
+  public Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
+    // The values of a dictionary or a view can be far larger than their buffers.
+    boolean isSmall =
+        batch.getFieldVectors().stream().allMatch(ArrowBatch::isPlain)
+        && batch.getFieldVectors().stream().mapToLong(FieldVector::getBufferSize).sum()
+                <= MAX_BATCH_BYTES;
+    Optional<ColumnBatch> columns =
+        isSmall ? ColumnBatch.allocate(schema, batch.getRowCount()) : Optional.empty();
+    if (columns.isPresent()) {
+      ArrowCursor cursor = new ArrowCursor(batch, dictionaries);
+      columns.get().fillBuffers(new ArrowColumnReader(cursor, () -> null, schema, InputOptions.DEFAULT));
+    }
+    return columns;
+  }
+
+  private static boolean isPlain(FieldVector vector) {
+    return vector.getField().getDictionary() == null
+        && (vector instanceof BaseFixedWidthVector || vector instanceof BaseVariableWidthVector);
   }
 
   @Override

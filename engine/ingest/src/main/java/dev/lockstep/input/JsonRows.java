@@ -1,5 +1,6 @@
 package dev.lockstep.input;
 
+import dev.lockstep.input.json.JsonBatch;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -31,15 +32,15 @@ public final class JsonRows {
       throw new LockstepException(ErrorCode.INVALID_REQUEST, "rows must be an array of objects");
     }
     JsonRowParser rowParser = new JsonRowParser(parser);
-    List<NamedRow> rows = new ArrayList<>();
+    JsonBatch rows = new JsonBatch();
     try {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        rows.add(rowParser.parseRow());
+        rows.addRow(rowParser);
       }
     } catch (InvalidInputException e) {
-      throw e.withPosition("row " + (rows.size() + 1));
+      throw e.withPosition("row " + (rows.getRowCount() + 1));
     }
-    return new MemoryRows(rows);
+    return rows;
   }
 
   /** Parses the text of a JSON array of objects. */

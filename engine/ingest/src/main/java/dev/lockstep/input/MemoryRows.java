@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryRows implements RowSource {
   private final Iterable<NamedRow> rows;
 
-  MemoryRows(Iterable<NamedRow> rows) {
+  public MemoryRows(Iterable<NamedRow> rows) {
     this.rows = rows;
   }
 

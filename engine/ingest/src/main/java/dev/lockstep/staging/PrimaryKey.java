@@ -1,5 +1,9 @@
 package dev.lockstep.staging;
 
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import com.google.common.primitives.Ints;
+import dev.lockstep.parquet.ColumnBuffer;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.format.filter.KeyHashes;
@@ -38,10 +42,38 @@ final class PrimaryKey {
     return new ArrayList<>(rowsByKey.values());
   }
 
+  /** Like {@link #deduplicate}, for a table with a primary key. */
+  List<ColumnBuffer> deduplicateColumns(List<ColumnBuffer> buffers) {
+    int rowCount = buffers.getFirst().getRowCount();
+    Map<List<Value>, Integer> rowsByKey = LinkedHashMap.newLinkedHashMap(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      rowsByKey.put(extractKey(buffers, row), row);
+    }
+    int[] rowIndexes = Ints.toArray(rowsByKey.values());
+    return buffers.stream().map(buffer -> buffer.selectRows(rowIndexes)).toList();
+  }
+
+  Optional<KeyHashes> hashColumns(List<ColumnBuffer> buffers) {
+    return hashKeys(buffers.getFirst().getRowCount(), row -> extractKey(buffers, row));
+  }
+
   Optional<KeyHashes> hashKeys(List<@Nullable Object[]> rows) {
-    return keyColumns.isEmpty() || rows.size() > KeyHashes.MAX_COUNT
+    return hashKeys(rows.size(), row -> extractKey(rows.get(row)));
+  }
+
+  private Optional<KeyHashes> hashKeys(int rowCount, IntFunction<List<Value>> keys) {
+    return keyColumns.isEmpty() || rowCount > KeyHashes.MAX_COUNT
         ? Optional.empty()
-        : KeyHashes.of(rows.stream().mapToInt(row -> KeyHashes.hashKey(extractKey(row))));
+        : KeyHashes.of(IntStream.range(0, rowCount).map(row -> KeyHashes.hashKey(keys.apply(row))));
+  }
+
+  // Key columns hold no NULL, so a row's index is also that of its values.
+  private List<Value> extractKey(List<ColumnBuffer> buffers, int row) {
+    Value[] key = new Value[indexes.length];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = buffers.get(indexes[i]).getValue(row);
+    }
+    return List.of(key);
   }
 
   private List<Value> extractKey(@Nullable Object[] row) {

@@ -19,6 +19,14 @@ public interface RowSource {
     return Optional.empty();
   }
 
+  /**
+   * Returns the same values with no object per row, if the input is small and supports that. Errors
+   * do not name the row.
+   */
+  default Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
+    return Optional.empty();
+  }
+
   /** Adds the content of the rows, but not details of their transport, to {@code hasher}. */
   void updateFingerprint(Hasher hasher);
 

@@ -1,5 +1,6 @@
 package dev.lockstep.staging;
 
+import dev.lockstep.parquet.ColumnBuffer;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
@@ -113,19 +114,35 @@ public final class Stager {
    *     replaces rows of an earlier one, so the files must be committed in this order.
    */
   public List<StagedFile> stageRows(TableSchema schema, RowSource source) {
-    // Only the row path deduplicates keys.
-    if (!schema.hasPrimaryKey()) {
-      try (ColumnReader reader = source.openColumnReader(schema).orElse(null)) {
-        if (reader != null) {
-          return stageColumns(schema, new ColumnPipeline(schema.columns(), reader));
-        }
-      } catch (IOException | InvalidInputException e) {
-        // The row path names the row of a bad value, and ignores unused dictionary entries.
-        // The message can quote a value, so it is not logged.
-        LOG.info("loading row by row after {}", e.getClass().getSimpleName());
+    // The pipeline does not deduplicate keys.
+    try (ColumnReader reader =
+        schema.hasPrimaryKey() ? null : source.openColumnReader(schema).orElse(null)) {
+      if (reader != null) {
+        return stageColumns(schema, new ColumnPipeline(schema.columns(), reader));
       }
+      Optional<ColumnBatch> batch = source.readBatch(schema);
+      if (batch.isPresent()) {
+        return List.of(stageBuffers(schema, batch.get().finishBuffers()));
+      }
+    } catch (IOException | InvalidInputException e) {
+      // The row path names the row of a bad value, and ignores unused dictionary entries.
+      // The message can quote a value, so it is not logged.
+      LOG.info("loading row by row after {}", e.getClass().getSimpleName());
     }
     return stageRowByRow(schema, source);
+  }
+
+  private StagedFile stageBuffers(TableSchema schema, List<ColumnBuffer> buffers) {
+    PrimaryKey primaryKey = new PrimaryKey(schema);
+    Optional<KeyHashes> keyHashes = primaryKey.hashColumns(buffers);
+    int rowCount = buffers.getFirst().getRowCount();
+    // Distinct hashes prove distinct keys.
+    boolean isUnique =
+        !schema.hasPrimaryKey()
+            || keyHashes.filter(hashes -> hashes.stream().count() == rowCount).isPresent();
+    ParquetEncoder encoder = new ParquetEncoder(schema.columns());
+    encoder.writeColumns(isUnique ? buffers : primaryKey.deduplicateColumns(buffers));
+    return new StagedFile(finishFile(schema, encoder), keyHashes);
   }
 
   private List<StagedFile> stageColumns(TableSchema schema, ColumnPipeline rowGroups)

@@ -1,5 +1,8 @@
 package dev.lockstep.format.data;
 
+import com.google.common.primitives.Bytes;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.pack.PackTrailer;
@@ -12,7 +15,8 @@ import java.io.ByteArrayOutputStream;
  */
 public final class DataPack {
   private final String objectKey;
-  private final ByteArrayOutputStream content = new ByteArrayOutputStream();
+  private final List<byte[]> parts = new ArrayList<>();
+  private int size;
 
   public DataPack(String objectKey) {
     this.objectKey = objectKey;
@@ -23,14 +27,16 @@ public final class DataPack {
   }
 
   public int getSize() {
-    return content.size();
+    return size;
   }
 
+  /** The caller must not modify {@code parquetFile} afterwards. */
   public FileLocation addFile(byte[] parquetFile) {
     FileLocation location =
         new FileLocation(
-            objectKey, content.size(), parquetFile.length, Checksums.compute(parquetFile), null);
-    content.writeBytes(parquetFile);
+            objectKey, size, parquetFile.length, Checksums.compute(parquetFile), null);
+    parts.add(parquetFile);
+    size += parquetFile.length;
     return location;
   }
 
@@ -39,8 +45,8 @@ public final class DataPack {
    * attempt.
    */
   public byte[] finish(ByteString changeSet) {
-    content.writeBytes(PackTrailer.encode(changeSet));
-    return content.toByteArray();
+    parts.add(PackTrailer.encode(changeSet));
+    return Bytes.concat(parts.toArray(byte[][]::new));
   }
 
   /** Returns the encoded change set of a stored pack. */

@@ -1,5 +1,7 @@
 package dev.lockstep.format.filter;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -29,11 +31,15 @@ public final class KeyHashes {
 
   /** Hashes one key, given in the order of the primary key's columns. */
   public static int hashKey(List<Value> key) {
-    Hasher hasher = Hashing.murmur3_32_fixed().newHasher();
+    int size = 0;
     for (Value value : key) {
-      hasher.putInt(value.bytes().size()).putBytes(value.bytes().asReadOnlyByteBuffer());
+      size += Integer.BYTES + value.bytes().size();
     }
-    return hasher.hash().asInt();
+    ByteBuffer encoded = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
+    for (Value value : key) {
+      value.bytes().copyTo(encoded.putInt(value.bytes().size()));
+    }
+    return Hashing.murmur3_32_fixed().hashBytes(encoded.array()).asInt();
   }
 
   /** Returns the set of {@code hashes}, or empty if it has more than {@link #MAX_COUNT} members. */

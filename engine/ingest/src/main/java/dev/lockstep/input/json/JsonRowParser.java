@@ -1,5 +1,7 @@
 package dev.lockstep.input.json;
 
+import com.google.common.base.CharMatcher;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lockstep.input.reader.NamedRow;
@@ -12,10 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses JSON objects into rows, sharing the list of names between rows of the same shape. */
 public final class JsonRowParser {
+  private static final SerializedString[] NO_NAMES = {};
+
+  /** Reads the value that starts at the current token. */
+  interface ValueConsumer {
+    void readValue(JsonParser parser) throws IOException;
+  }
+
   private final JsonParser parser;
   private final List<String> names = new ArrayList<>();
   private final List<@Nullable Object> values = new ArrayList<>();
   private List<String> previousNames = List.of();
+  private SerializedString[] expectedNames = NO_NAMES;
 
   public JsonRowParser(JsonParser parser) {
     this.parser = parser;
@@ -23,24 +33,48 @@ public final class JsonRowParser {
 
   /** Parses the object that starts at the current token. */
   public NamedRow parseRow() throws IOException {
+    values.clear();
+    List<String> rowNames = parseFields(source -> values.add(parseValue(source)));
+    return new NamedRow(rowNames, values.toArray());
+  }
+
+  /** Like {@link #parseRow}, but passes the values to {@code consumer} and returns their names. */
+  List<String> parseFields(ValueConsumer consumer) throws IOException {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw new InvalidInputException(
           "a row must be a JSON object that maps column names to values");
     }
+    // Comparing the input with an expected name is cheaper than looking the name up.
+    int matchCount = 0;
+    while (matchCount < expectedNames.length && parser.nextFieldName(expectedNames[matchCount])) {
+      matchCount++;
+      parser.nextToken();
+      consumer.readValue(parser);
+    }
+    if (matchCount == expectedNames.length
+        && parser.nextToken() == JsonToken.END_OBJECT
+        && matchCount == previousNames.size()) {
+      return previousNames;
+    }
     names.clear();
-    values.clear();
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      names.add(name);
-      values.add(parseValue(parser.nextToken()));
+    names.addAll(previousNames.subList(0, matchCount));
+    for (; parser.hasToken(JsonToken.FIELD_NAME); parser.nextToken()) {
+      names.add(parser.currentName());
+      parser.nextToken();
+      consumer.readValue(parser);
     }
-    if (!names.equals(previousNames)) {
+    if (names.equals(previousNames)) {
+      // Jackson cannot encode a name with an unpaired surrogate.
+      expectedNames = names.stream().takeWhile(CharMatcher.ascii()::matchesAllOf).map(SerializedString::new).toArray(SerializedString[]::new);
+    } else {
       previousNames = List.copyOf(names);
+      expectedNames = NO_NAMES;
     }
-    return new NamedRow(previousNames, values.toArray());
+    return previousNames;
   }
 
-  private @Nullable Object parseValue(JsonToken token) throws IOException {
-    return switch (token) {
+  static @Nullable Object parseValue(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
       case VALUE_NULL -> null;
       case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
       case VALUE_STRING -> parser.getText();

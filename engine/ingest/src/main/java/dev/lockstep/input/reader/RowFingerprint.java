@@ -20,6 +20,16 @@ import java.util.stream.IntStream;
 public final class RowFingerprint {
   private static final long END_OF_ROW = 0;
   private static final long END_OF_ROWS = 1;
+  private static final int STRING_FIELD = 2;
+  private static final int JSON_TEXT_FIELD = 3;
+
+  /** Untyped values by index. */
+  public interface Values {
+    boolean isNull(int index);
+
+    /** Passes a non-null value to one of the {@code write} methods of {@code target}. */
+    void writeValue(int index, RowFingerprint target) throws IOException;
+  }
 
   private final CodedOutputStream output;
   private List<String> names = List.of();
@@ -54,15 +64,19 @@ public final class RowFingerprint {
   }
 
   public void addRow(NamedRow row) {
-    if (!row.names().equals(names)) {
-      setNames(row.names());
+    addRow(row.names(), row, 0);
+  }
+
+  /** Adds the row whose first value is at {@code offset} of {@code values}. */
+  public void addRow(List<String> rowNames, Values values, int offset) {
+    if (!rowNames.equals(names)) {
+      setNames(rowNames);
     }
     try {
       for (int index : sortedIndexes) {
-        Object value = row.values()[index];
-        if (value != null) {
+        if (!values.isNull(offset + index)) {
           output.writeFixed64NoTag(nameHashes[index]);
-          writeValue(value);
+          values.writeValue(offset + index, this);
         }
       }
       output.writeFixed64NoTag(END_OF_ROW);
@@ -98,12 +112,24 @@ public final class RowFingerprint {
             .toArray();
   }
 
+  public void writeLong(long value) throws IOException {
+    output.writeSInt64(1, value);
+  }
+
+  public void writeString(byte[] utf8, int offset, int length) throws IOException {
+    output.writeByteArray(STRING_FIELD, utf8, offset, length);
+  }
+
+  public void writeJsonText(byte[] utf8, int offset, int length) throws IOException {
+    output.writeByteArray(JSON_TEXT_FIELD, utf8, offset, length);
+  }
+
   // The field numbers keep values of different kinds apart.
-  private void writeValue(Object value) throws IOException {
+  public void writeValue(Object value) throws IOException {
     switch (value) {
-      case Long number -> output.writeSInt64(1, number);
-      case String text -> output.writeString(2, text);
-      case JsonText json -> output.writeString(3, json.text());
+      case Long number -> writeLong(number);
+      case String text -> output.writeString(STRING_FIELD, text);
+      case JsonText json -> output.writeString(JSON_TEXT_FIELD, json.text());
       case byte[] bytes -> output.writeByteArray(4, bytes);
       case Double number -> output.writeDouble(5, number);
       default -> output.writeString(6, value.toString());

@@ -1,0 +1,159 @@
+package dev.lockstep.input.json;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.input.reader.RowFingerprint;
+import dev.lockstep.input.value.JsonText;
+import dev.lockstep.input.value.ValueConverter;
+import dev.lockstep.parquet.ColumnBuffer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The untyped values of consecutive JSON rows, in input order. Integers and ASCII strings, which
+ * are most values, take no object.
+ */
+final class JsonPage implements RowFingerprint.Values {
+
+  /** The slot is the value. */
+  private static final byte INTEGER = 0;
+
+  /** The slot holds an offset in {@link #text}, and in its low half a length. */
+  private static final byte ASCII_STRING = 1;
+
+  /** A {@link JsonText} number, stored like an {@link #ASCII_STRING}. */
+  private static final byte NUMBER_TEXT = 2;
+
+  /** The slot is an index in {@link #objects}. */
+  private static final byte OBJECT = 3;
+
+  private static final byte NULL = 4;
+
+  private final List<List<String>> namesByRow = new ArrayList<>();
+  private final List<@Nullable Object> objects = new ArrayList<>();
+  private byte[] kinds;
+  private long[] slots;
+  private byte[] text;
+  private int valueCount;
+  private int textSize;
+
+  JsonPage(int valueCapacity, int textCapacity) {
+    this.kinds = new byte[valueCapacity];
+    this.slots = new long[valueCapacity];
+    this.text = new byte[textCapacity];
+  }
+
+  int getValueCount() {
+    return valueCount;
+  }
+
+  int getTextSize() {
+    return textSize;
+  }
+
+  List<List<String>> getNamesByRow() {
+    return namesByRow;
+  }
+
+  /** Adds the value that starts at the current token. */
+  void addValue(JsonParser parser) throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_NUMBER_INT
+        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+      addSlot(INTEGER, parser.getLongValue());
+    } else if (token == JsonToken.VALUE_NULL) {
+      addSlot(NULL, 0);
+    } else if (!tryAddText(parser, token)) {
+      addSlot(OBJECT, objects.size());
+      objects.add(JsonRowParser.parseValue(parser));
+    }
+  }
+
+  private boolean tryAddText(JsonParser parser, JsonToken token) throws IOException {
+    boolean isString = token == JsonToken.VALUE_STRING;
+    if (!isString && token != JsonToken.VALUE_NUMBER_FLOAT) {
+      return false;
+    }
+    char[] characters = parser.getTextCharacters();
+    int offset = parser.getTextOffset();
+    int length = parser.getTextLength();
+    if (length > text.length - textSize) {
+      text = Arrays.copyOf(text, Math.max(textSize + length, 2 * text.length));
+    }
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      allBits |= characters[offset + i];
+      text[textSize + i] = (byte) characters[offset + i];
+    }
+    if (isString ? allBits > Byte.MAX_VALUE : !Character.isDigit(characters[offset + length - 1])) {
+      return false;
+    }
+    addSlot(isString ? ASCII_STRING : NUMBER_TEXT, ((long) textSize << Integer.SIZE) | length);
+    textSize += length;
+    return true;
+  }
+
+  private void addSlot(byte kind, long slot) {
+    if (valueCount == slots.length) {
+      kinds = Arrays.copyOf(kinds, 2 * valueCount);
+      slots = Arrays.copyOf(slots, 2 * valueCount);
+    }
+    kinds[valueCount] = kind;
+    slots[valueCount++] = slot;
+  }
+
+  /** Returns what {@link JsonRowParser#parseValue} returns for the same input. */
+  @Nullable Object getValue(int index) {
+    return switch (kinds[index]) {
+      case INTEGER -> slots[index];
+      case ASCII_STRING -> getText(index);
+      case NUMBER_TEXT -> new JsonText(getText(index));
+      case OBJECT -> objects.get((int) slots[index]);
+      default -> null;
+    };
+  }
+
+  void copyValue(int index, ValueConverter converter, ColumnBuffer target) {
+    TypeKind type = target.getColumn().type().kind();
+    long slot = slots[index];
+    if (kinds[index] == INTEGER
+        && (type == TypeKind.BIGINT || (type == TypeKind.INTEGER && slot == (int) slot))) {
+      target.addLong(slot);
+    } else if (kinds[index] == ASCII_STRING && type == TypeKind.VARCHAR) {
+      target.addBytes(text, getTextOffset(index), (int) slot);
+    } else {
+      Object value = getValue(index);
+      target.addObject(value == null ? null : converter.convertValue(value, target.getColumn()));
+    }
+  }
+
+  @Override
+  public boolean isNull(int index) {
+    return kinds[index] == NULL;
+  }
+
+  @Override
+  public void writeValue(int index, RowFingerprint target) throws IOException {
+    switch (kinds[index]) {
+      case INTEGER -> target.writeLong(slots[index]);
+      case ASCII_STRING -> target.writeString(text, getTextOffset(index), (int) slots[index]);
+      case NUMBER_TEXT -> target.writeJsonText(text, getTextOffset(index), (int) slots[index]);
+      default -> target.writeValue(requireNonNull(getValue(index)));
+    }
+  }
+
+  private String getText(int index) {
+    return new String(text, getTextOffset(index), (int) slots[index], ISO_8859_1);
+  }
+
+  private int getTextOffset(int index) {
+    return (int) (slots[index] >>> Integer.SIZE);
+  }
+}
