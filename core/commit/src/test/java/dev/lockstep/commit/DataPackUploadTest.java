@@ -1,5 +1,7 @@
 package dev.lockstep.commit;
 
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.table.FileLocation;
 import static dev.lockstep.commit.testing.TestCommits.appendAfterRead;
 import static dev.lockstep.commit.testing.TestCommits.appendFiles;
 import static dev.lockstep.commit.testing.TestCommits.createTables;
@@ -74,16 +76,12 @@ class DataPackUploadTest {
   }
 
   @Test
-  void storesMetadataDuringUploadButPublishesAfterIt() throws Exception {
-    CompletableFuture<Outcome> outcome =
-        CompletableFuture.supplyAsync(
-            () -> submitChanges(appendFiles(0), SMALL_PACK_BYTES), Futures.VIRTUAL_THREADS);
+  void storesAttachedFilesInTheMetadataPack() throws Exception {
+    assertThat(submitChanges(appendFiles(0), SMALL_PACK_BYTES)).isEqualTo(new Outcome.Committed(3));
 
-    metadataPut.get(1, TimeUnit.MINUTES);
-    assertThat(cluster.readLatest().getVersion()).isEqualTo(2);
-
-    dataPutGate.complete(true);
-    assertThat(Futures.await(outcome)).isEqualTo(new Outcome.Committed(3));
+    FileLocation file = cluster.readLatest().getTable(TestCommits.getTarget(0).name()).listEntries(Filter.all()).getLast().content().findFile().orElseThrow().location();
+    assertThat(file.objectKey()).isEqualTo(metadataPut.get(1, TimeUnit.MINUTES));
+    assertThat(cluster.getStore().streamObjects(StagingPrefix.ROOT)).isEmpty();
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance;
 
+import dev.lockstep.commit.request.ConflictRecording;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -166,6 +167,16 @@ public final class MaintainedWarehouse implements AutoCloseable {
 
   public long writeRows(TableName name, List<List<Object>> rows) {
     return commit(stager -> List.of(stageRows(stager, name, rows)));
+  }
+
+  /** Like {@link #writeRows}, but the sequencer embeds the file in its metadata pack. */
+  public void writeAttachedRows(TableName name, List<List<Object>> rows) {
+    Attempt attempt = context.committer().openMaintenanceAttempt();
+    Stager stager = new Stager(objects, attempt.getStagingPrefix(), directory, scheduler.getRandom());
+    ChangeSet changeSet = ChangeSet.of(stageRows(stager, name, rows));
+    byte[] pack = stager.sealPack(changeSet.toBytes());
+    assertThat(context.committer().uploadAndSubmit(attempt, changeSet, pack, ConflictChecker.CONSERVATIVE, ConflictRecording.ALL))
+        .isInstanceOf(Outcome.Committed.class);
   }
 
   public long deleteRows(TableName name, String condition) {

@@ -97,6 +97,7 @@ final class NodeAssembly {
   private final Pusher pusher;
   private final Membership membership;
   private final FilePusher filePusher;
+  private final FeedPublisher feedPublisher;
   private final ObjectStore store;
   private final NodeCache nodeCache;
   private final QueryEngine engine;
@@ -125,6 +126,7 @@ final class NodeAssembly {
             config.resources().queryThreadCount());
     membership = new Membership(self, backends.catalog(), rpcServer, rpcClient, CLOCK);
     filePusher = new FilePusher(getViewFor(Optimization.FILE_PUSH), pusher);
+    feedPublisher = new FeedPublisher(getViewFor(Optimization.CHANGE_FEED), pusher, filePusher);
     RecentPacks recentPacks = createRecentPacks();
     store = new FilePushingStore(recentPacks, filePusher);
     SequencerRangeReader rangeReader =
@@ -235,7 +237,7 @@ final class NodeAssembly {
 
   private RecentPacks createRecentPacks() {
     CountingObjectStore countingStore = new CountingObjectStore(backends.store());
-    ComponentMetrics.registerStore(metrics, countingStore);
+    ComponentMetrics.registerStore(metrics, countingStore, feedPublisher);
     RecentPacks recentPacks = new RecentPacks(countingStore, RECENT_PACKS_BYTES);
     recentPacks.register(rpcServer);
     return recentPacks;
@@ -260,7 +262,7 @@ final class NodeAssembly {
             (changeSet, validatedVersion, published) ->
                 Futures.await(recoveryChecker).findConflict(changeSet, validatedVersion, published),
             new BacklogThrottle(),
-            new FeedPublisher(getViewFor(Optimization.CHANGE_FEED), pusher));
+            feedPublisher);
     NodeIdentity identity = new NodeIdentity(config.name(), membership.getSelf().rpcAddress());
     CommitConfig commitConfig =
         CommitConfig.of(identity, SequencerRpc.createTransport(rpcClient))

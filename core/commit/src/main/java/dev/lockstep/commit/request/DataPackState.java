@@ -10,6 +10,6 @@ public sealed interface DataPackState {
   /** The writer is storing it. The sequencer checks conflicts meanwhile, but does not commit. */
   record Uploading(CompletableFuture<?> upload) implements DataPackState {}
 
-  /** The request carries it, and the sequencer stores it concurrently with the metadata pack. */
+  /** The request carries it, and the sequencer embeds its files in the metadata pack. */
   record Attached(ByteString content) implements DataPackState {}
 }

@@ -7,8 +7,8 @@ import dev.lockstep.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Decides whether the writer or the sequencer stores a data pack, and stores it for either. The
- * sequencer overlaps that PUT with the metadata pack's; see journal/commit-latency.md.
+ * Stores a data pack, or attaches it to the request so that the sequencer embeds its files in the
+ * metadata pack. See journal/embedded-files.md.
  */
 public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   /**
@@ -17,8 +17,8 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   public static final int MAX_ATTACHED_PACK_BYTES = 256 << 10;
 
   /**
-   * Reached at about 400 commits/s, or sooner if the sequencer falls behind. Beyond that the
-   * overlap saves little at the median, and one node would carry the data of all writers.
+   * Reached at about 400 commits/s, or sooner if the sequencer falls behind. Beyond that,
+   * one node would carry the data of all writers.
    */
   private static final int MAX_INTENTS_FOR_ATTACHMENT = 40;
 
@@ -34,7 +34,7 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
         : new DataPackState.Uploading(startUpload(prefix, pack));
   }
 
-  public CompletableFuture<?> startUpload(StagingPrefix prefix, byte[] pack) {
+  private CompletableFuture<?> startUpload(StagingPrefix prefix, byte[] pack) {
     return CompletableFuture.runAsync(
         () -> store.putIfAbsent(prefix.getDataPackKey(), pack), scheduler);
   }

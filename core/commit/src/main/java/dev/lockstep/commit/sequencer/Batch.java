@@ -20,7 +20,6 @@ final class Batch {
   }
 
   private final List<Resolution> resolutions = new ArrayList<>();
-  private final List<CompletableFuture<?>> uploads = new ArrayList<>();
   private final CompletableFuture<RootPointer> publication = new CompletableFuture<>();
 
   void addResolution(OpenIntent intent, @Nullable KeyOutcome outcome) {
@@ -30,15 +29,6 @@ final class Batch {
 
   List<Resolution> getResolutions() {
     return resolutions;
-  }
-
-  /** Keeps the batch from being published until {@code upload} has stored a data pack. */
-  void addUpload(CompletableFuture<?> upload) {
-    uploads.add(upload);
-  }
-
-  List<CompletableFuture<?>> getUploads() {
-    return uploads;
   }
 
   List<KeyOutcome> listOutcomes() {

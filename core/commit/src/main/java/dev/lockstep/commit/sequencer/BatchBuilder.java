@@ -126,7 +126,7 @@ final class BatchBuilder {
       return group;
     }
     for (Submission submission : accepted) {
-      submission.answerWith(recordCommit(submission.intent, getCommit(submission), version++));
+      submission.answerWith(recordCommit(submission.intent, version++));
     }
     return group.stream().filter(submission -> !accepted.contains(submission)).toList();
   }
@@ -154,7 +154,7 @@ final class BatchBuilder {
 
   private static KeyedChanges toKeyedChanges(OpenIntent intent, Proposal.Commit commit) {
     ChangeSet changeSet = commit.changeSet();
-    return new KeyedChanges(changeSet, changeSet.isMaintenance() ? "" : intent.getIntent().key());
+    return new KeyedChanges(changeSet, changeSet.isMaintenance() ? "" : intent.getIntent().key(), commit.attachedPack());
   }
 
   private boolean isUndecided(Proposal.Commit commit) {
@@ -218,13 +218,12 @@ final class BatchBuilder {
           ? recordConflict(intent, e.getMessage())
           : discardAttempt(intent, Responses.createError(e.getCode(), e.getMessage()));
     }
-    return recordCommit(intent, commit, version);
+    return recordCommit(intent, version);
   }
 
   private CompletableFuture<SequencerResponse> recordCommit(
-      OpenIntent intent, Proposal.Commit commit, long version) {
+      OpenIntent intent, long version) {
     latestPublication = batch.getPublication();
-    batch.addUpload(commit.upload());
     return recordOutcome(intent, new Outcome.Committed(version));
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.format.edit.AttachedPack;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
 
@@ -34,7 +35,6 @@ final class CommitHandler {
   /** After this many misses the cache is too small for the commit, and the serial section reads. */
   private static final int MAX_CACHE_MISSES = 2;
 
-  private final DataPackUploader uploader;
   private final NodeCache nodeCache;
   private final WriteThrottle throttle;
   private final PublishedScreen screen;
@@ -49,7 +49,6 @@ final class CommitHandler {
       SerialSection serialSection,
       Publisher publisher,
       Reservations reservations) {
-    this.uploader = new DataPackUploader(context.store(), context.scheduler());
     this.nodeCache = context.nodeCache();
     this.throttle = context.hooks().throttle();
     this.screen = new PublishedScreen(nodeCache, context.scheduler());
@@ -125,7 +124,7 @@ final class CommitHandler {
 
   private SequencerResponse proposeCommit(
       OpenIntent intent, ChangeSet changeSet, SubmitRequest request, long screenedVersion) {
-    CompletableFuture<?> upload = startUpload(intent, request);
+    AttachedPack attachedPack = request.hasDataPack() ? new AttachedPack(intent.getIntent().stagingPrefix().getDataPackKey(), request.getDataPack()) : null;
     for (int missCount = 0; ; missCount++) {
       // Users' tables are nearly always cached. A checkpoint skips what is not, without failing.
       if (missCount > 0 || changeSet.isMaintenance()) {
@@ -141,21 +140,13 @@ final class CommitHandler {
                 request.getValidatedVersion(),
                 screenedVersion,
                 request.getRecordsSchemaConflict(),
-                upload,
+                attachedPack,
                 source,
                 missCount == 0 ? changeSet.findIndependentDatasets().orElse(Set.of()) : Set.of()));
       } catch (NodeNotCachedException e) {
         LOG.debug("attempt={} left the serial section", intent.getIntent().getAttemptId(), e);
       }
     }
-  }
-
-  /** A failure ends the term if the commit is in a batch, and the writer then sends it again. */
-  private CompletableFuture<?> startUpload(OpenIntent intent, SubmitRequest request) {
-    return request.hasDataPack()
-        ? uploader.startUpload(
-            intent.getIntent().stagingPrefix(), request.getDataPack().toByteArray())
-        : CompletableFuture.completedFuture(true);
   }
 
   private SequencerResponse submitConflict(

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.pack.NodeReader;
@@ -12,7 +14,7 @@ sealed interface Proposal {
    * Applies {@code changeSet} unless it conflicts.
    *
    * @param screenedVersion no row conflicts up to this version; at least {@code validatedVersion}
-   * @param upload completes when the data pack is durable
+   * @param attachedPack null if the writer has stored the data pack
    * @param nodeSource normally reads only the cache, so that a miss stalls nobody else
    * @param independentDatasets empty unless it may be applied concurrently with other commits
    */
@@ -21,7 +23,7 @@ sealed interface Proposal {
       long validatedVersion,
       long screenedVersion,
       boolean recordsSchemaConflict,
-      CompletableFuture<?> upload,
+      @Nullable AttachedPack attachedPack,
       NodeReader nodeSource,
       Set<String> independentDatasets)
       implements Proposal {}

@@ -117,7 +117,6 @@ final class Publisher {
         () -> {
           context.witnesses().sendDelta(previous, content.pack());
           content.pack().encodeObjects().forEach(context.store()::putIfAbsent);
-          batch.getUploads().forEach(context.scheduler()::getResult);
           pending.isStored().set(true);
           changed.wakeWaiters();
         });

@@ -113,7 +113,7 @@ public record RestorePlan(
     return missing;
   }
 
-  /** Of the data objects, only a data pack can be uploaded concurrently with its metadata. */
+  /** Format version 1 uploaded a data pack, but no other data object, along with its metadata. */
   private static boolean isRequired(ObjectRecord object, long publishedVersion) {
     String key = object.objectKey();
     return StagingPrefix.findOwner(key)

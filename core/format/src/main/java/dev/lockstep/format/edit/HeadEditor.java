@@ -42,7 +42,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeadEditor {
   /** A commit. {@code key} is its idempotency key, or empty for maintenance. */
-  public record KeyedChanges(ChangeSet changeSet, String key) {}
+  public record KeyedChanges(ChangeSet changeSet, String key, @Nullable AttachedPack attachedPack) {
+
+    public KeyedChanges(ChangeSet changeSet, String key) {
+      this(changeSet, key, null);
+    }
+  }
 
   private final NodeReader reader;
   private final PackWriter pack;
@@ -52,6 +57,7 @@ public final class HeadEditor {
       VersionIndex.TREE.createEdits();
   private final Map<String, Optional<Dataset>> changedDatasets = new LinkedHashMap<>();
   private final List<ChangeSet> changeSets = new ArrayList<>();
+  private final List<EmbeddedFile> files = new ArrayList<>();
   private BatchState state;
   private OptionalLong publishedVersion = OptionalLong.empty();
 
@@ -190,14 +196,20 @@ public final class HeadEditor {
     LedgerEditor nestedLedger = ledger.openNested();
     Map<String, Optional<Dataset>> datasets = new LinkedHashMap<>();
     List<BatchState> states = new ArrayList<>();
+    List<EmbeddedFile> newFiles = new ArrayList<>();
+    long packVersion = basePointer == null ? 0 : basePointer.version() + 1;
     try {
       List<CommitEditor> editors = new ArrayList<>();
       List<Runnable> tasks = new ArrayList<>();
       for (KeyedChanges commit : commits) {
         var editor =
-            new CommitEditor(pack, source, state, firstVersion + editors.size(), nestedLedger);
+            new CommitEditor(pack, source, state, firstVersion + editors.size(), packVersion, nestedLedger);
         editors.add(editor);
-        tasks.add(() -> editor.applyChanges(commit.changeSet, storedHead));
+        ChangeSet changeSet = commit.attachedPack == null ? commit.changeSet : commit.attachedPack.embedFiles(commit.changeSet, pack, newFiles);
+        tasks.add(() -> editor.applyChanges(changeSet, storedHead));
+      }
+      if (files.isEmpty() && !newFiles.isEmpty()) {
+        nestedLedger.addPackWithFiles(pack.getPackId(), packVersion);
       }
       taskRunner.accept(tasks);
       for (int index = 0; index < commits.size(); index++) {
@@ -220,6 +232,7 @@ public final class HeadEditor {
       throw e;
     }
     nestedLedger.mergeIntoParent();
+    files.addAll(newFiles);
     changedDatasets.putAll(datasets);
     commits.forEach(commit -> changeSets.add(commit.changeSet));
     for (BatchState next : states) {
@@ -260,7 +273,9 @@ public final class HeadEditor {
   public SealedPack seal() {
     NodeWriter writer = getSharedWriter();
     long firstVersion = basePointer == null ? 0 : basePointer.version();
-    ledger.addPack(pack.getPackId(), firstVersion, 0);
+if (files.isEmpty()) {
+ ledger.addPack(pack.getPackId(), firstVersion, 0);
+}
     if (pack.getCheckpointBytes() > 0) {
       ledger.addPack(pack.getCheckpointId(), firstVersion, pack.getCheckpointBytes());
     }
@@ -281,6 +296,6 @@ public final class HeadEditor {
     RootPointer pointer =
         new RootPointer(state.version(), state.root(), writer.write(Head.CODEC, head));
     return new SealedPack(
-        pack, new PackSummary(pointer, basePointer, publishedVersion), changedDatasets, changeSets);
+        pack, new PackSummary(pointer, basePointer, publishedVersion), changedDatasets, changeSets, files);
   }
 }

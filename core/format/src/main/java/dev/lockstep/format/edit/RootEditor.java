@@ -48,13 +48,18 @@ final class RootEditor {
 
   private final NamespaceEditor namespace;
   private final long version;
+
+  /** The first version of the batch, under which the ledger records its pack's files. */
+  private final long packVersion;
+
   private final long epochSecond;
   private final Map<TableName, OpenTable> openTables = new LinkedHashMap<>();
 
   /** Names of added tables that were unused before this commit. */
   private final Set<TableName> newNames = new HashSet<>();
 
-  RootEditor(NamespaceEditor namespace, long version, long epochSecond) {
+  RootEditor(NamespaceEditor namespace, long version, long packVersion, long epochSecond) {
+ this.packVersion = packVersion;
     this.namespace = namespace;
     this.version = version;
     this.epochSecond = epochSecond;
@@ -91,7 +96,7 @@ final class RootEditor {
       case Change.DropView(var name) -> dropView(name);
       case Change.WriteRows(var target, var contents, var keyHashes) ->
           addedEntries.addAll(
-              markChanged(openCompatible(target)).addUserEntries(contents, keyHashes));
+              markChanged(openCompatible(target)).addUserEntries(contents, keyHashes, packVersion));
       case Change.RestoreEntries restore -> restoreEntries(restore);
       case Change.Compact compact -> compact(compact);
       case Change.Checkpoint _, Change.Expire _, Change.ReleaseDroppedTables _ ->

@@ -1,5 +1,6 @@
 package dev.lockstep.format.edit;
 
+import dev.lockstep.format.pack.PackTrailer;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.TableTarget;
@@ -29,16 +30,18 @@ public final class SealedPack {
   private final PackSummary summary;
   private final Map<String, Optional<Dataset>> changedDatasets;
   private final List<ChangeSet> changeSets;
+  private final List<EmbeddedFile> files;
 
   SealedPack(
       PackWriter pack,
       PackSummary summary,
       Map<String, Optional<Dataset>> changedDatasets,
-      List<ChangeSet> changeSets) {
+      List<ChangeSet> changeSets, List<EmbeddedFile> files) {
     this.pack = pack;
     this.summary = summary;
     this.changedDatasets = changedDatasets;
     this.changeSets = changeSets;
+    this.files = List.copyOf(files);
   }
 
   /**
@@ -56,8 +59,24 @@ public final class SealedPack {
           pack.getCheckpointId().getObjectKey(),
           pack.toBytes(pack.getCheckpointId(), ByteString.EMPTY));
     }
-    objects.put(pack.getPackId().getObjectKey(), pack.toBytes(pack.getPackId(), summary.toBytes()));
+    byte[] content = pack.toBytes(pack.getPackId(), summary.toBytes());
+    files.forEach(file -> file.content().copyTo(content, Math.toIntExact(file.location().offset())));
+    objects.put(pack.getPackId().getObjectKey(), content);
     return objects;
+  }
+
+  public List<EmbeddedFile> getFiles() {
+    return files;
+  }
+
+  /** Returns the size of {@link #encodeObjects} without the data files. */
+  public long getMetadataBytes() {
+    return (long) pack.getPackBytes() + summary.toBytes().size() + PackTrailer.FIXED_BYTES - getFileBytes()
+        + (pack.getCheckpointBytes() > 0 ? pack.getCheckpointBytes() + PackTrailer.FIXED_BYTES : 0);
+  }
+
+  public long getFileBytes() {
+    return files.stream().mapToLong(file -> file.content().size()).sum();
   }
 
   public PackId getPackId() {

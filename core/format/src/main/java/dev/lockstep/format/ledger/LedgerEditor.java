@@ -59,6 +59,11 @@ public final class LedgerEditor {
     put(new ObjectRecord(pack.getObjectKey(), firstVersion, 1, 0, checkpointBytes));
   }
 
+  /** Adds the pack that is being built, so that entries can reference the files in it. */
+  public void addPackWithFiles(PackId pack, long firstVersion) {
+    put(new ObjectRecord(pack.getObjectKey(), firstVersion, 1, 0, 0, /* hasFiles= */ true, /* hasReleasedNodes= */ false));
+  }
+
   /**
    * Adds {@code delta} references, at {@code version}, to the object of each of {@code entries}.
    *
@@ -109,7 +114,7 @@ public final class LedgerEditor {
   public void dropUnreferencedPacks(NodeReader reader, NodeRef head, long version, int limit) {
     for (ObjectRecord pack : new ObjectLedger(reader, root).listUnreferencedPacks(head, limit)) {
       if (find(reader, getKey(pack)).equals(Optional.of(pack))) {
-        put(pack.addReferences(-1, version));
+        put(pack.releaseNodes(version));
       }
     }
   }

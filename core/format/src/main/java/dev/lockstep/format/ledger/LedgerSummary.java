@@ -8,7 +8,7 @@ import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.proto.RootProtos;
 
 /**
- * What a subtree of the ledger holds. The last three fields cover objects that are not dropped. A
+ * What a subtree of the ledger holds. The last four fields cover objects whose nodes are in use. A
  * minimum over no object is {@link NodeRef#NONE}.
  */
 public record LedgerSummary(
@@ -16,7 +16,7 @@ public record LedgerSummary(
     long minDroppedVersion,
     long oldestPack,
     long oldestCheckpoint,
-    long checkpointBytes) {
+    long checkpointBytes, long oldestPackWithFiles) {
   private static final long NONE = NodeRef.NONE;
 
   static final NodeCodec<LedgerSummary> CODEC =
@@ -24,15 +24,15 @@ public record LedgerSummary(
 
   static LedgerSummary of(ObjectRecord object) {
     if (object.isDropped()) {
-      return new LedgerSummary(1, object.droppedVersion(), NONE, NONE, 0);
+      return new LedgerSummary(1, object.droppedVersion(), NONE, NONE, 0, NONE);
     }
-    PackId pack = object.findPackId().orElse(null);
+    PackId pack = object.hasReleasedNodes() ? null : object.findPackId().orElse(null);
     return new LedgerSummary(
         1,
         NONE,
         pack == null || pack.checkpoint() ? NONE : pack.sequence(),
         pack != null && pack.checkpoint() ? pack.sequence() : NONE,
-        object.checkpointBytes());
+        object.checkpointBytes(), pack != null && object.hasFiles() ? pack.sequence() : NONE);
   }
 
   LedgerSummary merge(LedgerSummary other) {
@@ -41,7 +41,7 @@ public record LedgerSummary(
         Math.min(minDroppedVersion, other.minDroppedVersion),
         Math.min(oldestPack, other.oldestPack),
         Math.min(oldestCheckpoint, other.oldestCheckpoint),
-        checkpointBytes + other.checkpointBytes);
+        checkpointBytes + other.checkpointBytes, Math.min(oldestPackWithFiles, other.oldestPackWithFiles));
   }
 
   /**
@@ -66,6 +66,9 @@ public record LedgerSummary(
     if (oldestCheckpoint != NONE) {
       proto.setOldestCheckpoint(oldestCheckpoint);
     }
+    if (oldestPackWithFiles != NONE) {
+      proto.setOldestPackWithFiles(oldestPackWithFiles);
+    }
     return proto.build().toByteString();
   }
 
@@ -76,6 +79,6 @@ public record LedgerSummary(
         proto.hasMinDroppedVersion() ? proto.getMinDroppedVersion() : NONE,
         proto.hasOldestPack() ? proto.getOldestPack() : NONE,
         proto.hasOldestCheckpoint() ? proto.getOldestCheckpoint() : NONE,
-        proto.getCheckpointBytes());
+        proto.getCheckpointBytes(), proto.hasOldestPackWithFiles() ? proto.getOldestPackWithFiles() : NONE);
   }
 }

@@ -10,16 +10,18 @@ import java.util.Optional;
  * One owned object. Versions from {@code firstVersion} up to, but excluding, {@code droppedVersion}
  * may need it.
  *
- * @param referenceCount the file entries that use a data object; 1 for a metadata object in use
+ * @param referenceCount the file entries that use the object, plus 1 while the head may use its nodes
  * @param droppedVersion the version at which {@code referenceCount} fell to zero, else 0
  * @param checkpointBytes the size of a checkpoint; 0 for other objects
+ * @param hasFiles whether this is a metadata pack that also holds data files
+ * @param hasReleasedNodes whether the nodes of such a pack no longer count as a reference
  */
 public record ObjectRecord(
     String objectKey,
     long firstVersion,
     long referenceCount,
     long droppedVersion,
-    long checkpointBytes) {
+    long checkpointBytes, boolean hasFiles, boolean hasReleasedNodes) {
   public ObjectRecord {
     checkArgument(
         referenceCount >= 0 && (referenceCount == 0) == (droppedVersion > 0),
@@ -27,6 +29,10 @@ public record ObjectRecord(
         objectKey,
         referenceCount,
         droppedVersion);
+  }
+
+  public ObjectRecord(String objectKey, long firstVersion, long referenceCount, long droppedVersion, long checkpointBytes) {
+    this(objectKey, firstVersion, referenceCount, droppedVersion, checkpointBytes, false, false);
   }
 
   public boolean isDropped() {
@@ -42,7 +48,13 @@ public record ObjectRecord(
   ObjectRecord addReferences(int delta, long version) {
     long count = referenceCount + delta;
     return new ObjectRecord(
-        objectKey, firstVersion, count, count == 0 ? version : 0, checkpointBytes);
+        objectKey, firstVersion, count, count == 0 ? version : 0, checkpointBytes, hasFiles, hasReleasedNodes);
+  }
+
+  /** Returns this record after the head has stopped using the object's nodes at {@code version}. */
+  ObjectRecord releaseNodes(long version) {
+    return new ObjectRecord(objectKey, firstVersion, referenceCount, 0, checkpointBytes, hasFiles, /* hasReleasedNodes= */ hasFiles)
+        .addReferences(-1, version);
   }
 
   public RootProtos.ObjectRecord toProto() {
@@ -51,7 +63,7 @@ public record ObjectRecord(
             .setFirstVersion(firstVersion)
             .setReferenceCount(referenceCount)
             .setDroppedVersion(droppedVersion)
-            .setCheckpointBytes(checkpointBytes);
+            .setCheckpointBytes(checkpointBytes).setHasFiles(hasFiles).setHasReleasedNodes(hasReleasedNodes);
     findPackId()
         .ifPresentOrElse(
             pack ->
@@ -73,6 +85,6 @@ public record ObjectRecord(
         proto.getFirstVersion(),
         proto.getReferenceCount(),
         proto.getDroppedVersion(),
-        proto.getCheckpointBytes());
+        proto.getCheckpointBytes(), proto.getHasFiles(), proto.getHasReleasedNodes());
   }
 }

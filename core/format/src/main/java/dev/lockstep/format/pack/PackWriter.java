@@ -88,6 +88,11 @@ public final class PackWriter {
     };
   }
 
+  /** Returns the offset of {@code length} bytes of the pack, which {@link #toBytes} leaves zero. */
+  public int reserveBytes(int length) {
+    return packBytes.getAndAccumulate(length, Math::addExact);
+  }
+
   NodeRef append(String scope, Node node, boolean toCheckpoint) {
     ByteString bytes = node.toBytes();
     int offset =

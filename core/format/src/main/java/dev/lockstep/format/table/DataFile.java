@@ -59,6 +59,10 @@ public record DataFile(
     this(location, rowCount, schemaId, columnIds, importedNames, bounds, "", 0, 0);
   }
 
+  public DataFile withLocation(FileLocation newLocation) {
+    return new DataFile(newLocation, rowCount, schemaId, columnIds, importedNames, bounds, sourceUri, decodedBytes, level);
+  }
+
   public DataFile withSourceUri(String uri) {
     return new DataFile(
         location, rowCount, schemaId, columnIds, importedNames, bounds, uri, decodedBytes, level);

@@ -1,5 +1,6 @@
 package dev.lockstep.format.table;
 
+import dev.lockstep.format.pack.PackId;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -36,9 +37,13 @@ public record FileLocation(
     return objectKey.startsWith("s3://");
   }
 
-  /** Returns whether the object is a data pack, which may hold other files too. */
+  /** Returns whether the object is a pack, which may hold other files too. */
   public boolean isPacked() {
     return !isImported() && objectKey.endsWith(StagingPrefix.PACK_SUFFIX);
+  }
+
+  public boolean isInMetadataPack() {
+    return objectKey.startsWith(PackId.ROOT);
   }
 
   @Override

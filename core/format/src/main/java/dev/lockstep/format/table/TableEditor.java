@@ -106,11 +106,12 @@ public final class TableEditor {
 
   /** Adds a user's rows or deletes, ordered after all existing entries. */
   public List<FileEntry> addUserEntries(
-      List<EntryContent> contents, @Nullable KeyHashes contentKeyHashes) {
+      List<EntryContent> contents, @Nullable KeyHashes contentKeyHashes, long packVersion) {
     List<FileEntry> entries = new ArrayList<>();
     for (EntryContent content : contents) {
       long id = allocateId();
-      FileEntry entry = new FileEntry(id, id, id, version, content, getDeleteTime(content));
+      boolean isEmbedded = content.findFile().filter(file -> file.location().isInMetadataPack()).isPresent();
+      FileEntry entry = new FileEntry(id, id, id, isEmbedded ? packVersion : version, content, getDeleteTime(content));
       entries.add(entry);
       addedEntries.add(addEntry(entry));
     }

@@ -36,8 +36,15 @@ final class Hedger {
   private final RequestBudget stallBudget =
       new RequestBudget(MAX_STALL_HEDGES_PER_REQUEST, MAX_STALL_HEDGE_BURST);
   private final MonotonicClock clock;
+  private final boolean isEager;
 
   Hedger(MonotonicClock clock) {
+    this(clock, /* isEager= */ false);
+  }
+
+  /** If {@code isEager}, every request is sent twice at once. */
+  Hedger(MonotonicClock clock, boolean isEager) {
+    this.isEager = isEager;
     this.clock = clock;
   }
 
@@ -63,7 +70,7 @@ final class Hedger {
           latencies.recordLatency(clock.getNanos() - startNanos);
         });
     Duration delay = Comparators.max(MIN_DELAY, Duration.ofNanos(latencies.getQuantileNanos()));
-    if (!awaitFinish(finished, delay) && budget.tryAcquire()) {
+    if (isEager || (!awaitFinish(finished, delay) && budget.tryAcquire())) {
       Thread.startVirtualThread(copy);
     }
     Duration stallDelay = Comparators.max(MIN_STALL_DELAY, delay.multipliedBy(STALL_DELAY_FACTOR));

@@ -1,5 +1,6 @@
 package dev.lockstep.storage.s3;
 
+import java.util.function.Predicate;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import dev.lockstep.common.ErrorCode;
@@ -50,16 +51,20 @@ final class ObjectWriter {
   private final RequestRunner runner;
   private final ObjectReader reader;
   private final Hedger hedger;
+  private final Hedger eagerHedger;
+  private final Predicate<String> isSentTwice;
   private final @Nullable String kmsKeyId;
   private final @Nullable ServerSideEncryption encryption;
 
-  ObjectWriter(S3Config config, RequestRunner runner, ObjectReader reader, MonotonicClock clock) {
+  ObjectWriter(S3Config config, RequestRunner runner, ObjectReader reader, MonotonicClock clock, Predicate<String> isSentTwice) {
     this.location = config.location();
     this.kmsKeyId = config.kmsKeyId();
     this.encryption = kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS;
     this.runner = runner;
     this.reader = reader;
     this.hedger = new Hedger(clock);
+    this.eagerHedger = new Hedger(clock, /* isEager= */ true);
+    this.isSentTwice = isSentTwice;
   }
 
   void putIfAbsent(String key, byte[] content) {
@@ -136,7 +141,7 @@ final class ObjectWriter {
           }
         };
     return size <= MAX_HEDGED_BYTES
-        ? runner.runHedgedRequest(hedger, "PUT " + key, attempt)
+        ? runner.runHedgedRequest(isSentTwice.test(key) ? eagerHedger : hedger, "PUT " + key, attempt)
         : runner.runRequest("PUT " + key, attempt);
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.storage.s3;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.DeleteFailure;
@@ -38,12 +39,12 @@ public final class S3ObjectStore implements ObjectStore {
   private final ObjectWriter writer;
   private final Hedger listHedger;
 
-  private S3ObjectStore(S3Config config, Duration retryTimeout, MonotonicClock clock) {
+  private S3ObjectStore(S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
     location = config.location();
     clients = S3Clients.createClients(config);
     runner = new RequestRunner(clients, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
-    writer = new ObjectWriter(config, runner, reader, clock);
+    writer = new ObjectWriter(config, runner, reader, clock, isSentTwice);
     listHedger = new Hedger(clock);
   }
 
@@ -54,7 +55,15 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** Like {@link #open(S3Config)}; each request is retried until {@code retryTimeout} elapses. */
   public static S3ObjectStore open(S3Config config, Duration retryTimeout) {
-    return new S3ObjectStore(config, retryTimeout, MonotonicClock.SYSTEM);
+    return new S3ObjectStore(config, retryTimeout, MonotonicClock.SYSTEM, _ -> false);
+  }
+
+  /**
+   * Like {@link #open(S3Config)}, but sends each small PUT under {@code keyPrefix} twice at once,
+   * and waits for the faster copy.
+   */
+  public static S3ObjectStore openWithDuplicatePuts(S3Config config, String keyPrefix) {
+    return new S3ObjectStore(config, DEFAULT_RETRY_TIMEOUT, MonotonicClock.SYSTEM, key -> key.startsWith(keyPrefix));
   }
 
   @Override

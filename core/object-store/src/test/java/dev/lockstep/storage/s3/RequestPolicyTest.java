@@ -1,5 +1,6 @@
 package dev.lockstep.storage.s3;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -57,6 +58,22 @@ class RequestPolicyTest {
     testFinished.countDown();
 
     assertThat(winningCopy).isEqualTo(3);
+  }
+
+  @Test
+  void eagerHedgerSendsEveryRequestTwiceRegardlessOfBudget() throws InterruptedException {
+    Hedger hedger = new Hedger(nowNanos::get, /* isEager= */ true);
+    CountDownLatch remainingCopies = new CountDownLatch(200);
+
+    for (int index = 0; index < 100; index++) {
+      hedger.runRequest(
+          _ -> {
+            remainingCopies.countDown();
+            return true;
+          });
+    }
+
+    assertThat(remainingCopies.await(1, TimeUnit.MINUTES)).isTrue();
   }
 
   @Test

@@ -65,7 +65,8 @@ public final class Checkpointer {
   private void advanceTargets(NodeRef head, LedgerSummary ledger) {
     long oldSequence =
         timeline.findPointerOlderThan(packAge).map(RootPointer::getSequence).orElse(0L);
-    if (oldSequence - ledger.oldestPack() >= MAX_IDLE_PACKS) {
+    // A pack with files is never tolerated, because it would keep deleted rows in the store.
+    if (oldSequence - ledger.oldestPack() >= MAX_IDLE_PACKS || ledger.oldestPackWithFiles() <= oldSequence) {
       packsBefore = oldSequence + 1;
       // A small, quiet warehouse can afford to leave no dead checkpoint behind.
       boolean quiet = head.pack().sequence() - oldSequence <= MAX_IDLE_PACKS;

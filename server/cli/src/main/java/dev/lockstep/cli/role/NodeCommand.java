@@ -1,5 +1,6 @@
 package dev.lockstep.cli.role;
 
+import dev.lockstep.format.pack.PackId;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -138,7 +139,7 @@ public final class NodeCommand implements Callable<Integer> {
     raiseCarrierThreadCount();
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
     S3Config storeConfig = backends.createStoreConfig();
-    ObjectStore store = S3ObjectStore.open(storeConfig);
+    ObjectStore store = S3ObjectStore.openWithDuplicatePuts(storeConfig, PackId.ROOT);
     ZooKeeperCatalogConfig catalogConfig = backends.createCatalogConfig(tlsFiles);
     ZooKeeperCatalog catalog = ZooKeeperCatalog.connect(catalogConfig);
     WitnessClient witnesses = new WitnessClient(catalog, catalogConfig);

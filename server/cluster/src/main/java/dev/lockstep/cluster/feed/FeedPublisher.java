@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.feed;
 
+import java.util.concurrent.atomic.LongAdder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lockstep.cluster.membership.ClusterView;
@@ -23,8 +24,12 @@ import java.util.function.UnaryOperator;
 public final class FeedPublisher implements PublicationListener {
   private final Supplier<ClusterView> view;
   private final Pusher pusher;
+  private final FilePusher filePusher;
+  private final LongAdder metadataBytes = new LongAdder();
+  private final LongAdder fileBytes = new LongAdder();
 
-  public FeedPublisher(Supplier<ClusterView> view, Pusher pusher) {
+  public FeedPublisher(Supplier<ClusterView> view, Pusher pusher, FilePusher filePusher) {
+    this.filePusher = filePusher;
     this.view = view;
     this.pusher = pusher;
   }
@@ -33,13 +38,28 @@ public final class FeedPublisher implements PublicationListener {
   @Override
   public void onSealed(SealedPack pack) {
     Thread.startVirtualThread(
-        () -> pushUpdates(FeedMethods.PUSH_NODES, pack, UnaryOperator.identity()));
+        () -> {
+pushUpdates(FeedMethods.PUSH_NODES, pack, UnaryOperator.identity());
+filePusher.pushEmbeddedFiles(pack.getFiles());
+});
   }
 
   @Override
   public void onPublished(SealedPack pack) {
+    metadataBytes.add(pack.getMetadataBytes());
+    fileBytes.add(pack.getFileBytes());
     Thread.startVirtualThread(
         () -> pushUpdates(FeedMethods.PUSH_HEAD, pack, FeedPublisher::removeNodes));
+  }
+
+  /** Returns the bytes of metadata in the packs that this node has published. */
+  public long getMetadataBytes() {
+    return metadataBytes.sum();
+  }
+
+  /** Returns the bytes of data files in the packs that this node has published. */
+  public long getFileBytes() {
+    return fileBytes.sum();
   }
 
   private static DatasetUpdate removeNodes(DatasetUpdate update) {

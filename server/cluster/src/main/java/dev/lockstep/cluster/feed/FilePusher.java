@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.feed;
 
+import java.util.HashMap;
+import dev.lockstep.format.edit.EmbeddedFile;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
@@ -104,6 +106,14 @@ public final class FilePusher {
           .toList()
           .forEach(Futures::await);
     }
+  }
+
+  void pushEmbeddedFiles(List<EmbeddedFile> files) {
+    Map<String, Map<FileLocation, byte[]>> filesByDataset = new HashMap<>();
+    for (EmbeddedFile file : files) {
+      filesByDataset.computeIfAbsent(file.dataset(), _ -> new HashMap<>()).put(file.location(), file.content().toByteArray());
+    }
+    filesByDataset.forEach(this::pushFiles);
   }
 
   /** Pushes {@code files} without blocking. The caller must not modify them afterwards. */

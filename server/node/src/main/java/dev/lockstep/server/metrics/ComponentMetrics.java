@@ -1,5 +1,6 @@
 package dev.lockstep.server.metrics;
 
+import dev.lockstep.cluster.feed.FeedPublisher;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.format.data.StagingPrefix;
@@ -14,7 +15,7 @@ import java.util.Map;
 public final class ComponentMetrics {
   private ComponentMetrics() {}
 
-  public static void registerStore(NodeMetrics metrics, CountingObjectStore store) {
+  public static void registerStore(NodeMetrics metrics, CountingObjectStore store, FeedPublisher feed) {
     for (RequestType type : RequestType.values()) {
       metrics.addCounter(
           "store.requests",
@@ -29,7 +30,7 @@ public final class ComponentMetrics {
               metrics.addCounter(
                   "store.written.bytes",
                   "Bytes written to the object store",
-                  () -> store.getByteCount(RequestType.PUT, prefix),
+                  () -> prefix.equals(PackId.ROOT) ? feed.getMetadataBytes() : feed.getFileBytes() + store.getByteCount(RequestType.PUT, prefix),
                   "kind",
                   kind);
               metrics.addCounter(

@@ -1,0 +1,57 @@
+package dev.lockstep.format.edit;
+
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.Checksums;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.pack.PackWriter;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileLocation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A data pack that is never stored under {@code objectKey}. Its files move into the metadata pack,
+ * so that a batch needs one PUT. See journal/embedded-files.md.
+ */
+public record AttachedPack(String objectKey, ByteString content) {
+
+  /** Adds the files to {@code files}, and returns {@code changeSet} with their new locations. */
+  ChangeSet embedFiles(ChangeSet changeSet, PackWriter pack, List<EmbeddedFile> files) {
+    List<Change> changes = new ArrayList<>();
+    for (Change change : changeSet.changes()) {
+      changes.add(change instanceof Change.WriteRows write ? embedWrite(write, pack, files) : change);
+    }
+    return new ChangeSet(changes, changeSet.readSet(), changeSet.message());
+  }
+
+  private Change embedWrite(Change.WriteRows write, PackWriter pack, List<EmbeddedFile> files) {
+    List<EntryContent> entries = new ArrayList<>();
+    for (EntryContent entry : write.contents()) {
+      DataFile file = entry.findFile().orElse(null);
+      if (file == null || !file.location().objectKey().equals(objectKey)) {
+        entries.add(entry);
+        continue;
+      }
+      files.add(embedFile(write.target().name().dataset(), file.location(), pack));
+      DataFile moved = file.withLocation(files.getLast().location());
+      entries.add(
+          entry instanceof EntryContent.Rows
+              ? new EntryContent.Rows(moved)
+              : new EntryContent.EqualityDelete(moved));
+    }
+    return new Change.WriteRows(write.target(), entries, write.keyHashes());
+  }
+
+  private EmbeddedFile embedFile(String dataset, FileLocation source, PackWriter pack) {
+    ByteString bytes =
+        content.substring(
+            Math.toIntExact(source.offset()), Math.toIntExact(source.offset() + source.length()));
+    Checksums.verify(bytes.asReadOnlyByteBuffer(), source.checksum(), source);
+    FileLocation target =
+        new FileLocation(
+            pack.getPackId().getObjectKey(), pack.reserveBytes(bytes.size()), bytes.size(), source.checksum(), source.tail());
+    return new EmbeddedFile(dataset, target, bytes);
+  }
+}
