@@ -174,7 +174,7 @@ final class PageReader {
     byte[] output = new byte[size];
     long actualSize =
         switch (codec) {
-          case ZSTD -> Zstd.decompressByteArray(output, 0, size, input, inputOffset, length);
+          case ZSTD -> ZstdContexts.decompressBytes(input, inputOffset, length, output);
           case SNAPPY ->
               new SnappyDecompressor().decompress(input, inputOffset, length, output, 0, size);
           case LZ4_RAW ->

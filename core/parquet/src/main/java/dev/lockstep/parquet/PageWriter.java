@@ -18,12 +18,6 @@ final class PageWriter {
   /** Below this size, setting up zstd costs the writer and every reader more than it saves. */
   private static final int MIN_COMPRESSED_PAGE_BYTES = 1024;
 
-  private static final int ZSTD_LEVEL = 1;
-
-  /** Pooled rather than thread-local, because each request runs on a new virtual thread. */
-  private static final BlockingQueue<ZstdCompressCtx> IDLE_COMPRESSORS =
-      new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
-
   private final ByteSink output;
   private final ByteSink page = new ByteSink(MIN_COMPRESSED_PAGE_BYTES);
   private byte[] compressed = new byte[0];
@@ -79,17 +73,6 @@ final class PageWriter {
     if (compressed.length < maxSize) {
       compressed = new byte[maxSize];
     }
-    ZstdCompressCtx compressor = IDLE_COMPRESSORS.poll();
-    if (compressor == null) {
-      compressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
-    }
-    try {
-      return compressor.compressByteArray(
-          compressed, 0, maxSize, page.getArray(), 0, page.getSize());
-    } finally {
-      if (!IDLE_COMPRESSORS.offer(compressor)) {
-        compressor.close();
-      }
-    }
+    return ZstdContexts.compressBytes(page.getArray(), page.getSize(), compressed);
   }
 }

@@ -114,7 +114,7 @@ final class NodeAssembly {
     rpcClient = shutdown.add(new RpcClient(network.security(), CLOCK));
     rpcServer =
         shutdown.add(RpcServer.start(network.bindPort(network.rpcPort()), network.security()));
-    pusher = new Pusher(rpcClient);
+    pusher = new Pusher(rpcClient, rpcServer, network.getAdvertisedAddress(rpcServer.getPort()));
     scheduler = new SlotScheduler(config.resources().queryThreadCount(), CLOCK);
     slowQueryLog = new SlowQueryLog(config.tuning().slowQueryThreshold());
     Member self =

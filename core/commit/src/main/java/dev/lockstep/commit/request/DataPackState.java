@@ -11,5 +11,5 @@ public sealed interface DataPackState {
   record Uploading(CompletableFuture<?> upload) implements DataPackState {}
 
   /** The request carries it, and the sequencer embeds its files in the metadata pack. */
-  record Attached(ByteString content) implements DataPackState {}
+  record Attached(ByteString files, ByteString changeSet) implements DataPackState {}
 }

@@ -1,5 +1,8 @@
 package dev.lockstep.commit.request;
 
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.pack.PackTrailer;
+import dev.lockstep.format.data.DataPack;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.data.StagingPrefix;
@@ -29,9 +32,12 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
 
   /** On the writer: attaches a small {@code pack} if the sequencer offered that, or uploads it. */
   public DataPackState attachOrUpload(StagingPrefix prefix, byte[] pack, boolean isOffered) {
-    return isOffered && pack.length <= MAX_ATTACHED_PACK_BYTES
-        ? new DataPackState.Attached(UnsafeByteOperations.unsafeWrap(pack))
-        : new DataPackState.Uploading(startUpload(prefix, pack));
+    if (!isOffered || pack.length > MAX_ATTACHED_PACK_BYTES) {
+      return new DataPackState.Uploading(startUpload(prefix, pack));
+    }
+    ByteString changeSet = DataPack.readChangeSet(prefix.getDataPackKey(), pack);
+    int fileBytes = pack.length - changeSet.size() - PackTrailer.FIXED_BYTES;
+    return new DataPackState.Attached(UnsafeByteOperations.unsafeWrap(pack, 0, fileBytes), changeSet);
   }
 
   private CompletableFuture<?> startUpload(StagingPrefix prefix, byte[] pack) {

@@ -46,12 +46,12 @@ public final class ValidationLoop {
     SubmitRequest.Builder submit =
         SubmitRequest.newBuilder()
             .setAttempt(attempt)
-            .setChangeSet(changeSet.toBytes())
+            .setChangeSet(dataPack instanceof DataPackState.Attached attached ? attached.changeSet() : changeSet.toBytes())
             .setValidatedVersion(changeSet.readSet().baseVersion())
             .setRecordsRowConflict(recording != ConflictRecording.NONE)
             .setRecordsSchemaConflict(recording == ConflictRecording.ALL);
-    if (dataPack instanceof DataPackState.Attached(ByteString content)) {
-      submit.setDataPack(content);
+    if (dataPack instanceof DataPackState.Attached(ByteString files, _)) {
+      submit.setDataPack(files);
     } else if (dataPack instanceof DataPackState.Uploading(CompletableFuture<?> upload)) {
       if (!changeSet.readSet().reads().isEmpty()) {
         SequencerResponse response =

@@ -22,6 +22,10 @@ public final class RowFingerprint {
   private static final long END_OF_ROWS = 1;
   private static final int STRING_FIELD = 2;
   private static final int JSON_TEXT_FIELD = 3;
+  private static final int OTHER_FIELD = 6;
+  private static final int BUFFER_BYTES = 1024;
+  private static final byte[] TRUE_TEXT = "true".getBytes(UTF_8);
+  private static final byte[] FALSE_TEXT = "false".getBytes(UTF_8);
 
   /** Untyped values by index. */
   public interface Values {
@@ -43,7 +47,7 @@ public final class RowFingerprint {
   /** Writes the bytes that would be hashed to {@code sink}. */
   public RowFingerprint(OutputStream sink) {
     // A hasher is slow for single values, so they go through a buffer.
-    this.output = CodedOutputStream.newInstance(sink);
+    this.output = CodedOutputStream.newInstance(sink, BUFFER_BYTES);
   }
 
   /** Adds rows that another instance has written to its sink. */
@@ -132,7 +136,8 @@ public final class RowFingerprint {
       case JsonText json -> output.writeString(JSON_TEXT_FIELD, json.text());
       case byte[] bytes -> output.writeByteArray(4, bytes);
       case Double number -> output.writeDouble(5, number);
-      default -> output.writeString(6, value.toString());
+      case Boolean flag -> output.writeByteArray(OTHER_FIELD, flag ? TRUE_TEXT : FALSE_TEXT);
+      default -> output.writeString(OTHER_FIELD, value.toString());
     }
   }
 }

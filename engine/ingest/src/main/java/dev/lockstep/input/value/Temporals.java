@@ -20,6 +20,7 @@ public final class Temporals {
   private static final long INFINITE_MICROS = Long.MAX_VALUE;
 
   private static final long INFINITE_DAYS = Integer.MAX_VALUE;
+  private static final int NANOS_PER_MICRO = 1_000;
 
   /** DuckDB's earliest finite timestamp. */
   private static final long MIN_MICROS =
@@ -76,8 +77,11 @@ public final class Temporals {
       return timestamp.toLocalDate();
     }
     Instant instant = checkRange(timestamp.toInstant(offset)).truncatedTo(ChronoUnit.MICROS);
-    return kind == TypeKind.TIMESTAMPTZ
-        ? instant
+    if (kind == TypeKind.TIMESTAMPTZ) {
+      return instant;
+    }
+    return offset.getTotalSeconds() == 0 && timestamp.getNano() % NANOS_PER_MICRO == 0
+        ? timestamp
         : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.feed;
 
+import dev.lockstep.cluster.rpc.RpcServer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -17,11 +18,16 @@ public final class Pusher {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final RpcClient rpcClient;
+  private final RpcServer localServer;
+  private final String localAddress;
   private final Semaphore availableBytes = new Semaphore(MAX_BYTES_IN_FLIGHT);
   private final LongAdder pushedBytes = new LongAdder();
   private final LongAdder droppedCount = new LongAdder();
 
-  public Pusher(RpcClient rpcClient) {
+  /** Messages to {@code localAddress} go straight to the handlers of {@code localServer}. */
+  public Pusher(RpcClient rpcClient, RpcServer localServer, String localAddress) {
+ this.localServer = localServer;
+ this.localAddress = localAddress;
     this.rpcClient = rpcClient;
   }
 
@@ -42,8 +48,8 @@ public final class Pusher {
       droppedCount.increment();
       return CompletableFuture.completedFuture(false);
     }
-    return rpcClient
-        .startCall(target.rpcAddress(), method, message, TIMEOUT)
+    CompletableFuture<Empty> call = target.rpcAddress().equals(localAddress) ? localServer.startLocalCall(method, message) : rpcClient.startCall(target.rpcAddress(), method, message, TIMEOUT);
+    return call
         .handle(
             (_, failure) -> {
               availableBytes.release(sizeBytes);

@@ -125,13 +125,13 @@ public final class RpcMethod<Q, R> {
     @Override
     public byte[] parse(InputStream stream) {
       try {
-        // readAllBytes allocates 16 KiB for the smallest message.
-        if (stream instanceof KnownLength) {
-          byte[] message = new byte[stream.available()];
-          ByteStreams.readFully(stream, message);
-          return message;
+        if (!(stream instanceof KnownLength)) {
+          return stream.readAllBytes();
         }
-        return stream.readAllBytes();
+        // readAllBytes and readNBytes(int) collect chunks, and then copy them.
+        byte[] message = new byte[stream.available()];
+        ByteStreams.readFully(stream, message);
+        return message;
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

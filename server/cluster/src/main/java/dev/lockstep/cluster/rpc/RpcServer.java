@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.rpc;
 
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Empty;
@@ -41,6 +42,7 @@ public final class RpcServer implements AutoCloseable {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName = new ConcurrentHashMap<>();
+  private final Map<RpcMethod<?, ?>, Function<?, ?>> localHandlers = new ConcurrentHashMap<>();
   private final byte[] credential;
   private final Server server;
 
@@ -80,7 +82,17 @@ public final class RpcServer implements AutoCloseable {
 
   /** Registers {@code handler}, which may block. The caller receives its LockstepException. */
   public <Q, R> void registerMethod(RpcMethod<Q, R> method, Function<Q, R> handler) {
+    localHandlers.put(method, handler);
     registerMethod(method, handler, Futures.VIRTUAL_THREADS);
+  }
+
+  /** Runs this node's own handler of {@code method}, with no encoding and no socket. */
+  @SuppressWarnings("unchecked") // registerMethod pairs each method with a handler of its types.
+  public <Q, R> CompletableFuture<R> startLocalCall(RpcMethod<Q, R> method, Q request) {
+    Function<Q, R> handler = (Function<Q, R>) localHandlers.get(method);
+    return handler == null || server.isShutdown()
+        ? CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException())
+        : CompletableFuture.supplyAsync(() -> handler.apply(request), Futures.VIRTUAL_THREADS);
   }
 
   private <Q, R> void registerMethod(

@@ -1,5 +1,6 @@
 package dev.lockstep.server.http;
 
+import java.util.stream.IntStream;
 import dev.lockstep.server.service.MemoryBudget;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -13,6 +14,10 @@ final class BudgetedJsonStream extends FilterInputStream {
   /** An object header, a reference and padding, for each row and each value. */
   private static final int HEAP_BYTES_PER_ELEMENT = 32;
 
+  /** A table, because branches on the input would be mispredicted. */
+  private static final int[] HEAP_BYTES_BY_INPUT_BYTE =
+      IntStream.range(0, 1 << Byte.SIZE).map(value -> ",{[".indexOf(value) >= 0 ? HEAP_BYTES_PER_ELEMENT : 1).toArray();
+
   private final MemoryBudget.Lease memory;
 
   BudgetedJsonStream(InputStream input, MemoryBudget.Lease memory) {
@@ -25,8 +30,7 @@ final class BudgetedJsonStream extends FilterInputStream {
     int byteCount = super.read(buffer, offset, length);
     long heapBytes = 0;
     for (int index = offset; index < offset + byteCount; index++) {
-      byte value = buffer[index];
-      heapBytes += value == ',' || value == '{' || value == '[' ? HEAP_BYTES_PER_ELEMENT : 1;
+      heapBytes += HEAP_BYTES_BY_INPUT_BYTE[Byte.toUnsignedInt(buffer[index])];
     }
     memory.reserveBytes(heapBytes);
     return byteCount;
