@@ -52,7 +52,7 @@ final class TestCluster implements AutoCloseable {
       new ForwardingObjectStore(new InMemoryObjectStore()) {
         @Override
         public void putIfAbsent(String key, byte[] content) {
-          if (key.startsWith(StagingPrefix.ROOT)) {
+          if (key.endsWith(StagingPrefix.PACK_SUFFIX)) {
             waitUntil(dataPutCondition);
           }
           super.putIfAbsent(key, content);

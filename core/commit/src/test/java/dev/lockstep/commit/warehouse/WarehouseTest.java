@@ -1,5 +1,6 @@
 package dev.lockstep.commit.warehouse;
 
+import dev.lockstep.commit.request.ConflictChecker;
 import static dev.lockstep.commit.testing.TestCommits.appendFiles;
 import static dev.lockstep.commit.testing.TestCommits.createTables;
 import static dev.lockstep.commit.warehouse.CatalogRestore.restoreCatalog;
@@ -218,7 +219,7 @@ class WarehouseTest {
       new TestCommits(store).commitChanges(node, "schema", createTables(1));
       for (int index = 0; index < appendCount; index++) {
         Attempt attempt = TestCommits.openAttempt(node, "append-" + index);
-        TestCommits.uploadAndSubmit(node, attempt, appendFiles(0));
+        node.getCommitter().submit(attempt, new TestCommits(store).stageChanges(attempt, appendFiles(0)), ConflictChecker.CONSERVATIVE);
         keys.add(attempt.getStagingPrefix().getDataPackKey());
       }
     }
