@@ -57,7 +57,7 @@ exact check names the key in its message; a test noticed the loss.
 | Option | Verdict |
 |---|---|
 | The writer uploads, and the swap waits for its confirmation | Not built. Batches are published in order, so one paused writer stalls all commits until a timeout, and then the batches must be rebuilt. |
-| Data inside the metadata pack | Not built. File locations would be unknown until the seal, and data would share the lifetime of metadata. |
+| Data inside the metadata pack | [Built later](embedded-files.md). File locations seemed to be unknown until the seal, and data would share the lifetime of metadata. |
 | **The request carries the pack, and the sequencer stores it beside the metadata pack** | Chosen. The swap waits for the store alone, and names, recovery and cleanup are unchanged. |
 
 The machine was too noisy to separate 20 ms, so the production commit code also ran on the

@@ -1,7 +1,5 @@
 package dev.lockstep.commit;
 
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.table.FileLocation;
 import static dev.lockstep.commit.testing.TestCommits.appendAfterRead;
 import static dev.lockstep.commit.testing.TestCommits.appendFiles;
 import static dev.lockstep.commit.testing.TestCommits.createTables;
@@ -20,7 +18,9 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import java.util.concurrent.CompletableFuture;
@@ -79,7 +79,16 @@ class DataPackUploadTest {
   void storesAttachedFilesInTheMetadataPack() throws Exception {
     assertThat(submitChanges(appendFiles(0), SMALL_PACK_BYTES)).isEqualTo(new Outcome.Committed(3));
 
-    FileLocation file = cluster.readLatest().getTable(TestCommits.getTarget(0).name()).listEntries(Filter.all()).getLast().content().findFile().orElseThrow().location();
+    FileLocation file =
+        cluster
+            .readLatest()
+            .getTable(TestCommits.getTarget(0).name())
+            .listEntries(Filter.all())
+            .getLast()
+            .content()
+            .findFile()
+            .orElseThrow()
+            .location();
     assertThat(file.objectKey()).isEqualTo(metadataPut.get(1, TimeUnit.MINUTES));
     assertThat(cluster.getStore().streamObjects(StagingPrefix.ROOT)).isEmpty();
   }

@@ -2,9 +2,7 @@ package dev.lockstep.parquet;
 
 import com.google.common.collect.Sets;
 import dev.lockstep.format.filter.ColumnBounds;
-import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.TypeKind;
-import java.math.BigInteger;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.Statistics;
@@ -101,7 +99,8 @@ final class ChunkStatistics {
   Statistics toParquet() {
     Statistics statistics = new Statistics().setNull_count(nullCount);
     // Readers disagree about where NaN sorts, so the format forbids it in statistics.
-    if (values.getValueCount() == 0 || (isFloatingPoint() && Double.isNaN(values.getDouble(maxIndex)))) {
+    if (values.getValueCount() == 0
+        || (isFloatingPoint() && Double.isNaN(values.getDouble(maxIndex)))) {
       return statistics;
     }
     // The format requires a zero minimum to be -0.0 and a zero maximum to be +0.0.

@@ -1,15 +1,13 @@
 package dev.lockstep.parquet;
 
 import com.google.protobuf.ByteString;
-import java.math.BigInteger;
-import dev.lockstep.format.schema.TypeKind;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Timestamps;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -60,7 +58,9 @@ public final class ColumnBuffer {
     this(column, maxRowCount, Integer.MAX_VALUE);
   }
 
-  /** Returns an empty buffer for {@code nextColumn} in the memory of this one, which it replaces. */
+  /**
+   * Returns an empty buffer for {@code nextColumn} in the memory of this one, which it replaces.
+   */
   ColumnBuffer reuseMemory(Column nextColumn) {
     bytes.clear();
     return new ColumnBuffer(nextColumn, numbers, bytes, maxBytes);

@@ -54,9 +54,12 @@ final class ColumnChunkEncoder {
             && kind != TypeKind.BLOB;
     Optional<Dictionary> dictionary = Optional.empty();
     if (allowsDictionaryPage) {
-      dictionary = Dictionary.build(values, valueCount / MIN_VALUES_PER_DICTIONARY_ENTRY, /* keepsIndexes= */ true);
+      dictionary =
+          Dictionary.build(
+              values, valueCount / MIN_VALUES_PER_DICTIONARY_ENTRY, /* keepsIndexes= */ true);
     } else if (ChunkStatistics.isListed(kind)) {
-      dictionary = Dictionary.build(values, ColumnBounds.MAX_VALUE_COUNT, /* keepsIndexes= */ false);
+      dictionary =
+          Dictionary.build(values, ColumnBounds.MAX_VALUE_COUNT, /* keepsIndexes= */ false);
     }
     this.entries = dictionary.map(Dictionary::copyEntries).orElse(values);
     this.statistics = new ChunkStatistics(entries, values.getNullCount());

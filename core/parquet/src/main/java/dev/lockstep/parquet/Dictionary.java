@@ -60,8 +60,9 @@ final class Dictionary {
         firstIndexes[size] = index;
         slots[slot] = ++size;
       }
-if (entryIndexes.length > 0) {
- entryIndexes[index] = slots[slot] - 1;}
+      if (entryIndexes.length > 0) {
+        entryIndexes[index] = slots[slot] - 1;
+      }
     }
     return true;
   }

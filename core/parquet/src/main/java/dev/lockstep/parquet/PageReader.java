@@ -2,7 +2,6 @@ package dev.lockstep.parquet;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.github.luben.zstd.Zstd;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingInputStream;
 import io.airlift.compress.lz4.Lz4Decompressor;

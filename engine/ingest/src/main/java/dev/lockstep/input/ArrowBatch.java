@@ -1,10 +1,5 @@
 package dev.lockstep.input;
 
-import org.apache.arrow.vector.BaseVariableWidthVector;
-import org.apache.arrow.vector.BaseFixedWidthVector;
-import org.apache.arrow.vector.FieldVector;
-import java.io.IOException;
-import dev.lockstep.staging.ColumnBatch;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.arrow.ArrowColumnReader;
@@ -14,9 +9,14 @@ import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.NamedRowReader;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
+import java.io.IOException;
 import java.util.Optional;
+import org.apache.arrow.vector.BaseFixedWidthVector;
+import org.apache.arrow.vector.BaseVariableWidthVector;
+import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.jspecify.annotations.Nullable;
@@ -75,13 +75,15 @@ public final class ArrowBatch implements RowSource {
     // The values of a dictionary or a view can be far larger than their buffers.
     boolean isSmall =
         batch.getFieldVectors().stream().allMatch(ArrowBatch::isPlain)
-        && batch.getFieldVectors().stream().mapToLong(FieldVector::getBufferSize).sum()
+            && batch.getFieldVectors().stream().mapToLong(FieldVector::getBufferSize).sum()
                 <= MAX_BATCH_BYTES;
     Optional<ColumnBatch> columns =
         isSmall ? ColumnBatch.allocate(schema, batch.getRowCount()) : Optional.empty();
     if (columns.isPresent()) {
       ArrowCursor cursor = new ArrowCursor(batch, dictionaries);
-      columns.get().fillBuffers(new ArrowColumnReader(cursor, () -> null, schema, InputOptions.DEFAULT));
+      columns
+          .get()
+          .fillBuffers(new ArrowColumnReader(cursor, () -> null, schema, InputOptions.DEFAULT));
     }
     return columns;
   }

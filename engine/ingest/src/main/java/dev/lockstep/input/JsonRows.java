@@ -1,19 +1,16 @@
 package dev.lockstep.input;
 
-import dev.lockstep.input.json.JsonBatch;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.input.json.JsonBatch;
 import dev.lockstep.input.json.JsonRowParser;
-import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.value.InputFailures;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Reads the {@code rows} array of a commit request. */
 public final class JsonRows {

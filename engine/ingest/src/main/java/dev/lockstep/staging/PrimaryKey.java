@@ -1,20 +1,20 @@
 package dev.lockstep.staging;
 
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
-import com.google.common.primitives.Ints;
-import dev.lockstep.parquet.ColumnBuffer;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.parquet.ColumnBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Extracts the primary key from rows. Keys are equal as in SQL, so -0.0 equals 0.0. */

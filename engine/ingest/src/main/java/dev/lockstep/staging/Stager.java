@@ -1,6 +1,5 @@
 package dev.lockstep.staging;
 
-import dev.lockstep.parquet.ColumnBuffer;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
@@ -14,6 +13,7 @@ import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.parquet.ColumnPipeline;
 import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.parquet.InvalidInputException;

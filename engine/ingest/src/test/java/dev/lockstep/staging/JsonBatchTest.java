@@ -31,8 +31,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** JSON that is loaded by column gives the same result as its values loaded by row. */
 class JsonBatchTest extends StagingTestBase {
   private static final List<ColumnType> TYPES =
-      List.of(BIGINT, VARCHAR, DOUBLE, ColumnType.of(TypeKind.INTEGER), ColumnType.of(TypeKind.BOOLEAN),
-          ColumnType.of(TypeKind.TIMESTAMP), ColumnType.ofDecimal(38, 2), ColumnType.of(TypeKind.JSON));
+      List.of(
+          BIGINT,
+          VARCHAR,
+          DOUBLE,
+          ColumnType.of(TypeKind.INTEGER),
+          ColumnType.of(TypeKind.BOOLEAN),
+          ColumnType.of(TypeKind.TIMESTAMP),
+          ColumnType.ofDecimal(38, 2),
+          ColumnType.of(TypeKind.JSON));
 
   /** The values of each column after the first. */
   private static final List<List<Object>> VALUES =
@@ -47,7 +54,8 @@ class JsonBatchTest extends StagingTestBase {
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "12, true", "3000, false", "3000, true"})
-  void matchesRowPathInFingerprintFileAndKeyHashes(int rowCount, boolean isKeyed) throws IOException {
+  void matchesRowPathInFingerprintFileAndKeyHashes(int rowCount, boolean isKeyed)
+      throws IOException {
     TableSchema schema = isKeyed ? TestRows.createSchema(TYPES, 1) : TestRows.createSchema(TYPES);
     List<Map<String, Object>> rows = generateRows(rowCount);
     RowSource json = parseRows(rows);
@@ -87,8 +95,10 @@ class JsonBatchTest extends StagingTestBase {
   }
 
   private static RowSource parseRows(List<Map<String, Object>> rows) throws IOException {
-    String text = rows.stream().map(JsonBatchTest::formatRow).collect(Collectors.joining(",", "[", "]"));
-    try (JsonParser parser = new JsonFactory().createParser(text.getBytes(StandardCharsets.UTF_8))) {
+    String text =
+        rows.stream().map(JsonBatchTest::formatRow).collect(Collectors.joining(",", "[", "]"));
+    try (JsonParser parser =
+        new JsonFactory().createParser(text.getBytes(StandardCharsets.UTF_8))) {
       assertThat(parser.nextToken()).isEqualTo(JsonToken.START_ARRAY);
       return JsonRows.read(parser);
     }
@@ -96,7 +106,10 @@ class JsonBatchTest extends StagingTestBase {
 
   private static String formatRow(Map<String, Object> row) {
     List<String> fields = new ArrayList<>();
-    row.forEach((name, value) -> fields.add("\"" + name + "\":" + (value instanceof String ? "\"" + value + "\"" : value)));
+    row.forEach(
+        (name, value) ->
+            fields.add(
+                "\"" + name + "\":" + (value instanceof String ? "\"" + value + "\"" : value)));
     return "{" + String.join(",", fields) + "}";
   }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.maintenance;
 
-import dev.lockstep.commit.request.ConflictRecording;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -12,6 +11,7 @@ import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.HeadTracker;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictChecker;
+import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.SnapshotLease;
@@ -172,10 +172,15 @@ public final class MaintainedWarehouse implements AutoCloseable {
   /** Like {@link #writeRows}, but the sequencer embeds the file in its metadata pack. */
   public void writeAttachedRows(TableName name, List<List<Object>> rows) {
     Attempt attempt = context.committer().openMaintenanceAttempt();
-    Stager stager = new Stager(objects, attempt.getStagingPrefix(), directory, scheduler.getRandom());
+    Stager stager =
+        new Stager(objects, attempt.getStagingPrefix(), directory, scheduler.getRandom());
     ChangeSet changeSet = ChangeSet.of(stageRows(stager, name, rows));
     byte[] pack = stager.sealPack(changeSet.toBytes());
-    assertThat(context.committer().uploadAndSubmit(attempt, changeSet, pack, ConflictChecker.CONSERVATIVE, ConflictRecording.ALL))
+    assertThat(
+            context
+                .committer()
+                .uploadAndSubmit(
+                    attempt, changeSet, pack, ConflictChecker.CONSERVATIVE, ConflictRecording.ALL))
         .isInstanceOf(Outcome.Committed.class);
   }
 

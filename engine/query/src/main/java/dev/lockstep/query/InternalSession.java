@@ -1,6 +1,5 @@
 package dev.lockstep.query;
 
-import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
@@ -9,6 +8,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.vector.BatchSource;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;

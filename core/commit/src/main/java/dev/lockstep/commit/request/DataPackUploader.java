@@ -1,11 +1,11 @@
 package dev.lockstep.commit.request;
 
 import com.google.protobuf.ByteString;
-import dev.lockstep.format.pack.PackTrailer;
-import dev.lockstep.format.data.DataPack;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,8 +20,8 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   public static final int MAX_ATTACHED_PACK_BYTES = 256 << 10;
 
   /**
-   * Reached at about 400 commits/s, or sooner if the sequencer falls behind. Beyond that,
-   * one node would carry the data of all writers.
+   * Reached at about 400 commits/s, or sooner if the sequencer falls behind. Beyond that, one node
+   * would carry the data of all writers.
    */
   private static final int MAX_INTENTS_FOR_ATTACHMENT = 40;
 
@@ -37,7 +37,8 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
     }
     ByteString changeSet = DataPack.readChangeSet(prefix.getDataPackKey(), pack);
     int fileBytes = pack.length - changeSet.size() - PackTrailer.FIXED_BYTES;
-    return new DataPackState.Attached(UnsafeByteOperations.unsafeWrap(pack, 0, fileBytes), changeSet);
+    return new DataPackState.Attached(
+        UnsafeByteOperations.unsafeWrap(pack, 0, fileBytes), changeSet);
   }
 
   private CompletableFuture<?> startUpload(StagingPrefix prefix, byte[] pack) {

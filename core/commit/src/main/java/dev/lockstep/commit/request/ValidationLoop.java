@@ -46,7 +46,10 @@ public final class ValidationLoop {
     SubmitRequest.Builder submit =
         SubmitRequest.newBuilder()
             .setAttempt(attempt)
-            .setChangeSet(dataPack instanceof DataPackState.Attached attached ? attached.changeSet() : changeSet.toBytes())
+            .setChangeSet(
+                dataPack instanceof DataPackState.Attached attached
+                    ? attached.changeSet()
+                    : changeSet.toBytes())
             .setValidatedVersion(changeSet.readSet().baseVersion())
             .setRecordsRowConflict(recording != ConflictRecording.NONE)
             .setRecordsSchemaConflict(recording == ConflictRecording.ALL);

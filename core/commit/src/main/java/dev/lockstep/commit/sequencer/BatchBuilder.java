@@ -154,7 +154,10 @@ final class BatchBuilder {
 
   private static KeyedChanges toKeyedChanges(OpenIntent intent, Proposal.Commit commit) {
     ChangeSet changeSet = commit.changeSet();
-    return new KeyedChanges(changeSet, changeSet.isMaintenance() ? "" : intent.getIntent().key(), commit.attachedPack());
+    return new KeyedChanges(
+        changeSet,
+        changeSet.isMaintenance() ? "" : intent.getIntent().key(),
+        commit.attachedPack());
   }
 
   private boolean isUndecided(Proposal.Commit commit) {
@@ -221,8 +224,7 @@ final class BatchBuilder {
     return recordCommit(intent, version);
   }
 
-  private CompletableFuture<SequencerResponse> recordCommit(
-      OpenIntent intent, long version) {
+  private CompletableFuture<SequencerResponse> recordCommit(OpenIntent intent, long version) {
     latestPublication = batch.getPublication();
     return recordOutcome(intent, new Outcome.Committed(version));
   }

@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.format.edit.AttachedPack;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
 
@@ -13,6 +12,7 @@ import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeNotCachedException;
@@ -21,7 +21,6 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,7 +123,11 @@ final class CommitHandler {
 
   private SequencerResponse proposeCommit(
       OpenIntent intent, ChangeSet changeSet, SubmitRequest request, long screenedVersion) {
-    AttachedPack attachedPack = request.hasDataPack() ? new AttachedPack(intent.getIntent().stagingPrefix().getDataPackKey(), request.getDataPack()) : null;
+    AttachedPack attachedPack =
+        request.hasDataPack()
+            ? new AttachedPack(
+                intent.getIntent().stagingPrefix().getDataPackKey(), request.getDataPack())
+            : null;
     for (int missCount = 0; ; missCount++) {
       // Users' tables are nearly always cached. A checkpoint skips what is not, without failing.
       if (missCount > 0 || changeSet.isMaintenance()) {

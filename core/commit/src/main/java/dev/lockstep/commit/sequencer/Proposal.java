@@ -1,12 +1,11 @@
 package dev.lockstep.commit.sequencer;
 
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.pack.NodeReader;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** How a request asks the serial section to resolve an intent. */
 sealed interface Proposal {

@@ -1,6 +1,5 @@
 package dev.lockstep.commit.warehouse;
 
-import dev.lockstep.commit.request.ConflictChecker;
 import static dev.lockstep.commit.testing.TestCommits.appendFiles;
 import static dev.lockstep.commit.testing.TestCommits.createTables;
 import static dev.lockstep.commit.warehouse.CatalogRestore.restoreCatalog;
@@ -11,6 +10,7 @@ import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.outcome.Outcome.Committed;
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -219,7 +219,11 @@ class WarehouseTest {
       new TestCommits(store).commitChanges(node, "schema", createTables(1));
       for (int index = 0; index < appendCount; index++) {
         Attempt attempt = TestCommits.openAttempt(node, "append-" + index);
-        node.getCommitter().submit(attempt, new TestCommits(store).stageChanges(attempt, appendFiles(0)), ConflictChecker.CONSERVATIVE);
+        node.getCommitter()
+            .submit(
+                attempt,
+                new TestCommits(store).stageChanges(attempt, appendFiles(0)),
+                ConflictChecker.CONSERVATIVE);
         keys.add(attempt.getStagingPrefix().getDataPackKey());
       }
     }

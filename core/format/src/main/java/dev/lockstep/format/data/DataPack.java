@@ -1,13 +1,12 @@
 package dev.lockstep.format.data;
 
 import com.google.common.primitives.Bytes;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.format.table.FileLocation;
-import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Builds one object from many small Parquet files, followed by a trailer with the commit's change
@@ -33,8 +32,7 @@ public final class DataPack {
   /** The caller must not modify {@code parquetFile} afterwards. */
   public FileLocation addFile(byte[] parquetFile) {
     FileLocation location =
-        new FileLocation(
-            objectKey, size, parquetFile.length, Checksums.compute(parquetFile), null);
+        new FileLocation(objectKey, size, parquetFile.length, Checksums.compute(parquetFile), null);
     parts.add(parquetFile);
     size += parquetFile.length;
     return location;

@@ -21,7 +21,8 @@ public record AttachedPack(String objectKey, ByteString content) {
   ChangeSet embedFiles(ChangeSet changeSet, PackWriter pack, List<EmbeddedFile> files) {
     List<Change> changes = new ArrayList<>();
     for (Change change : changeSet.changes()) {
-      changes.add(change instanceof Change.WriteRows write ? embedWrite(write, pack, files) : change);
+      changes.add(
+          change instanceof Change.WriteRows write ? embedWrite(write, pack, files) : change);
     }
     return new ChangeSet(changes, changeSet.readSet(), changeSet.message());
   }
@@ -51,7 +52,11 @@ public record AttachedPack(String objectKey, ByteString content) {
     Checksums.verify(bytes.asReadOnlyByteBuffer(), source.checksum(), source);
     FileLocation target =
         new FileLocation(
-            pack.getPackId().getObjectKey(), pack.reserveBytes(bytes.size()), bytes.size(), source.checksum(), source.tail());
+            pack.getPackId().getObjectKey(),
+            pack.reserveBytes(bytes.size()),
+            bytes.size(),
+            source.checksum(),
+            source.tail());
     return new EmbeddedFile(dataset, target, bytes);
   }
 }

@@ -58,7 +58,12 @@ final class CommitEditor {
   private @Nullable NodeRef outcomes;
 
   CommitEditor(
-      PackWriter pack, NodeReader source, BatchState base, long version, long packVersion, LedgerEditor ledger) {
+      PackWriter pack,
+      NodeReader source,
+      BatchState base,
+      long version,
+      long packVersion,
+      LedgerEditor ledger) {
     this.pack = pack;
     this.source = source;
     this.writer = pack.openScope(PackWriter.SHARED_SCOPE, source);
@@ -68,7 +73,10 @@ final class CommitEditor {
         new NamespaceEditor(pack, source, writer.read(base.root(), RootManifest.CODEC).datasets());
     this.root =
         new RootEditor(
-            namespace, version, packVersion, Timestamps.toInstant(base.timestampMicros()).getEpochSecond());
+            namespace,
+            version,
+            packVersion,
+            Timestamps.toInstant(base.timestampMicros()).getEpochSecond());
     this.ledger = ledger;
     this.versionIndex = base.versionIndex();
     this.droppedTables = base.droppedTables();

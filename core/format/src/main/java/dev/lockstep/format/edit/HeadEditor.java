@@ -203,9 +203,13 @@ public final class HeadEditor {
       List<Runnable> tasks = new ArrayList<>();
       for (KeyedChanges commit : commits) {
         var editor =
-            new CommitEditor(pack, source, state, firstVersion + editors.size(), packVersion, nestedLedger);
+            new CommitEditor(
+                pack, source, state, firstVersion + editors.size(), packVersion, nestedLedger);
         editors.add(editor);
-        ChangeSet changeSet = commit.attachedPack == null ? commit.changeSet : commit.attachedPack.embedFiles(commit.changeSet, pack, newFiles);
+        ChangeSet changeSet =
+            commit.attachedPack == null
+                ? commit.changeSet
+                : commit.attachedPack.embedFiles(commit.changeSet, pack, newFiles);
         tasks.add(() -> editor.applyChanges(changeSet, storedHead));
       }
       if (files.isEmpty() && !newFiles.isEmpty()) {
@@ -273,9 +277,9 @@ public final class HeadEditor {
   public SealedPack seal() {
     NodeWriter writer = getSharedWriter();
     long firstVersion = basePointer == null ? 0 : basePointer.version();
-if (files.isEmpty()) {
- ledger.addPack(pack.getPackId(), firstVersion, 0);
-}
+    if (files.isEmpty()) {
+      ledger.addPack(pack.getPackId(), firstVersion, 0);
+    }
     if (pack.getCheckpointBytes() > 0) {
       ledger.addPack(pack.getCheckpointId(), firstVersion, pack.getCheckpointBytes());
     }
@@ -296,6 +300,10 @@ if (files.isEmpty()) {
     RootPointer pointer =
         new RootPointer(state.version(), state.root(), writer.write(Head.CODEC, head));
     return new SealedPack(
-        pack, new PackSummary(pointer, basePointer, publishedVersion), changedDatasets, changeSets, files);
+        pack,
+        new PackSummary(pointer, basePointer, publishedVersion),
+        changedDatasets,
+        changeSets,
+        files);
   }
 }

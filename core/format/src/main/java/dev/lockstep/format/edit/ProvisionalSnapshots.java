@@ -33,7 +33,8 @@ public final class ProvisionalSnapshots {
         new PackWriter(PackId.PROVISIONAL_EPOCH, base.getRootRef().pack().sequence() + 1);
     RootManifest baseRoot = base.getRootManifest();
     NamespaceEditor namespace = new NamespaceEditor(pack, base.getReader(), baseRoot.datasets());
-    RootEditor editor = new RootEditor(namespace, version, /* packVersion= */ version, /* epochSecond= */ 0);
+    RootEditor editor =
+        new RootEditor(namespace, version, /* packVersion= */ version, /* epochSecond= */ 0);
     editor.checkReads(changeSet.readSet(), base);
     changeSet.changes().forEach(editor::apply);
     editor.writeTables();

@@ -59,7 +59,7 @@ final class RootEditor {
   private final Set<TableName> newNames = new HashSet<>();
 
   RootEditor(NamespaceEditor namespace, long version, long packVersion, long epochSecond) {
- this.packVersion = packVersion;
+    this.packVersion = packVersion;
     this.namespace = namespace;
     this.version = version;
     this.epochSecond = epochSecond;

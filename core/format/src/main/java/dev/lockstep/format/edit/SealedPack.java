@@ -1,6 +1,5 @@
 package dev.lockstep.format.edit;
 
-import dev.lockstep.format.pack.PackTrailer;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.TableTarget;
@@ -8,6 +7,7 @@ import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeBatch;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.format.pack.PackWriter;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.PackSummary;
@@ -36,7 +36,8 @@ public final class SealedPack {
       PackWriter pack,
       PackSummary summary,
       Map<String, Optional<Dataset>> changedDatasets,
-      List<ChangeSet> changeSets, List<EmbeddedFile> files) {
+      List<ChangeSet> changeSets,
+      List<EmbeddedFile> files) {
     this.pack = pack;
     this.summary = summary;
     this.changedDatasets = changedDatasets;
@@ -60,7 +61,8 @@ public final class SealedPack {
           pack.toBytes(pack.getCheckpointId(), ByteString.EMPTY));
     }
     byte[] content = pack.toBytes(pack.getPackId(), summary.toBytes());
-    files.forEach(file -> file.content().copyTo(content, Math.toIntExact(file.location().offset())));
+    files.forEach(
+        file -> file.content().copyTo(content, Math.toIntExact(file.location().offset())));
     objects.put(pack.getPackId().getObjectKey(), content);
     return objects;
   }
@@ -71,7 +73,10 @@ public final class SealedPack {
 
   /** Returns the size of {@link #encodeObjects} without the data files. */
   public long getMetadataBytes() {
-    return (long) pack.getPackBytes() + summary.toBytes().size() + PackTrailer.FIXED_BYTES - getFileBytes()
+    return (long) pack.getPackBytes()
+        + summary.toBytes().size()
+        + PackTrailer.FIXED_BYTES
+        - getFileBytes()
         + (pack.getCheckpointBytes() > 0 ? pack.getCheckpointBytes() + PackTrailer.FIXED_BYTES : 0);
   }
 

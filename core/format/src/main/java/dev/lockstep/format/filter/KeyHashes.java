@@ -1,12 +1,11 @@
 package dev.lockstep.format.filter;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.proto.TableProtos;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

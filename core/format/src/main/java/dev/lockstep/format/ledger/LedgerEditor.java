@@ -61,7 +61,15 @@ public final class LedgerEditor {
 
   /** Adds the pack that is being built, so that entries can reference the files in it. */
   public void addPackWithFiles(PackId pack, long firstVersion) {
-    put(new ObjectRecord(pack.getObjectKey(), firstVersion, 1, 0, 0, /* hasFiles= */ true, /* hasReleasedNodes= */ false));
+    put(
+        new ObjectRecord(
+            pack.getObjectKey(),
+            firstVersion,
+            1,
+            0,
+            0,
+            /* hasFiles= */ true,
+            /* hasReleasedNodes= */ false));
   }
 
   /**

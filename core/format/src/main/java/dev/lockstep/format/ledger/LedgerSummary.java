@@ -16,7 +16,8 @@ public record LedgerSummary(
     long minDroppedVersion,
     long oldestPack,
     long oldestCheckpoint,
-    long checkpointBytes, long oldestPackWithFiles) {
+    long checkpointBytes,
+    long oldestPackWithFiles) {
   private static final long NONE = NodeRef.NONE;
 
   static final NodeCodec<LedgerSummary> CODEC =
@@ -32,7 +33,8 @@ public record LedgerSummary(
         NONE,
         pack == null || pack.checkpoint() ? NONE : pack.sequence(),
         pack != null && pack.checkpoint() ? pack.sequence() : NONE,
-        object.checkpointBytes(), pack != null && object.hasFiles() ? pack.sequence() : NONE);
+        object.checkpointBytes(),
+        pack != null && object.hasFiles() ? pack.sequence() : NONE);
   }
 
   LedgerSummary merge(LedgerSummary other) {
@@ -41,7 +43,8 @@ public record LedgerSummary(
         Math.min(minDroppedVersion, other.minDroppedVersion),
         Math.min(oldestPack, other.oldestPack),
         Math.min(oldestCheckpoint, other.oldestCheckpoint),
-        checkpointBytes + other.checkpointBytes, Math.min(oldestPackWithFiles, other.oldestPackWithFiles));
+        checkpointBytes + other.checkpointBytes,
+        Math.min(oldestPackWithFiles, other.oldestPackWithFiles));
   }
 
   /**
@@ -79,6 +82,7 @@ public record LedgerSummary(
         proto.hasMinDroppedVersion() ? proto.getMinDroppedVersion() : NONE,
         proto.hasOldestPack() ? proto.getOldestPack() : NONE,
         proto.hasOldestCheckpoint() ? proto.getOldestCheckpoint() : NONE,
-        proto.getCheckpointBytes(), proto.hasOldestPackWithFiles() ? proto.getOldestPackWithFiles() : NONE);
+        proto.getCheckpointBytes(),
+        proto.hasOldestPackWithFiles() ? proto.getOldestPackWithFiles() : NONE);
   }
 }

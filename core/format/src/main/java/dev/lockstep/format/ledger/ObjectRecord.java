@@ -10,7 +10,8 @@ import java.util.Optional;
  * One owned object. Versions from {@code firstVersion} up to, but excluding, {@code droppedVersion}
  * may need it.
  *
- * @param referenceCount the file entries that use the object, plus 1 while the head may use its nodes
+ * @param referenceCount the file entries that use the object, plus 1 while the head may use its
+ *     nodes
  * @param droppedVersion the version at which {@code referenceCount} fell to zero, else 0
  * @param checkpointBytes the size of a checkpoint; 0 for other objects
  * @param hasFiles whether this is a metadata pack that also holds data files
@@ -21,7 +22,9 @@ public record ObjectRecord(
     long firstVersion,
     long referenceCount,
     long droppedVersion,
-    long checkpointBytes, boolean hasFiles, boolean hasReleasedNodes) {
+    long checkpointBytes,
+    boolean hasFiles,
+    boolean hasReleasedNodes) {
   public ObjectRecord {
     checkArgument(
         referenceCount >= 0 && (referenceCount == 0) == (droppedVersion > 0),
@@ -31,7 +34,12 @@ public record ObjectRecord(
         droppedVersion);
   }
 
-  public ObjectRecord(String objectKey, long firstVersion, long referenceCount, long droppedVersion, long checkpointBytes) {
+  public ObjectRecord(
+      String objectKey,
+      long firstVersion,
+      long referenceCount,
+      long droppedVersion,
+      long checkpointBytes) {
     this(objectKey, firstVersion, referenceCount, droppedVersion, checkpointBytes, false, false);
   }
 
@@ -48,12 +56,25 @@ public record ObjectRecord(
   ObjectRecord addReferences(int delta, long version) {
     long count = referenceCount + delta;
     return new ObjectRecord(
-        objectKey, firstVersion, count, count == 0 ? version : 0, checkpointBytes, hasFiles, hasReleasedNodes);
+        objectKey,
+        firstVersion,
+        count,
+        count == 0 ? version : 0,
+        checkpointBytes,
+        hasFiles,
+        hasReleasedNodes);
   }
 
   /** Returns this record after the head has stopped using the object's nodes at {@code version}. */
   ObjectRecord releaseNodes(long version) {
-    return new ObjectRecord(objectKey, firstVersion, referenceCount, 0, checkpointBytes, hasFiles, /* hasReleasedNodes= */ hasFiles)
+    return new ObjectRecord(
+            objectKey,
+            firstVersion,
+            referenceCount,
+            0,
+            checkpointBytes,
+            hasFiles,
+            /* hasReleasedNodes= */ hasFiles)
         .addReferences(-1, version);
   }
 
@@ -63,7 +84,9 @@ public record ObjectRecord(
             .setFirstVersion(firstVersion)
             .setReferenceCount(referenceCount)
             .setDroppedVersion(droppedVersion)
-            .setCheckpointBytes(checkpointBytes).setHasFiles(hasFiles).setHasReleasedNodes(hasReleasedNodes);
+            .setCheckpointBytes(checkpointBytes)
+            .setHasFiles(hasFiles)
+            .setHasReleasedNodes(hasReleasedNodes);
     findPackId()
         .ifPresentOrElse(
             pack ->
@@ -85,6 +108,8 @@ public record ObjectRecord(
         proto.getFirstVersion(),
         proto.getReferenceCount(),
         proto.getDroppedVersion(),
-        proto.getCheckpointBytes(), proto.getHasFiles(), proto.getHasReleasedNodes());
+        proto.getCheckpointBytes(),
+        proto.getHasFiles(),
+        proto.getHasReleasedNodes());
   }
 }

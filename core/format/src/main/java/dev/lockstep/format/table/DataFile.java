@@ -60,7 +60,16 @@ public record DataFile(
   }
 
   public DataFile withLocation(FileLocation newLocation) {
-    return new DataFile(newLocation, rowCount, schemaId, columnIds, importedNames, bounds, sourceUri, decodedBytes, level);
+    return new DataFile(
+        newLocation,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        bounds,
+        sourceUri,
+        decodedBytes,
+        level);
   }
 
   public DataFile withSourceUri(String uri) {

@@ -1,10 +1,10 @@
 package dev.lockstep.format.table;
 
-import dev.lockstep.format.pack.PackId;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.pack.PackId;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -110,8 +110,11 @@ public final class TableEditor {
     List<FileEntry> entries = new ArrayList<>();
     for (EntryContent content : contents) {
       long id = allocateId();
-      boolean isEmbedded = content.findFile().filter(file -> file.location().isInMetadataPack()).isPresent();
-      FileEntry entry = new FileEntry(id, id, id, isEmbedded ? packVersion : version, content, getDeleteTime(content));
+      boolean isEmbedded =
+          content.findFile().filter(file -> file.location().isInMetadataPack()).isPresent();
+      FileEntry entry =
+          new FileEntry(
+              id, id, id, isEmbedded ? packVersion : version, content, getDeleteTime(content));
       entries.add(entry);
       addedEntries.add(addEntry(entry));
     }

@@ -1,6 +1,5 @@
 package dev.lockstep.storage.s3;
 
-import java.util.function.Predicate;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import dev.lockstep.common.ErrorCode;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -56,7 +56,12 @@ final class ObjectWriter {
   private final @Nullable String kmsKeyId;
   private final @Nullable ServerSideEncryption encryption;
 
-  ObjectWriter(S3Config config, RequestRunner runner, ObjectReader reader, MonotonicClock clock, Predicate<String> isSentTwice) {
+  ObjectWriter(
+      S3Config config,
+      RequestRunner runner,
+      ObjectReader reader,
+      MonotonicClock clock,
+      Predicate<String> isSentTwice) {
     this.location = config.location();
     this.kmsKeyId = config.kmsKeyId();
     this.encryption = kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS;
@@ -141,7 +146,8 @@ final class ObjectWriter {
           }
         };
     return size <= MAX_HEDGED_BYTES
-        ? runner.runHedgedRequest(isSentTwice.test(key) ? eagerHedger : hedger, "PUT " + key, attempt)
+        ? runner.runHedgedRequest(
+            isSentTwice.test(key) ? eagerHedger : hedger, "PUT " + key, attempt)
         : runner.runRequest("PUT " + key, attempt);
   }
 

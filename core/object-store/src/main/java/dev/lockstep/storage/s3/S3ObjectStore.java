@@ -1,6 +1,5 @@
 package dev.lockstep.storage.s3;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.DeleteFailure;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
@@ -39,7 +39,8 @@ public final class S3ObjectStore implements ObjectStore {
   private final ObjectWriter writer;
   private final Hedger listHedger;
 
-  private S3ObjectStore(S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
+  private S3ObjectStore(
+      S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
     location = config.location();
     clients = S3Clients.createClients(config);
     runner = new RequestRunner(clients, retryTimeout, clock);
@@ -63,7 +64,8 @@ public final class S3ObjectStore implements ObjectStore {
    * and waits for the faster copy.
    */
   public static S3ObjectStore openWithDuplicatePuts(S3Config config, String keyPrefix) {
-    return new S3ObjectStore(config, DEFAULT_RETRY_TIMEOUT, MonotonicClock.SYSTEM, key -> key.startsWith(keyPrefix));
+    return new S3ObjectStore(
+        config, DEFAULT_RETRY_TIMEOUT, MonotonicClock.SYSTEM, key -> key.startsWith(keyPrefix));
   }
 
   @Override

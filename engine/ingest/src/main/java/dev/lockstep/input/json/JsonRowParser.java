@@ -1,9 +1,9 @@
 package dev.lockstep.input.json;
 
-import com.google.common.base.CharMatcher;
-import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.google.common.base.CharMatcher;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.value.JsonText;
 import dev.lockstep.parquet.InvalidInputException;
@@ -65,7 +65,11 @@ public final class JsonRowParser {
     }
     if (names.equals(previousNames)) {
       // Jackson cannot encode a name with an unpaired surrogate.
-      expectedNames = names.stream().takeWhile(CharMatcher.ascii()::matchesAllOf).map(SerializedString::new).toArray(SerializedString[]::new);
+      expectedNames =
+          names.stream()
+              .takeWhile(CharMatcher.ascii()::matchesAllOf)
+              .map(SerializedString::new)
+              .toArray(SerializedString[]::new);
     } else {
       previousNames = List.copyOf(names);
       expectedNames = NO_NAMES;

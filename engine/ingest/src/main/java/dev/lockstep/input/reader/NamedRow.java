@@ -1,14 +1,16 @@
 package dev.lockstep.input.reader;
 
 import static java.util.Objects.requireNonNull;
-import java.io.IOException;
+
 import dev.lockstep.parquet.InvalidInputException;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One untyped row with its own column names. Consecutive rows share equal name lists. */
 @SuppressWarnings("ArrayRecordComponent") // Internal, and never compared or modified.
-public record NamedRow(List<String> names, @Nullable Object[] values) implements RowFingerprint.Values {
+public record NamedRow(List<String> names, @Nullable Object[] values)
+    implements RowFingerprint.Values {
   public NamedRow {
     if (values.length != names.size()) {
       throw new InvalidInputException(

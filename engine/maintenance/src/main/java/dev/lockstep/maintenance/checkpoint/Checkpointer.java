@@ -66,7 +66,8 @@ public final class Checkpointer {
     long oldSequence =
         timeline.findPointerOlderThan(packAge).map(RootPointer::getSequence).orElse(0L);
     // A pack with files is never tolerated, because it would keep deleted rows in the store.
-    if (oldSequence - ledger.oldestPack() >= MAX_IDLE_PACKS || ledger.oldestPackWithFiles() <= oldSequence) {
+    if (oldSequence - ledger.oldestPack() >= MAX_IDLE_PACKS
+        || ledger.oldestPackWithFiles() <= oldSequence) {
       packsBefore = oldSequence + 1;
       // A small, quiet warehouse can afford to leave no dead checkpoint behind.
       boolean quiet = head.pack().sequence() - oldSequence <= MAX_IDLE_PACKS;

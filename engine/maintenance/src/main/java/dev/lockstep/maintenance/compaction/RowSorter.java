@@ -8,6 +8,7 @@ import dev.lockstep.scan.vector.CanonicalValues;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,8 +71,9 @@ final class RowSorter {
         keys[row] = entryIndex;
       }
     }
-    Object[] sorted = entries.stream().sorted().toArray();
-    int[] ranks = entries.stream().mapToInt(entry -> Arrays.binarySearch(sorted, entry)).toArray();
+    List<Value> sorted = entries.stream().sorted().toList();
+    int[] ranks =
+        entries.stream().mapToInt(entry -> Collections.binarySearch(sorted, entry)).toArray();
     Arrays.setAll(keys, row -> values.isNull(row) ? 0 : ranks[(int) keys[row]]);
   }
 

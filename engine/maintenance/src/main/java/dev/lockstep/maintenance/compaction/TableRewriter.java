@@ -1,29 +1,25 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.parquet.ParquetEncoder;
-import dev.lockstep.scan.vector.BatchSource;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.query.InternalSession;
+import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
-import java.time.LocalDateTime;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Executes one table's {@link CompactionPlan}: writes its outputs and describes them as changes.
@@ -147,13 +143,14 @@ final class TableRewriter {
       batches.addBatches(liveRows);
     }
     ParquetEncoder file = batches.encodeRows(sortColumns, computeRowGroupRowCount());
-    Stager target = plan.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
+    Stager target =
+        plan.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
     return file.getRowCount() == 0 ? List.of() : List.of(target.finishFile(schema, file));
   }
 
   private int computeRowGroupRowCount() {
-    long  rowBytes = Math.max(1, inputDecodedBytes / Math.max(1, inputRowCount));
-    return Math.clamp(MAX_ROW_GROUP_BYTES /  rowBytes, 1, ROW_GROUP_ROW_COUNT);
+    long rowBytes = Math.max(1, inputDecodedBytes / Math.max(1, inputRowCount));
+    return Math.clamp(MAX_ROW_GROUP_BYTES / rowBytes, 1, ROW_GROUP_ROW_COUNT);
   }
 
   // A key whose live row is in a newer file must not be listed: the delete would be newer still.
@@ -167,8 +164,7 @@ final class TableRewriter {
 
   private Optional<DataFile> writeFile(String sql, List<Column> columns) {
     InternalSession.ParquetOutput output =
-        session.copyToParquet(
-            sql, columns, computeRowGroupRowCount());
+        session.copyToParquet(sql, columns, computeRowGroupRowCount());
     if (output.rowCount() == 0) {
       return Optional.empty();
     }

@@ -21,11 +21,17 @@ class RowSorterTest {
 
   private static final List<Domain> DOMAINS =
       List.of(
-          new Domain(ColumnType.of(TypeKind.BIGINT), Arrays.asList(Long.MIN_VALUE, -1L, 0L, 255L, 256L, Long.MAX_VALUE, null)),
+          new Domain(
+              ColumnType.of(TypeKind.BIGINT),
+              Arrays.asList(Long.MIN_VALUE, -1L, 0L, 255L, 256L, Long.MAX_VALUE, null)),
           new Domain(ColumnType.of(TypeKind.INTEGER), Arrays.asList(70_000L, 70_255L, 70_256L)),
-          new Domain(ColumnType.of(TypeKind.DOUBLE), Arrays.asList(Double.NaN, Double.NEGATIVE_INFINITY, -2.5, -0.0, 0.0, 1e300, null)),
-          new Domain(ColumnType.of(TypeKind.VARCHAR), Arrays.asList("", "a", "Z", "\uFFFD", "😀", null)),
-          new Domain(ColumnType.ofDecimal(38, 2), Arrays.asList(BigInteger.TEN.pow(30), -5L, 3L, null)));
+          new Domain(
+              ColumnType.of(TypeKind.DOUBLE),
+              Arrays.asList(Double.NaN, Double.NEGATIVE_INFINITY, -2.5, -0.0, 0.0, 1e300, null)),
+          new Domain(
+              ColumnType.of(TypeKind.VARCHAR), Arrays.asList("", "a", "Z", "\uFFFD", "😀", null)),
+          new Domain(
+              ColumnType.ofDecimal(38, 2), Arrays.asList(BigInteger.TEN.pow(30), -5L, 3L, null)));
 
   @Test
   void sortsStablyInSqlOrderWithNullsLast() {
@@ -36,7 +42,9 @@ class RowSorterTest {
       for (int columnIndex = 0; columnIndex < 3; columnIndex++) {
         Domain domain = DOMAINS.get(random.nextInt(DOMAINS.size()));
         Vector values = new Vector(Layout.of(domain.type.kind()));
-        random.ints(rowCount, 0, domain.values.size()).forEach(index -> values.appendValue(domain.values.get(index)));
+        random
+            .ints(rowCount, 0, domain.values.size())
+            .forEach(index -> values.appendValue(domain.values.get(index)));
 
         sorter.sortByColumn(values, domain.type);
 
@@ -49,7 +57,10 @@ class RowSorterTest {
 
   private static Comparator<Integer> createOrder(Vector values, ColumnType type) {
     return Comparator.comparing(
-        row -> values.isNull(row) ? null : Value.of(type, CanonicalValues.readValue(values, row, type)),
+        row ->
+            values.isNull(row)
+                ? null
+                : Value.of(type, CanonicalValues.readValue(values, row, type)),
         Comparator.nullsLast(Comparator.<Value>naturalOrder()));
   }
 }

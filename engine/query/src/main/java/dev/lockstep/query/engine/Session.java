@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.scan.vector.BatchSource;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.duckdb.Execution;
@@ -23,10 +22,8 @@ import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.FilterSql;
-import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
-import dev.lockstep.scan.vector.Batch;
-import dev.lockstep.scan.vector.CanonicalValues;
+import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.sql.SqlLiterals;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package dev.lockstep.cli.role;
 
-import dev.lockstep.format.pack.PackId;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -15,6 +14,7 @@ import dev.lockstep.cli.option.TlsOptions;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.common.TlsFiles;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.iceberg.IcebergApi;
 import dev.lockstep.postgres.PostgresServer;
 import dev.lockstep.server.Backends;

@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.feed;
 
-import java.util.concurrent.atomic.LongAdder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lockstep.cluster.membership.ClusterView;
@@ -14,6 +13,7 @@ import dev.lockstep.format.pack.NodeBatch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -39,9 +39,9 @@ public final class FeedPublisher implements PublicationListener {
   public void onSealed(SealedPack pack) {
     Thread.startVirtualThread(
         () -> {
-pushUpdates(FeedMethods.PUSH_NODES, pack, UnaryOperator.identity());
-filePusher.pushEmbeddedFiles(pack.getFiles());
-});
+          pushUpdates(FeedMethods.PUSH_NODES, pack, UnaryOperator.identity());
+          filePusher.pushEmbeddedFiles(pack.getFiles());
+        });
   }
 
   @Override

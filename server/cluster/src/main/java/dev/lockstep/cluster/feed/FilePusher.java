@@ -1,7 +1,5 @@
 package dev.lockstep.cluster.feed;
 
-import java.util.HashMap;
-import dev.lockstep.format.edit.EmbeddedFile;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
@@ -12,10 +10,12 @@ import dev.lockstep.cluster.proto.PushFilesRequest;
 import dev.lockstep.cluster.proto.PushedFile;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.Futures;
+import dev.lockstep.format.edit.EmbeddedFile;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -111,7 +111,9 @@ public final class FilePusher {
   void pushEmbeddedFiles(List<EmbeddedFile> files) {
     Map<String, Map<FileLocation, byte[]>> filesByDataset = new HashMap<>();
     for (EmbeddedFile file : files) {
-      filesByDataset.computeIfAbsent(file.dataset(), _ -> new HashMap<>()).put(file.location(), file.content().toByteArray());
+      filesByDataset
+          .computeIfAbsent(file.dataset(), _ -> new HashMap<>())
+          .put(file.location(), file.content().toByteArray());
     }
     filesByDataset.forEach(this::pushFiles);
   }

@@ -1,12 +1,12 @@
 package dev.lockstep.cluster.feed;
 
-import dev.lockstep.cluster.rpc.RpcServer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcMethod;
+import dev.lockstep.cluster.rpc.RpcServer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -26,8 +26,8 @@ public final class Pusher {
 
   /** Messages to {@code localAddress} go straight to the handlers of {@code localServer}. */
   public Pusher(RpcClient rpcClient, RpcServer localServer, String localAddress) {
- this.localServer = localServer;
- this.localAddress = localAddress;
+    this.localServer = localServer;
+    this.localAddress = localAddress;
     this.rpcClient = rpcClient;
   }
 
@@ -48,17 +48,19 @@ public final class Pusher {
       droppedCount.increment();
       return CompletableFuture.completedFuture(false);
     }
-    CompletableFuture<Empty> call = target.rpcAddress().equals(localAddress) ? localServer.startLocalCall(method, message) : rpcClient.startCall(target.rpcAddress(), method, message, TIMEOUT);
-    return call
-        .handle(
-            (_, failure) -> {
-              availableBytes.release(sizeBytes);
-              if (failure == null) {
-                pushedBytes.add(sizeBytes);
-              } else {
-                droppedCount.increment();
-              }
-              return failure == null;
-            });
+    CompletableFuture<Empty> call =
+        target.rpcAddress().equals(localAddress)
+            ? localServer.startLocalCall(method, message)
+            : rpcClient.startCall(target.rpcAddress(), method, message, TIMEOUT);
+    return call.handle(
+        (_, failure) -> {
+          availableBytes.release(sizeBytes);
+          if (failure == null) {
+            pushedBytes.add(sizeBytes);
+          } else {
+            droppedCount.increment();
+          }
+          return failure == null;
+        });
   }
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.rpc;
 
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Empty;
@@ -27,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;

@@ -1,10 +1,10 @@
 package dev.lockstep.server.http;
 
-import java.util.stream.IntStream;
 import dev.lockstep.server.service.MemoryBudget;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.stream.IntStream;
 
 /**
  * Reserves the heap that JSON will take once parsed, before the parser sees it. The size of the
@@ -16,7 +16,9 @@ final class BudgetedJsonStream extends FilterInputStream {
 
   /** A table, because branches on the input would be mispredicted. */
   private static final int[] HEAP_BYTES_BY_INPUT_BYTE =
-      IntStream.range(0, 1 << Byte.SIZE).map(value -> ",{[".indexOf(value) >= 0 ? HEAP_BYTES_PER_ELEMENT : 1).toArray();
+      IntStream.range(0, 1 << Byte.SIZE)
+          .map(value -> ",{[".indexOf(value) >= 0 ? HEAP_BYTES_PER_ELEMENT : 1)
+          .toArray();
 
   private final MemoryBudget.Lease memory;
 

@@ -15,7 +15,8 @@ import java.util.Map;
 public final class ComponentMetrics {
   private ComponentMetrics() {}
 
-  public static void registerStore(NodeMetrics metrics, CountingObjectStore store, FeedPublisher feed) {
+  public static void registerStore(
+      NodeMetrics metrics, CountingObjectStore store, FeedPublisher feed) {
     for (RequestType type : RequestType.values()) {
       metrics.addCounter(
           "store.requests",
@@ -30,7 +31,10 @@ public final class ComponentMetrics {
               metrics.addCounter(
                   "store.written.bytes",
                   "Bytes written to the object store",
-                  () -> prefix.equals(PackId.ROOT) ? feed.getMetadataBytes() : feed.getFileBytes() + store.getByteCount(RequestType.PUT, prefix),
+                  () ->
+                      prefix.equals(PackId.ROOT)
+                          ? feed.getMetadataBytes()
+                          : feed.getFileBytes() + store.getByteCount(RequestType.PUT, prefix),
                   "kind",
                   kind);
               metrics.addCounter(
