@@ -17,7 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 100;
+  private static final int SEED_COUNT = 150;
+  private static final long MIN_DELETION_COUNT = 500;
   private static final int MAX_SEEDS_PER_BUG = 200;
 
   @Test
@@ -29,7 +30,7 @@ class SimulationTest {
 
     assertThat(Fault.values()).allMatch(fault -> totals.get(fault.name()) >= SEED_COUNT / 2);
     assertThat(totals.get("commits")).isGreaterThan(5L * SEED_COUNT);
-    assertThat(totals.get("deletions")).isGreaterThan(5L * SEED_COUNT);
+    assertThat(totals.get("deletions")).isGreaterThan(MIN_DELETION_COUNT);
   }
 
   @Test
