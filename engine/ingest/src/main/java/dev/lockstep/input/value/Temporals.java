@@ -10,6 +10,7 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,8 @@ public final class Temporals {
     if (kind == TypeKind.TIMESTAMPTZ) {
       return instant;
     }
-    return offset.getTotalSeconds() == 0 && timestamp.getNano() % NANOS_PER_MICRO == 0
+    return offset.getTotalSeconds() == 0
+            && timestamp.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO == 0
         ? timestamp
         : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
   }
