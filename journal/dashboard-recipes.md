@@ -23,6 +23,17 @@ A chart request names its dashboard, but no refresh.
 | A new timestamp when a chart asks for the second time | After one chart is refreshed alone, the next full refresh splits in two. |
 | A timestamp that lasts until the requests pause | Chosen. It is in the metadata database, because Superset runs several processes. |
 
+## Result
+
+`bin/test-tools --all -k panels -s`: six panels within 300 ms on three nodes, under ingest and node kills.
+
+| Selector | Refreshes that disagreed, of 10,000 | Kills |
+|---|---|---|
+| None | 9,129 | 7 |
+| `SET LOCAL lockstep.version` | 0 | 10 |
+| The comment with `version` | 0 | 2 |
+| The comment with `timestamp` | 0 | 10 |
+
 ## Deriving tables
 
 `REPEATABLE READ` could have meant reads without validation. But the manual promised that every level is

@@ -60,3 +60,9 @@ The differential test first had a list of accepted differences. It hid wrong val
 - `sum` and `avg` of doubles test only their result. PostgreSQL also fails if the squares overflow and the
   average does not, as for 1e200 and -1e200. Finding that would take a second aggregate for each row.
 - Refusing `varchar(n)` columns would break most schemas of ORMs, so the schema stores the length.
+
+## Differences that other seeds still find
+
+- After cancellation, `regr_intercept`, `regr_sxy` and a difference of numeric powers show rounding errors
+  in other digits: `regr_sxy` gave -1.2e-7 instead of 0 for inputs near 1.8e9.
+- `smallint_column + 7::smallint = 12` is false for 32767, where PostgreSQL reports the overflow.
