@@ -42,6 +42,13 @@ public final class Execution implements AutoCloseable {
   /** A file that DuckDB has written, and its CRC-32C. */
   public record CopyResult(long rowCount, int checksum) {}
 
+  /** Throws if an input of the statement was damaged. */
+  @FunctionalInterface
+  public interface InputCheck {
+    /** {@code isLastPart} is true once DuckDB has finished reading for the current request. */
+    void verifyInput(boolean isLastPart);
+  }
+
   private final Database database;
   private final long id;
   private final Duration timeout;
@@ -49,7 +56,7 @@ public final class Execution implements AutoCloseable {
   /** Never completes normally. */
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
-  private final List<Runnable> inputChecks = new CopyOnWriteArrayList<>();
+  private final List<InputCheck> inputChecks = new CopyOnWriteArrayList<>();
   private final List<RowSource> rowSources = new ArrayList<>();
 
   // Guarded by this.
@@ -205,12 +212,12 @@ public final class Execution implements AutoCloseable {
    * Runs {@code check} after each part of a result. It throws if the statement's input was damaged,
    * which makes both the result and an error meaningless.
    */
-  public void addInputCheck(Runnable check) {
+  public void addInputCheck(InputCheck check) {
     inputChecks.add(check);
   }
 
-  void checkInputs() {
-    inputChecks.forEach(Runnable::run);
+  void checkInputs(boolean isLastPart) {
+    inputChecks.forEach(check -> check.verifyInput(isLastPart));
   }
 
   /** Waits for {@code future}, which keeps running if this execution is aborted. */

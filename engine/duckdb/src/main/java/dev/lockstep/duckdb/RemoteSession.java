@@ -115,7 +115,7 @@ final class RemoteSession {
     if (result.getType() != MessageType.PART) {
       execution.addCpuNanos(result.removeLastLong());
     }
-    execution.checkInputs();
+    execution.checkInputs(result.getType() != MessageType.PART && workload != Workload.PLANNING);
     if (result.getType() == MessageType.ERROR) {
       String text = result.readString();
       String code = result.readString();

@@ -12,6 +12,12 @@ import java.util.Set;
  *     names and in their stored types; the others are NULL
  * @param layout equal for splits whose columns have equal ids and Parquet types
  * @param deletedRows the indexes of the rows that are not live
+ * @param checksum the CRC-32C of the bytes that were written to {@code path}
  */
 public record ParquetSplit(
-    Path path, Set<Integer> columnIds, String layout, int rowCount, BitSet deletedRows) {}
+    Path path,
+    Set<Integer> columnIds,
+    String layout,
+    int rowCount,
+    BitSet deletedRows,
+    int checksum) {}

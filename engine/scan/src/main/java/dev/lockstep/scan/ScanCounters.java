@@ -1,6 +1,12 @@
 package dev.lockstep.scan;
 
+import dev.lockstep.format.filter.Filter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.ToLongFunction;
 
 /** What the scans of one statement, or of one node, have cost. Thread-safe. */
 @SuppressWarnings("EnumOrdinal") // The ordinals index an array that is never stored.
@@ -24,8 +30,28 @@ public final class ScanCounters {
   }
 
   private static final int COUNTER_COUNT = Counter.values().length;
+  private static final TableFiles NO_FILES = new TableFiles(List.of(), 0, 0);
 
   private final AtomicLongArray counts = new AtomicLongArray(COUNTER_COUNT);
+  private final Map<Long, TableFiles> filesByTableId = new HashMap<>(2);
+
+  private record TableFiles(List<Filter> filters, long fileCount, long prunedFileCount) {}
+
+  /**
+   * Counts the files of one scan. A file that several scans of a table select is counted once.
+   *
+   * @param fileCounter returns the number of files that may match any of the given filters
+   */
+  public synchronized void addFiles(
+      long tableId, long tableFileCount, Filter filter, ToLongFunction<List<Filter>> fileCounter) {
+    TableFiles previous = filesByTableId.getOrDefault(tableId, NO_FILES);
+    List<Filter> filters = new ArrayList<>(previous.filters);
+    filters.add(filter);
+    long fileCount = fileCounter.applyAsLong(filters);
+    filesByTableId.put(tableId, new TableFiles(filters, fileCount, tableFileCount - fileCount));
+    add(Counter.FILES, fileCount - previous.fileCount);
+    add(Counter.PRUNED_FILES, tableFileCount - fileCount - previous.prunedFileCount);
+  }
 
   public void add(Counter counter, long amount) {
     counts.addAndGet(counter.ordinal(), amount);

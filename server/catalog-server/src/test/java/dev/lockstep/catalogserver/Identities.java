@@ -35,7 +35,10 @@ final class Identities {
     assertThat(keytool.waitFor()).isZero();
     KeyStore keyStore = KeyStore.getInstance(keyStoreFile.toFile(), PASSWORD.toCharArray());
     Path certificate =
-        writePem(directory.resolve(name + ".crt"), "CERTIFICATE", keyStore.getCertificate("mykey").getEncoded());
+        writePem(
+            directory.resolve(name + ".crt"),
+            "CERTIFICATE",
+            keyStore.getCertificate("mykey").getEncoded());
     Path key =
         writePem(
             directory.resolve(name + ".key"),

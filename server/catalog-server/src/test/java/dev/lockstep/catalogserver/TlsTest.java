@@ -25,7 +25,8 @@ final class TlsTest extends EnsembleTest {
     assertRecoversAllWrites();
 
     ZooKeeperCatalogConfig config = ensemble.createClientConfig();
-    List<TlsFiles> wrongIdentities = Arrays.asList(null, Identities.generateIdentity(directory, "other"));
+    List<TlsFiles> wrongIdentities =
+        Arrays.asList(null, Identities.generateIdentity(directory, "other"));
     try (ZooKeeperCatalog catalog = ZooKeeperCatalog.connect(config)) {
       Fixtures.waitUntil(() -> WitnessTest.discoverWitnesses(catalog, config) == 3);
       assertThat(WitnessTest.discoverWitnesses(catalog, config.withTls(wrongIdentities.getLast())))

@@ -250,7 +250,7 @@ final class NodeAssembly {
             .withThreadCount(resources.queryThreadCount())
             .withMemoryLimitBytes(resources.queryMemoryBytes())
             .withDiskCacheBytes(resources.cacheBytes());
-    if (!isEnabled(Optimization.HEAP_SCANS)) {
+    if (!isEnabled(Optimization.MEMORY_CACHE)) {
       queryConfig = queryConfig.withDecodedFileBytes(0);
     }
     return queryConfig;

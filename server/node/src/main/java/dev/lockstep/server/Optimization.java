@@ -11,8 +11,8 @@ public enum Optimization {
   CHANGE_FEED,
   /** Sends small data files to the owners of their dataset before the commit. */
   FILE_PUSH,
-  /** Filters and merges decoded columns in Java, for queries and for compaction. */
-  HEAP_SCANS,
+  /** Keeps small files and decoded columns on the heap between statements. */
+  MEMORY_CACHE,
   /** Runs statements on cached plans in Java instead of in DuckDB. */
   JAVA_EXECUTOR,
   /** Compiles code and fills caches before a starting node gets its share of the queries. */

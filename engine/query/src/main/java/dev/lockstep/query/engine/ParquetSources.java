@@ -19,19 +19,25 @@ import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import dev.lockstep.sql.SqlLiterals;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The row groups that DuckDB reads itself, as local files that last for one execution. */
 final class ParquetSources {
   /** Opening every file while binding gives DuckDB exact row counts for its join order. */
   private static final int MAX_FILES_OPENED_FOR_PLANNING = 256;
+
+  private static final int CHECKSUM_BUFFER_BYTES = 128 << 10;
 
   private static final List<Column> DELETED_ROWS =
       List.of(new Column(1, "deleted_row", ColumnType.of(TypeKind.BIGINT), false));
@@ -64,7 +70,15 @@ final class ParquetSources {
     List<BasicFileAttributes> attributes =
         splits.stream().map(ParquetSources::readAttributes).toList();
     reservation.shrinkTo(attributes.stream().mapToLong(BasicFileAttributes::size).sum());
-    execution.addInputCheck(() -> checkUnchanged(splits, attributes));
+    AtomicBoolean isFirstPart = new AtomicBoolean(true);
+    execution.addInputCheck(
+        isLastPart -> {
+          checkUnchanged(splits, attributes);
+          // Checksums for every part would make the cost of a long result quadratic.
+          if (isFirstPart.getAndSet(false) || isLastPart) {
+            splits.forEach(this::verifyChecksum);
+          }
+        });
     rowCount += splits.stream().mapToLong(ParquetSplit::rowCount).sum();
     // Files of different layouts never share a reader, which would cast them to a common type.
     return Multimaps.asMap(Multimaps.index(splits, ParquetSplit::layout)).values().stream()
@@ -111,6 +125,22 @@ final class ParquetSources {
           || !actual.lastModifiedTime().equals(expected.get(i).lastModifiedTime())) {
         throw createDamageError(null);
       }
+    }
+  }
+
+  private void verifyChecksum(ParquetSplit split) {
+    execution.checkActive();
+    CRC32C checksum = new CRC32C();
+    ByteBuffer buffer = ByteBuffer.allocate(CHECKSUM_BUFFER_BYTES);
+    try (FileChannel channel = FileChannel.open(split.path())) {
+      while (channel.read(buffer.clear()) >= 0) {
+        checksum.update(buffer.flip());
+      }
+    } catch (IOException e) {
+      throw createDamageError(e);
+    }
+    if ((int) checksum.getValue() != split.checksum()) {
+      throw createDamageError(null);
     }
   }
 

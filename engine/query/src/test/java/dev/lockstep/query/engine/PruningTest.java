@@ -199,6 +199,8 @@ class PruningTest extends EngineTestBase {
         List.of(
             "FROM f.t WHERE ts >= now() - INTERVAL 2 HOUR",
             "FROM f.w WHERE number IN (1, 7)",
+            "FROM f.t a, f.t b WHERE a.id = 1 AND b.id BETWEEN 1 AND 2",
+            "SELECT [a.id, b.id] FROM f.t a, f.t b WHERE a.id = 1 AND b.id BETWEEN 1 AND 2",
             "FROM range(3) r LEFT JOIN f.t ON id = r.range AND id < 2",
             "WITH x AS (SELECT id, count(*) FROM f.t GROUP BY id) FROM x WHERE id > 9")) {
       assertThat(getStats(sql))
@@ -209,9 +211,9 @@ class PruningTest extends EngineTestBase {
     assertThat(
             getStats("FROM f.t WHERE ts >= $1 AND id <= $2", "2027-01-07T03:00:00", 4L).fileCount())
         .isEqualTo(2);
-    assertThat(getStats("FROM f.t a, f.t b WHERE a.id = 1 AND b.id BETWEEN 1 AND 2"))
+    assertThat(getStats("FROM f.t LIMIT 1"))
         .extracting(QueryStats::fileCount, QueryStats::prunedFileCount)
-        .containsExactly(1L + 2, 11L + 10);
+        .containsExactly(12L, 0L);
     assertThat(query("EXPLAIN SELECT id FROM f.t WHERE id BETWEEN 2 AND 5"))
         .startsWith(
             "scan f.t columns=[id] file_count=4 pruned_file_count=8 predicate_deletes=1 file_bytes=");

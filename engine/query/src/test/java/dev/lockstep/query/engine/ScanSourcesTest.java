@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -89,7 +90,9 @@ final class ScanSourcesTest extends EngineTestBase {
       byte[] content = Files.readAllBytes(file);
       // Random values are stored uncompressed, so DuckDB cannot notice this.
       content[content.length / 2] ^= 1;
+      FileTime modificationTime = Files.getLastModifiedTime(file);
       Files.write(file, content);
+      Files.setLastModifiedTime(file, modificationTime);
 
       assertFails(ErrorCode.UNAVAILABLE, () -> session.query(sql));
     }

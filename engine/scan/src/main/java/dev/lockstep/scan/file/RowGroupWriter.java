@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -80,8 +82,10 @@ public final class RowGroupWriter {
     }
     int rowCount = segments.stream().mapToInt(Segment::getRowCount).sum();
     FileMetaData metadata = new FileMetaData(1, schema, rowCount, new ArrayList<>());
+    CRC32C checksum = new CRC32C();
     try (CountingOutputStream output =
-        new CountingOutputStream(new FileOutputStream(path.toFile()))) {
+        new CountingOutputStream(
+            new CheckedOutputStream(new FileOutputStream(path.toFile()), checksum))) {
       output.write(MAGIC);
       for (Segment segment : segments) {
         metadata.addToRow_groups(
@@ -91,7 +95,8 @@ public final class RowGroupWriter {
     }
     Set<Integer> presentIds =
         ImmutableSortedSet.copyOf(Lists.transform(indexes, index -> source.columnIds()[index]));
-    return new ParquetSplit(path, presentIds, schema.toString(), rowCount, deletedRows);
+    return new ParquetSplit(
+        path, presentIds, schema.toString(), rowCount, deletedRows, (int) checksum.getValue());
   }
 
   private RowGroup copyRowGroup(

@@ -30,8 +30,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +57,8 @@ public final class LiveRowScan implements Scan {
   private final long tableFileCount;
   private final Set<RowGroupKey> extractedRowGroups = new HashSet<>();
 
-  /** Shared by all passes. */
-  private final AtomicBoolean isCounted;
+  /** The scan's filter until one of its passes has counted the files, and then null. */
+  private final AtomicReference<@Nullable Filter> uncountedFilter;
 
   private boolean isStarted;
   private boolean hasForks;
@@ -70,12 +70,15 @@ public final class LiveRowScan implements Scan {
   }
 
   public LiveRowScan(ScanContext context, TableView view, ScanRequest request) {
-    this(context, view, request, new AtomicBoolean());
+    this(context, view, request, new AtomicReference<@Nullable Filter>(request.filter()));
   }
 
   private LiveRowScan(
-      ScanContext context, TableView view, ScanRequest request, AtomicBoolean isCounted) {
-    this.isCounted = isCounted;
+      ScanContext context,
+      TableView view,
+      ScanRequest request,
+      AtomicReference<@Nullable Filter> uncountedFilter) {
+    this.uncountedFilter = uncountedFilter;
     List<FileEntry> entries = request.entries();
     this.context = context;
     this.view = view;
@@ -157,7 +160,7 @@ public final class LiveRowScan implements Scan {
     ScanRequest passRequest =
         new ScanRequest(
             request.table(), columns, Filter.all(), request.orderHint(), request.entries());
-    LiveRowScan pass = new LiveRowScan(context, view, passRequest, isCounted);
+    LiveRowScan pass = new LiveRowScan(context, view, passRequest, uncountedFilter);
     pass.queue.narrowFilter(queue.getFilter());
     pass.queue.setInterceptor(
         split ->
@@ -248,9 +251,10 @@ public final class LiveRowScan implements Scan {
   @Override
   public void close() {
     reader.close();
-    queue.discardSplits();
+    boolean hasEndedEarly = queue.discardSplits();
     queue.reportHits();
-    if (isStarted && request.entries() == null && !isCounted.getAndSet(true)) {
+    Filter filter = isStarted && request.entries() == null ? uncountedFilter.getAndSet(null) : null;
+    if (filter != null) {
       ScanCounters counters = context.getCounters();
       boolean isCold =
           queue.hasFetched()
@@ -258,8 +262,14 @@ public final class LiveRowScan implements Scan {
               || counters.get(Counter.DECODED_VALUES) - initialDecodedCount
                   >= MIN_COLD_DECODED_VALUES;
       FileStore store = view.getStore();
-      store.addCount(context, Counter.FILES, queue.getFileCount());
-      store.addCount(context, Counter.PRUNED_FILES, tableFileCount - queue.getFileCount());
+      counters.addFiles(
+          request.table().getId(),
+          tableFileCount,
+          filter,
+          filters ->
+              filters.size() == 1 && !hasEndedEarly
+                  ? queue.getFileCount()
+                  : view.countMatchingFiles(filters));
       store.addCount(context, Counter.SCANS, 1);
       store.addCount(context, Counter.COLD_SCANS, isCold ? 1 : 0);
     }

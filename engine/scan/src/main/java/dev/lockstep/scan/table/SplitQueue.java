@@ -279,9 +279,12 @@ final class SplitQueue {
     return view.loadNodes(subtrees).getFirst();
   }
 
-  synchronized void discardSplits() {
+  /** Returns whether any split had not been reached. */
+  synchronized boolean discardSplits() {
+    boolean hasPendingSplits = !pending.isEmpty();
     pending.clear();
     loads.clear();
+    return hasPendingSplits;
   }
 
   synchronized void reportHits() {

@@ -186,6 +186,28 @@ public final class TableView {
         });
   }
 
+  /**
+   * Returns the number of files that may match any of {@code filters}. It reads no index node, and
+   * counts all data files of a matching node that is not in memory.
+   */
+  long countMatchingFiles(List<Filter> filters) {
+    List<CompiledFilter> compiled = filters.stream().distinct().map(this::compileFilter).toList();
+    Predicate<Split> mayMatch = split -> Iterables.any(compiled, filter -> filter.mayMatch(split));
+    AtomicLong count = new AtomicLong();
+    visitEntries(
+        subtree -> {
+          if (!mayMatch.test(subtree)) {
+            return false;
+          }
+          boolean isCached = subtree.slot().peek() != null;
+          count.addAndGet(
+              isCached ? 0 : subtree.summary().entryCount() - subtree.summary().deleteCount());
+          return isCached;
+        },
+        entry -> count.addAndGet(entry.hasFile() && mayMatch.test(entry) ? 1 : 0));
+    return count.get();
+  }
+
   /** Returns the number of data and delta files. */
   long countFiles() {
     if (fileCount.get() < 0) {
