@@ -1,5 +1,7 @@
 # Decoded row groups, and the retail and heavy workloads
 
+The heap scan was replaced in `58f073c`; see [one-scan.md](one-scan.md).
+
 ## Problem
 
 `retail` and `--heavy` missed the p99 target by far. **Retail stops being an untuned workload with this entry.** Its figures at `d8cf62a`, before any change for it, are in the rows marked "before" below and in these runs:

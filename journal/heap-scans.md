@@ -1,5 +1,7 @@
 # Heap scans, and the tail of query latency
 
+The heap scan was replaced in `58f073c`; see [one-scan.md](one-scan.md).
+
 ## Problem
 
 A panel reads two or three files of a few hundred rows, and a compaction job about sixteen. DuckDB spent 7.5 ms on such a panel and 16 to 18 ms on such a job, almost all of it on parsing the generated SQL, opening files and planning joins. Tables in memory ([hot-tables.md](hot-tables.md)) did not help: applying a commit to one costs as much as a panel.

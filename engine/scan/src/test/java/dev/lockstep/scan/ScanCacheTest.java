@@ -7,8 +7,15 @@ import com.google.common.io.MoreFiles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.cache.CacheBudget;
+import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
@@ -48,6 +55,51 @@ class ScanCacheTest extends ScanTestBase {
                 Futures.VIRTUAL_THREADS))
         .containsOnly(List.of(List.of(0L)));
     assertThat(store.getRequestCount()).isOne();
+  }
+
+  @Test
+  void repeatsLookupInManyLargeFilesWithoutRequest() throws IOException {
+    history.createTable(0, Collections.nCopies(22, BIGINT));
+    ParquetEncoder encoder = new ParquetEncoder(history.getColumns());
+    for (long tenant = 0; tenant < 28; tenant++) {
+      encoder.writeRowGroup(List.<Object[]>of(Collections.nCopies(22, tenant).toArray()));
+    }
+    Path file = Files.write(directory.resolve("import.parquet"), encoder.finish());
+    List<EntryContent> contents = new ArrayList<>();
+    for (int index = 0; index < 1500; index++) {
+      FileLocation location = ParquetTail.describeImport(file, "s3://archive/" + index);
+      history.objects.overwriteObject(location.objectKey(), Files.readAllBytes(file));
+      contents.add(
+          new EntryContent.Rows(
+              new DataFile(
+                  location,
+                  28,
+                  1,
+                  history.getTable().getSchema().getColumnIds(),
+                  List.of(),
+                  encoder.getBounds())));
+    }
+    history.commit(history.createWrite(contents));
+    assertThat(scanRows(selectIds(7, 7), 2)).hasSize(1500);
+    assertThat(store.getRequestCount()).as("a footer and a chunk of each file").isEqualTo(3000);
+    assertThat(scanRows(selectIds(7, 7), 2)).hasSize(1500).containsOnly(List.of(7L));
+    assertThat(store.getRequestCount()).isEqualTo(3000);
+    assertThat(getCounters().get(Counter.DECODED_VALUES)).isEqualTo(1500);
+  }
+
+  @Test
+  void evictsValuesThatStayUnused() {
+    CacheBudget budget = new CacheBudget(100);
+    CacheSlot<String> used = new CacheSlot<>(budget);
+    CacheSlot<String> unused = new CacheSlot<>(budget);
+    used.set("used", 10);
+    unused.set("unused", 20);
+    for (int sweep = 0; sweep < 3; sweep++) {
+      budget.evictIdleValues(3);
+      assertThat(used.get()).isNotNull();
+    }
+    assertThat(unused.peek()).isNull();
+    assertThat(budget.getUsedBytes()).isEqualTo(10);
   }
 
   @Test

@@ -31,6 +31,8 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FileCacheTest extends EngineTestBase {
   private static final int ROW_COUNT = 200_000;
@@ -157,6 +159,27 @@ class FileCacheTest extends EngineTestBase {
     delete("f.t", "label = 'z'");
 
     assertThat(query("FROM f.t ORDER BY id")).isEqualTo("1,x;1099511627776,y");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "TIMESTAMP | make_timestamp_ns(i * 250)",
+        "TIMESTAMP | make_timestamp(i * 1000)::TIMESTAMP_MS",
+        "BIGINT | (4294960000 + i)::UINTEGER",
+        "DOUBLE | (i / 10)::FLOAT",
+        "DECIMAL(18,4) | (i / 10)::DECIMAL(9,1)",
+        "DECIMAL(38,20) | (i % 7)::DECIMAL(20,2)",
+        "DOUBLE | NULL::FLOAT"
+      })
+  void convertsImportedValuesAsDuckDbCasts(String type, String expression) throws Exception {
+    warehouse.createTable("f.t", "id BIGINT, v " + type);
+    String source =
+        "SELECT i, if(i %% 9 = 0, NULL, %s) AS v FROM range(-99, 99) t(i)".formatted(expression);
+    importFile(source, List.of("i", "v"));
+    assertThat(query("FROM f.t ORDER BY id"))
+        .isEqualTo(query("SELECT i, v::%s FROM (%s) ORDER BY i".formatted(type, source)));
   }
 
   private void importFile(String sql, List<String> names) throws Exception {

@@ -22,7 +22,8 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
     if (dictionary != null) {
       return DictionaryColumn.create(decoded.values(), decoded.nulls(), dictionary);
     }
-    return decoded.isFloatingPoint()
+    // A file can store a column of only NULLs in any type.
+    return (decoded.isFloatingPoint() && decoded.nulls().cardinality() < decoded.values().length)
         ? DoubleColumn.create(decoded.values(), decoded.nulls())
         : new LongColumn(new PackedCodes(decoded.values(), decoded.nulls()));
   }
