@@ -30,7 +30,8 @@ final class Instance implements AutoCloseable {
       rowSources.register(root);
       LegacyMatchFunction.registerFunction(root);
       // I/O threads and compressed operators cost a short statement more than they gain; see
-      // journal/query-binding.md. Statistics propagation loses the NULL of a CASE without ELSE.
+      // journal/query-binding.md. Statistics propagation loses the NULL of a CASE without ELSE,
+      // and the row group pruner can make ORDER BY ... LIMIT skip rows.
       Jdbc.execute(
           root,
           """
@@ -38,7 +39,7 @@ final class Instance implements AutoCloseable {
           SET GLOBAL Calendar = 'gregorian';
           SET async_threads = 0;
           SET max_temp_directory_size = '%dB';
-          SET disabled_optimizers = 'statistics_propagation,%s';
+          SET disabled_optimizers = 'statistics_propagation,row_group_pruner,%s';
           SET allowed_directories = [%s];
           SET enable_external_access = false;
           SET allowed_configs = ['streaming_buffer_size'];

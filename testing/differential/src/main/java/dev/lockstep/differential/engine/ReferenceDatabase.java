@@ -34,9 +34,10 @@ public final class ReferenceDatabase implements AutoCloseable {
             "autoload_known_extensions",
             "false"));
     connection = DriverManager.getConnection("jdbc:duckdb:", properties);
+    // The row group pruner makes ORDER BY ... LIMIT skip rows after a DELETE.
     // Statistics propagation gives wrong results, as for (CASE WHEN b THEN 'a' END) IN ('a').
     executeSql(
-        "SET TimeZone = 'UTC'; SET Calendar = 'gregorian'; SET disabled_optimizers = 'statistics_propagation'");
+        "SET TimeZone = 'UTC'; SET Calendar = 'gregorian'; SET disabled_optimizers = 'statistics_propagation,row_group_pruner'");
     executeSql("CREATE SCHEMA " + Step.DATASET + "; USE " + Step.DATASET);
   }
 
