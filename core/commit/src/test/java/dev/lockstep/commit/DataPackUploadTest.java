@@ -1,5 +1,7 @@
 package dev.lockstep.commit;
 
+import dev.lockstep.commit.request.ConflictRecording;
+import dev.lockstep.commit.request.ConflictChecker;
 import static dev.lockstep.commit.testing.TestCommits.appendAfterRead;
 import static dev.lockstep.commit.testing.TestCommits.appendFiles;
 import static dev.lockstep.commit.testing.TestCommits.createTables;
@@ -91,6 +93,20 @@ class DataPackUploadTest {
             .location();
     assertThat(file.objectKey()).isEqualTo(metadataPut.get(1, TimeUnit.MINUTES));
     assertThat(cluster.getStore().streamObjects(StagingPrefix.ROOT)).isEmpty();
+  }
+
+  @Test
+  void discardsAttemptWhoseAttachedFileIsDamaged() {
+    Attempt attempt = openAttempt(node, "key");
+    DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
+    ChangeSet changeSet = appendFiles(0, 0).apply(pack);
+    byte[] content = pack.finish(changeSet.toBytes());
+    content[pack.getSize() - 1]++;
+
+    assertThatThrownBy(() -> node.getCommitter().uploadAndSubmit(attempt, changeSet, content, ConflictChecker.CONSERVATIVE, ConflictRecording.ALL))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+
+    assertThat(submitChanges(appendFiles(0), SMALL_PACK_BYTES)).isEqualTo(new Outcome.Committed(3));
   }
 
   @ParameterizedTest

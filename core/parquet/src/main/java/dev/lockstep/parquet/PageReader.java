@@ -1,5 +1,8 @@
 package dev.lockstep.parquet;
 
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.TException;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.ByteStreams;
@@ -75,7 +78,7 @@ final class PageReader {
     long skippedCount = 0;
     while (skippedCount < maxRowCount) {
       CountingInputStream input = openPage();
-      PageHeader header = Util.readPageHeader(input);
+      PageHeader header = readHeader(input);
       int rowCount =
           header.isSetData_page_header()
               ? header.getData_page_header().getNum_values()
@@ -85,7 +88,6 @@ final class PageReader {
       if (header.isSetDictionary_page_header() || skippedCount + rowCount > maxRowCount) {
         break;
       }
-      checkState(header.getCompressed_page_size() >= 0, "a page has a negative size");
       offset += input.getCount() + header.getCompressed_page_size();
       skippedCount += rowCount;
     }
@@ -95,7 +97,7 @@ final class PageReader {
   Page readPage() throws IOException {
     while (true) {
       CountingInputStream input = openPage();
-      PageHeader header = Util.readPageHeader(input);
+      PageHeader header = readHeader(input);
       byte[] content = readContent(header, input);
       offset += input.getCount();
       int size = header.getUncompressed_page_size();
@@ -112,6 +114,18 @@ final class PageReader {
         case INDEX_PAGE -> {}
       }
     }
+  }
+
+  // Util.readPageHeader formats an error message for every valid header.
+  private static PageHeader readHeader(InputStream input) throws IOException {
+    PageHeader header = new PageHeader();
+    try {
+      header.read(new TCompactProtocol(new TIOStreamTransport(input)));
+    } catch (TException e) {
+      throw new IOException("a page header is malformed", e);
+    }
+    checkState(header.getCompressed_page_size() >= 0, "a page has a negative size");
+    return header;
   }
 
   private byte[] readContent(PageHeader header, InputStream input) throws IOException {

@@ -1,5 +1,6 @@
 package dev.lockstep.format.pack;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -48,5 +49,16 @@ public record PackId(boolean checkpoint, long epoch, long sequence) {
     // The comparison rejects signs, upper case and unknown suffixes.
     return Optional.of(new PackId(objectKey.endsWith(".checkpoint"), epoch, sequence))
         .filter(id -> id.getObjectKey().equals(objectKey));
+  }
+
+  // Every lookup of a node calls these, and the generated ones go through method handles.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PackId that && sequence == that.sequence && epoch == that.epoch && checkpoint == that.checkpoint;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(sequence);
   }
 }

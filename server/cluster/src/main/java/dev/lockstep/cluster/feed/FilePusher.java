@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.feed;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
@@ -109,27 +110,31 @@ public final class FilePusher {
   }
 
   void pushEmbeddedFiles(List<EmbeddedFile> files) {
-    Map<String, Map<FileLocation, byte[]>> filesByDataset = new HashMap<>();
+    Map<String, Map<FileLocation, ByteString>> filesByDataset = new HashMap<>();
     for (EmbeddedFile file : files) {
       filesByDataset
           .computeIfAbsent(file.dataset(), _ -> new HashMap<>())
-          .put(file.location(), file.content().toByteArray());
+          .put(file.location(), file.content());
     }
-    filesByDataset.forEach(this::pushFiles);
+    filesByDataset.forEach(this::pushContents);
   }
 
   /** Pushes {@code files} without blocking. The caller must not modify them afterwards. */
   public void pushFiles(String dataset, Map<FileLocation, byte[]> files) {
+    pushContents(dataset, Maps.transformValues(files, UnsafeByteOperations::unsafeWrap));
+  }
+
+  private void pushContents(String dataset, Map<FileLocation, ByteString> files) {
     PushFilesRequest.Builder request = PushFilesRequest.newBuilder();
     files.forEach(
         (location, content) -> {
-          if (content.length <= MAX_FILE_BYTES) {
+          if (content.size() <= MAX_FILE_BYTES) {
             request.addFiles(
                 PushedFile.newBuilder()
                     .setObjectKey(location.objectKey())
                     .setOffset(location.offset())
                     .setChecksum(location.checksum())
-                    .setContent(UnsafeByteOperations.unsafeWrap(content)));
+                    .setContent(content));
           }
         });
     if (request.getFilesCount() > 0) {
