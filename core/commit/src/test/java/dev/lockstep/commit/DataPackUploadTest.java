@@ -1,7 +1,5 @@
 package dev.lockstep.commit;
 
-import dev.lockstep.commit.request.ConflictRecording;
-import dev.lockstep.commit.request.ConflictChecker;
 import static dev.lockstep.commit.testing.TestCommits.appendAfterRead;
 import static dev.lockstep.commit.testing.TestCommits.appendFiles;
 import static dev.lockstep.commit.testing.TestCommits.createTables;
@@ -11,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.request.ConflictChecker;
+import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.commit.request.DataPackUploader;
 import dev.lockstep.commit.testing.TestCluster;
 import dev.lockstep.commit.testing.TestCommits;
@@ -103,7 +103,15 @@ class DataPackUploadTest {
     byte[] content = pack.finish(changeSet.toBytes());
     content[pack.getSize() - 1]++;
 
-    assertThatThrownBy(() -> node.getCommitter().uploadAndSubmit(attempt, changeSet, content, ConflictChecker.CONSERVATIVE, ConflictRecording.ALL))
+    assertThatThrownBy(
+            () ->
+                node.getCommitter()
+                    .uploadAndSubmit(
+                        attempt,
+                        changeSet,
+                        content,
+                        ConflictChecker.CONSERVATIVE,
+                        ConflictRecording.ALL))
         .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
 
     assertThat(submitChanges(appendFiles(0), SMALL_PACK_BYTES)).isEqualTo(new Outcome.Committed(3));

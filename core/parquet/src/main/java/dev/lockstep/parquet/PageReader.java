@@ -1,8 +1,5 @@
 package dev.lockstep.parquet;
 
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
-import shaded.parquet.org.apache.thrift.TException;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.ByteStreams;
@@ -22,9 +19,11 @@ import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Util;
 import org.brotli.dec.BrotliInputStream;
 import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /** Reads, verifies and decompresses the pages of one column chunk. */
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.

@@ -1,9 +1,9 @@
 package dev.lockstep.format.pack;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
 import java.util.HexFormat;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The name of a metadata object. Sequences increase across epochs; the epoch tells a published pack
@@ -54,7 +54,10 @@ public record PackId(boolean checkpoint, long epoch, long sequence) {
   // Every lookup of a node calls these, and the generated ones go through method handles.
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof PackId that && sequence == that.sequence && epoch == that.epoch && checkpoint == that.checkpoint;
+    return other instanceof PackId that
+        && sequence == that.sequence
+        && epoch == that.epoch
+        && checkpoint == that.checkpoint;
   }
 
   @Override

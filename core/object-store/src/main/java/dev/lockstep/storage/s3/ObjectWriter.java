@@ -2,6 +2,7 @@ package dev.lockstep.storage.s3;
 
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -18,8 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,7 @@ final class ObjectWriter {
   private static final int MAX_CONCURRENT_PARTS = 4;
   private static final int MAX_UPLOAD_COUNT = 3;
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 512 << 10;
+  private static final Duration OTHER_COPY_TIMEOUT = Duration.ofMillis(20);
   private static final String CONTENT_TYPE = "application/octet-stream";
 
   private enum Completion {
@@ -122,8 +126,11 @@ final class ObjectWriter {
 
   private boolean putSinglePart(String key, Address address, ByteSource content, long size) {
     String checksum = computeMd5(content);
+    CountDownLatch created = new CountDownLatch(1);
+    AtomicInteger activeCopyCount = new AtomicInteger();
     RequestRunner.Attempt<Boolean> attempt =
         client -> {
+          activeCopyCount.incrementAndGet();
           try {
             client.putObject(
                 request ->
@@ -137,13 +144,17 @@ final class ObjectWriter {
                         .overrideConfiguration(
                             override -> override.apiCallAttemptTimeout(getUploadTimeout(size))),
                 createBody(content, size));
-            return true;
+            created.countDown();
           } catch (S3Exception e) {
-            if (S3Errors.isPreconditionFailure(e)) {
-              return false;
+            if (!S3Errors.isPreconditionFailure(e)) {
+              throw e;
             }
-            throw e;
+          } finally {
+            activeCopyCount.decrementAndGet();
           }
+          // A refusal can overtake the success of another copy, which arrives sooner than a GET.
+          return Uninterruptibles.awaitUninterruptibly(
+              created, activeCopyCount.get() > 0 ? OTHER_COPY_TIMEOUT : Duration.ZERO);
         };
     return size <= MAX_HEDGED_BYTES
         ? runner.runHedgedRequest(

@@ -21,7 +21,7 @@ final class FeedMethods {
 
   /** From a writing node to owners, while the data pack is being stored. */
   static final RpcMethod<PushFilesRequest, Empty> PUSH_FILES =
-      new RpcMethod<>("PushFiles", Codec.forMessage(PushFilesRequest.parser()), Codec.EMPTY);
+      new RpcMethod<>("PushFiles", Codec.forBulkMessage(PushFilesRequest.parser()), Codec.EMPTY);
 
   /** From a compacting node to owners, between storing its outputs and committing them. */
   static final RpcMethod<PreloadFilesRequest, Empty> PRELOAD_FILES =
