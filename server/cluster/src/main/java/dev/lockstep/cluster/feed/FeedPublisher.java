@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * On the sequencer, sends each dataset's new metadata to its owners and to no other node. A pack
- * costs at most two messages per owner, however many commits it holds. Thread-safe.
+ * On the sequencer, sends each dataset's new metadata to its followers and to no other node. A pack
+ * costs at most two messages per follower, however many commits it holds. Thread-safe.
  */
 public final class FeedPublisher implements PublicationListener {
   private final Supplier<ClusterView> view;
@@ -76,12 +76,12 @@ public final class FeedPublisher implements PublicationListener {
     Map<Member, HeadMessage.Builder> messages = new HashMap<>();
     for (DatasetUpdate update : pack.listDatasetUpdates()) {
       ByteString encodedUpdate = transform.apply(update).toBytes();
-      for (Member owner : currentView.getOwners(update.key())) {
+      for (Member follower : currentView.getFollowers(update.key())) {
         messages
-            .computeIfAbsent(owner, _ -> HeadMessage.newBuilder().setRootPointer(encodedPointer))
+            .computeIfAbsent(follower, _ -> HeadMessage.newBuilder().setRootPointer(encodedPointer))
             .addDatasetUpdates(encodedUpdate);
       }
     }
-    messages.forEach((owner, message) -> pusher.pushMessage(owner, method, message.build()));
+    messages.forEach((follower, message) -> pusher.pushMessage(follower, method, message.build()));
   }
 }

@@ -24,7 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
- * Sends small data files to the owners of their dataset while they are being stored. They arrive
+ * Sends small data files to the followers of their dataset while they are being stored. They arrive
  * before the commit is visible, so its first query needs no store request.
  *
  * <p>Files are keyed by their location and checksum, so those of a failed commit are never read.
@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 public final class FilePusher {
   private static final int MAX_FILE_BYTES = 512 << 10;
 
-  /** A slow owner must not delay compaction, because a longer backlog slows all owners down. */
+  /** A slow follower must not delay compaction, because a longer backlog slows all followers down. */
   private static final Duration MAX_PRELOAD_WAIT = Duration.ofMillis(500);
 
   private final Supplier<ClusterView> view;
@@ -79,7 +79,7 @@ public final class FilePusher {
   }
 
   /**
-   * Has the owners fetch those of the stored {@code files} that {@link #pushFiles} cannot deliver,
+   * Has the followers fetch those of the stored {@code files} that {@link #pushFiles} cannot deliver,
    * and waits until they have, or for {@link #MAX_PRELOAD_WAIT}.
    */
   public void preloadFiles(TableName table, List<DataFile> files) {
@@ -97,11 +97,11 @@ public final class FilePusher {
                     .toList())
             .build();
     if (request.getFilesCount() > 0) {
-      view.get().getOwners(table.dataset()).stream()
+      view.get().getFollowers(table.dataset()).stream()
           .map(
-              owner ->
+              follower ->
                   pusher
-                      .pushMessage(owner, FeedMethods.PRELOAD_FILES, request)
+                      .pushMessage(follower, FeedMethods.PRELOAD_FILES, request)
                       .copy()
                       .completeOnTimeout(false, MAX_PRELOAD_WAIT.toNanos(), TimeUnit.NANOSECONDS))
           .toList()
@@ -139,8 +139,8 @@ public final class FilePusher {
         });
     if (request.getFilesCount() > 0) {
       PushFilesRequest message = request.build();
-      for (Member owner : view.get().getOwners(dataset)) {
-        pusher.pushMessage(owner, FeedMethods.PUSH_FILES, message);
+      for (Member follower : view.get().getFollowers(dataset)) {
+        pusher.pushMessage(follower, FeedMethods.PUSH_FILES, message);
       }
     }
   }

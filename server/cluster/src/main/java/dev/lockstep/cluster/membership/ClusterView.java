@@ -1,5 +1,9 @@
 package dev.lockstep.cluster.membership;
 
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ImmutableListMultimap;
+import java.util.LinkedHashSet;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
@@ -40,6 +44,9 @@ public final class ClusterView {
   /** Each dataset has a second warm owner that survives the first. */
   private static final int MIN_OWNER_COUNT = 2;
 
+  /** Every follower receives every commit, so this bounds the fan-out of the feed. */
+  static final int MAX_FOLLOWER_COUNT = 32;
+
   private static final int RANKING_LENGTH = 4;
   private static final int MAX_CACHED_RANKINGS = 10_000;
 
@@ -47,6 +54,7 @@ public final class ClusterView {
   private final Set<Member> standbyMembers;
   private final List<Member> queryMembers;
   private final SortedMap<String, List<Member>> routes;
+  private final ImmutableListMultimap<String, DatasetJoin> joinsByJoinedDataset;
   private final String coordinatorAddress;
   private final LoadingCache<String, List<Member>> rankings;
   private final Rendezvous maintainers;
@@ -63,6 +71,16 @@ public final class ClusterView {
       Set<Member> standbyMembers,
       Map<String, List<Member>> routes,
       String coordinatorAddress) {
+    this(members, standbyMembers, routes, List.of(), coordinatorAddress);
+  }
+
+  ClusterView(
+      List<Member> members,
+      Set<Member> standbyMembers,
+      Map<String, List<Member>> routes,
+      List<DatasetJoin> joins,
+      String coordinatorAddress) {
+    this.joinsByJoinedDataset = Multimaps.index(joins, DatasetJoin::joinedDataset);
     this.members = List.copyOf(members);
     this.standbyMembers = Set.copyOf(standbyMembers);
     this.queryMembers = filterQueryMembers(members).stream().filter(not(this::isStandby)).toList();
@@ -90,12 +108,29 @@ public final class ClusterView {
     return getOwners(dataset).stream().filter(not(this::isStandby)).toList();
   }
 
-  /** Returns the nodes that follow the changes of {@code dataset}, standby nodes included. */
+  /** Returns the owners of {@code dataset}, standby nodes included. */
   public List<Member> getOwners(String dataset) {
     List<Member> owners = routes.get(Ascii.toLowerCase(dataset));
     return owners != null
         ? owners
         : getSubstitutes(dataset).subList(0, getMinOwnerCount(queryMembers.size()));
+  }
+
+  /**
+   * Returns the nodes that receive the changes of {@code dataset}: its owners, and those of the
+   * datasets whose queries join it.
+   */
+  public Collection<Member> getFollowers(String dataset) {
+    Set<Member> followers = new LinkedHashSet<>(getOwners(dataset));
+    for (DatasetJoin join : joinsByJoinedDataset.get(Ascii.toLowerCase(dataset))) {
+      for (Member owner : getOwners(join.dataset())) {
+        if (followers.size() >= MAX_FOLLOWER_COUNT) {
+          return followers;
+        }
+        followers.add(owner);
+      }
+    }
+    return followers;
   }
 
   /** Returns the nodes to try when no owner responds, in an order that all nodes agree on. */
@@ -139,6 +174,10 @@ public final class ClusterView {
     return routes;
   }
 
+  Collection<DatasetJoin> getJoins() {
+    return joinsByJoinedDataset.values();
+  }
+
   String getCoordinatorAddress() {
     return coordinatorAddress;
   }
@@ -171,6 +210,7 @@ public final class ClusterView {
           members,
           parseStandbyMembers(message.getMembersList()),
           routes,
+          message.getJoinsList().stream().map(DatasetJoin::fromMessage).toList(),
           message.getCoordinatorAddress());
     } catch (IOException e) {
       throw new UncheckedIOException("the cluster view is malformed", e);
@@ -194,6 +234,7 @@ public final class ClusterView {
                         owners.stream()
                             .map(owner -> requireNonNull(indexes.get(owner)))
                             .toList())));
+    getJoins().forEach(join -> message.addJoins(join.toMessage()));
     ByteString.Output bytes = ByteString.newOutput();
     try (OutputStream output = new GZIPOutputStream(bytes)) {
       message.build().writeTo(output);

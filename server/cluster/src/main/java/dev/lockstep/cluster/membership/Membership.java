@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.membership;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.protobuf.ByteString;
@@ -52,6 +54,7 @@ public final class Membership implements AutoCloseable {
   private final LoadEstimator loads;
   private final LinkKeeper links;
   private final AtomicLongMap<String> unreportedMicros = AtomicLongMap.create();
+  private final Set<DatasetJoin> unreportedJoins = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean needsRegistration = new AtomicBoolean(true);
   private final AtomicBoolean hasViewChanged = new AtomicBoolean(true);
   private final List<Catalog.Subscription> subscriptions;
@@ -148,6 +151,12 @@ public final class Membership implements AutoCloseable {
     }
   }
 
+  /** Has the owners of {@code dataset} follow {@code joinedDataset}, which its queries read. */
+  public void recordJoin(String dataset, String joinedDataset) {
+    unreportedJoins.add(
+        new DatasetJoin(Ascii.toLowerCase(dataset), Ascii.toLowerCase(joinedDataset)));
+  }
+
   /** Leaves the cluster, so that other nodes stop routing to this one. */
   @Override
   public void close() {
@@ -228,6 +237,10 @@ public final class Membership implements AutoCloseable {
     for (String dataset : List.copyOf(unreportedMicros.asMap().keySet())) {
       report.putBusyMicrosByDataset(dataset, unreportedMicros.remove(dataset));
     }
+    for (DatasetJoin join : unreportedJoins) {
+      unreportedJoins.remove(join);
+      report.addJoins(join.toMessage());
+    }
     // A lost report only delays rebalancing.
     var _ = rpcClient.startCall(coordinatorAddress, REPORT_LOAD, report.build(), REPORT_INTERVAL);
   }
@@ -236,6 +249,7 @@ public final class Membership implements AutoCloseable {
     report
         .getBusyMicrosByDatasetMap()
         .forEach((dataset, micros) -> loads.addBusyTime(dataset, Duration.ofNanos(micros * 1000)));
+    report.getJoinsList().forEach(join -> loads.addJoin(DatasetJoin.fromMessage(join)));
     return Empty.getDefaultInstance();
   }
 

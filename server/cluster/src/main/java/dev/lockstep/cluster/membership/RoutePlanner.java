@@ -30,8 +30,6 @@ final class RoutePlanner {
   /** Below this share of a core in query CPU time, queries rarely queue. */
   private static final double MIN_UTILIZATION_BOUND = 0.2;
 
-  /** Every owner receives every commit, so this bounds the fan-out of the feed. */
-  private static final int MAX_OWNER_COUNT = 32;
 
   private static final double BOUND_OVER_MEAN = 1.25;
   private static final double HYSTERESIS_FACTOR = 1.5;
@@ -142,7 +140,7 @@ final class RoutePlanner {
     return Math.clamp(
         count,
         ClusterView.getMinOwnerCount(members.size()),
-        Math.min(MAX_OWNER_COUNT, members.size()));
+        Math.min(ClusterView.MAX_FOLLOWER_COUNT, members.size()));
   }
 
   private void addOwners(

@@ -76,8 +76,11 @@ final class ViewPublisher implements AutoCloseable {
     }
     Optional<Entry> entry = catalog.readStale(Membership.VIEW_PATH);
     ClusterView previous = entry.map(e -> ClusterView.parse(e.value())).orElse(ClusterView.EMPTY);
+    if (!clock.hasElapsed(startNanos, WARM_UP_DURATION)) {
+      previous.getJoins().forEach(loads::addJoin);
+    }
     ByteString value =
-        new ClusterView(members, standbyMembers, planRoutes(previous), address).toBytes();
+        new ClusterView(members, standbyMembers, planRoutes(previous), loads.getJoins(), address).toBytes();
     // A rejected or lost write is repaired by the next rebalance.
     if (entry.isEmpty()) {
       catalog.transact(new Operation.Create(Membership.VIEW_PATH, value));

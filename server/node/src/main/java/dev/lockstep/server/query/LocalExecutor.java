@@ -228,6 +228,9 @@ public final class LocalExecutor {
         // Waiting for the store or a core does not count, or slow replicas would add cold ones.
         membership.recordQueryTime(datasets.getFirst(), stats.timings().executeCpu());
         cpuTime = cpuTime.plus(stats.timings().executeCpu());
+        for (String joinedDataset : datasets.subList(1, datasets.size())) {
+          membership.recordJoin(datasets.getFirst(), joinedDataset);
+        }
         if (statementIndex == request.statements().size()) {
           shapes.recordSuccess(shape, cpuTime);
         }
