@@ -72,6 +72,10 @@ public final class SlotAnalysis {
     return uses;
   }
 
+  boolean canBeSlot(Variable variable) {
+    return levels.getOrDefault(variable, SlotLevel.NEVER) != SlotLevel.NEVER;
+  }
+
   /** Returns whether it samples, or calls a function whose value DuckDB may freeze into a plan. */
   public boolean isVolatile() {
     return isVolatile;

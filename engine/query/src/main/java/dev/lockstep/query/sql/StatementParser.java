@@ -66,7 +66,18 @@ public final class StatementParser {
     TablePlaceholders names = new TablePlaceholders(tokens);
 
     List<Literal> literals = Literal.findAll(sql, tokens);
-    String key = names.renameAll(literals, Literal::getMarker);
+    return parseShared(execution, sql, names, literals, InLists.padAll(tokens, literals))
+        .or(() -> parseShared(execution, sql, names, literals, InLists.padNone(literals)))
+        .orElseGet(() -> parse(execution, sql));
+  }
+
+  private Optional<Parsed> parseShared(
+      Supplier<Execution> execution,
+      String sql,
+      TablePlaceholders names,
+      List<Literal> literals,
+      InLists lists) {
+    String key = names.renameAll(literals, literal -> lists.renderCopies(literal, Literal::getMarker));
     Optional<Template> shared =
         Objects.requireNonNullElseGet(
             sharedTemplates.getIfPresent(key),
@@ -76,19 +87,14 @@ public final class StatementParser {
                     execution.get(),
                     () -> {
                       execution.get().setShape(createShape(sql, literals));
-                      Optional<Template> compiled =
-                          compileShared(
-                              execution, names.renameAll(literals, StatementParser::getText));
+                      String renamedSql = names.renameAll(literals, literal -> lists.renderCopies(literal, StatementParser::getText));
+                      Optional<Template> compiled = compileShared(execution, renamedSql);
                       sharedTemplates.put(key, compiled);
                       return compiled;
                     }));
-    return shared.isEmpty()
-        ? parse(execution, sql)
-        : new Parsed(
-            sql,
-            key,
-            names.restoreNames(shared.get()),
-            Lists.transform(literals, StatementParser::getText));
+    return shared
+        .filter(lists::fitsTemplate)
+        .map(template -> new Parsed(sql, key, names.restoreNames(template), lists.listLiteralTexts()));
   }
 
   private Optional<Template> compileShared(Supplier<Execution> execution, String renamedSql) {

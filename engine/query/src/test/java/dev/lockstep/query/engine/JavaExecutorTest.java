@@ -59,6 +59,29 @@ final class JavaExecutorTest extends EngineTestBase {
   }
 
   @Test
+  void sharesOnePlanAmongListsOfSimilarLengths() {
+    for (int length = 5; length <= 16; length++) {
+      String sql =
+          "SELECT v FROM f.t WHERE k IN (%s%d) AND v NOT IN (%s'3') AND k < 4"
+              .formatted("3, ".repeat(length - 1), 1 + length % 2, "'z',".repeat(1 + length % 3));
+      assertThat(queryInJava(sql)).isEqualTo(length % 2 == 0 ? "a" : "b");
+    }
+    assertThat(engine.getMetrics().planCount()).isOne();
+  }
+
+  @Test
+  void padsNoListThatNamesColumns() {
+    for (String list : List.of("1, 2, 2, 2", "1, 2", "1, 2, 2")) {
+      try (QueryResult result = execute("SELECT k IN (%s) FROM f.t".formatted(list))) {
+        assertThat(result.getColumns().getFirst().name()).isEqualTo("(k IN (%s))", list);
+      }
+    }
+    try (QueryResult result = execute("FROM f.t PIVOT (sum(k) FOR v IN ('a', 'b'))")) {
+      assertThat(result.getColumns()).extracting("name").containsExactly("a", "b");
+    }
+  }
+
+  @Test
   void keepsTableNamesThatTheStatementDependsOn() {
     warehouse.createTable("g.u", "k INTEGER, v VARCHAR", "k");
     warehouse.insert("g.u", row(7, "x"));

@@ -1,5 +1,8 @@
 package dev.lockstep.cluster.membership;
 
+import dev.lockstep.catalog.Operation;
+import java.util.Map;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.catalog.InMemoryCatalog;
@@ -64,6 +67,28 @@ class MembershipTest {
           .extracting(Member::name)
           .containsExactly("node-1", "node-2");
     }
+  }
+
+  @Test
+  void keepsAJoinAcrossACoordinatorChangeUntilItExpires() {
+    addNodes(20);
+    DatasetJoin join = new DatasetJoin("sales", "products");
+    catalog.transact(
+        new Operation.Create(
+            Membership.VIEW_PATH,
+            new ClusterView(List.of(), Set.of(), Map.of(), List.of(join), "").toBytes()));
+
+    runTicks(20, Duration.ofSeconds(1));
+    ClusterView view = nodes.getLast().getView();
+    assertThat(view.getFollowers("Products"))
+        .hasSize(4)
+        .containsAll(view.getOwners("products"))
+        .containsAll(view.getOwners("sales"));
+    assertThat(view.getFollowers("sales")).containsExactlyElementsOf(view.getOwners("sales"));
+
+    runTicks(2, LoadEstimator.JOIN_TIMEOUT);
+    assertThat(nodes.getLast().getView().getFollowers("products"))
+        .containsExactlyElementsOf(view.getOwners("products"));
   }
 
   @Test
