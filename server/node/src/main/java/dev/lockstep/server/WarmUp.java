@@ -24,8 +24,9 @@ import org.slf4j.LoggerFactory;
  * Prepares a new JVM for its share of the queries, while the node already serves requests. See
  * journal/warm-up.md.
  *
- * <p>A {@link SyntheticLoad} runs against a second node in this JVM, whose warehouse is in memory,
- * so that the request paths get loaded and compiled. Real queries end it, as they do the same.
+ * <p>A {@link SyntheticLoad} runs against two more nodes in this JVM, whose warehouse is in memory,
+ * so that the request paths, forwarding and the feed get loaded and compiled. Real queries end it,
+ * as they do the same.
  */
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -76,13 +77,23 @@ final class WarmUp implements AutoCloseable {
   }
 
   private int runSyntheticLoad() throws IOException {
-    NodeConfig syntheticConfig = createSyntheticConfig();
+    // Nothing outside this process knows the secret, and no other node learns the ports.
+    String secret = UUID.randomUUID().toString();
+    Path directory = config.dataDirectory().resolve("warm-up");
+    EnumSet<Duty> queryDuty = EnumSet.of(Duty.QUERY);
     Backends backends =
         new Backends(new InMemoryCatalog(), new InMemoryObjectStore(), List.of(), "none");
     int roundCount = 0;
-    try (Node node = Node.start(syntheticConfig, backends);
+    try (Node entry =
+            Node.start(
+                createSyntheticConfig(
+                    "warm-up", EnumSet.complementOf(queryDuty), directory, secret),
+                backends);
+        Node _ =
+            Node.start(
+                createSyntheticConfig("warm-up-replica", queryDuty, directory, secret), backends);
         SyntheticStoreLoad storeLoad = new SyntheticStoreLoad()) {
-      SyntheticLoad load = new SyntheticLoad(node.getUrl(), syntheticConfig.adminToken());
+      SyntheticLoad load = new SyntheticLoad(entry.getUrl(), secret);
       load.createTables();
       long statementCount = getRealStatementCount();
       while (roundCount < MAX_SYNTHETIC_ROUNDS
@@ -98,8 +109,7 @@ final class WarmUp implements AutoCloseable {
         roundCount++;
       }
     }
-    MoreFiles.deleteRecursively(
-        syntheticConfig.dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     return roundCount;
   }
 
@@ -107,17 +117,15 @@ final class WarmUp implements AutoCloseable {
     return services.engine().getMetrics().statementCount();
   }
 
-  /** Nothing outside this process knows the secret, and no other node learns the ports. */
-  private NodeConfig createSyntheticConfig() {
+  private NodeConfig createSyntheticConfig(
+      String name, Set<Duty> duties, Path directory, String secret) {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    String secret = UUID.randomUUID().toString();
-    Path directory = config.dataDirectory().resolve("warm-up");
     return new NodeConfig(
-        "warm-up",
-        directory,
+        name,
+        directory.resolve(name),
         new NodeConfig.Network(
             loopback, loopback.getHostAddress(), 0, 0, 0, new RpcSecurity(secret, null)),
-        EnumSet.allOf(Duty.class),
+        duties,
         secret,
         config.retention(),
         List.of(),

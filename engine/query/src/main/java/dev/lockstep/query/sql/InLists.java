@@ -84,12 +84,15 @@ final class InLists {
   List<String> listLiteralTexts() {
     List<String> texts = new ArrayList<>(literals.size());
     for (Literal literal : literals) {
-      texts.addAll(Collections.nCopies(copyCounts.getOrDefault(literal, 1), literal.token().text()));
+      texts.addAll(
+          Collections.nCopies(copyCounts.getOrDefault(literal, 1), literal.token().text()));
     }
     return texts;
   }
 
-  /** Returns false if a padded list is part of a column name or a PIVOT, where copies would show. */
+  /**
+   * Returns false if a padded list is part of a column name or a PIVOT, where copies would show.
+   */
   boolean fitsTemplate(Template padded) {
     return paddedIndexes.stream()
         .allMatch(index -> padded.slots().canBeSlot(new Variable(Variable.Source.LITERAL, index)));

@@ -77,7 +77,8 @@ public final class StatementParser {
       TablePlaceholders names,
       List<Literal> literals,
       InLists lists) {
-    String key = names.renameAll(literals, literal -> lists.renderCopies(literal, Literal::getMarker));
+    String key =
+        names.renameAll(literals, literal -> lists.renderCopies(literal, Literal::getMarker));
     Optional<Template> shared =
         Objects.requireNonNullElseGet(
             sharedTemplates.getIfPresent(key),
@@ -87,14 +88,19 @@ public final class StatementParser {
                     execution.get(),
                     () -> {
                       execution.get().setShape(createShape(sql, literals));
-                      String renamedSql = names.renameAll(literals, literal -> lists.renderCopies(literal, StatementParser::getText));
+                      String renamedSql =
+                          names.renameAll(
+                              literals,
+                              literal -> lists.renderCopies(literal, StatementParser::getText));
                       Optional<Template> compiled = compileShared(execution, renamedSql);
                       sharedTemplates.put(key, compiled);
                       return compiled;
                     }));
     return shared
         .filter(lists::fitsTemplate)
-        .map(template -> new Parsed(sql, key, names.restoreNames(template), lists.listLiteralTexts()));
+        .map(
+            template ->
+                new Parsed(sql, key, names.restoreNames(template), lists.listLiteralTexts()));
   }
 
   private Optional<Template> compileShared(Supplier<Execution> execution, String renamedSql) {

@@ -32,7 +32,9 @@ import java.util.function.Supplier;
 public final class FilePusher {
   private static final int MAX_FILE_BYTES = 512 << 10;
 
-  /** A slow follower must not delay compaction, because a longer backlog slows all followers down. */
+  /**
+   * A slow follower must not delay compaction, because a longer backlog slows all followers down.
+   */
   private static final Duration MAX_PRELOAD_WAIT = Duration.ofMillis(500);
 
   private final Supplier<ClusterView> view;
@@ -79,8 +81,8 @@ public final class FilePusher {
   }
 
   /**
-   * Has the followers fetch those of the stored {@code files} that {@link #pushFiles} cannot deliver,
-   * and waits until they have, or for {@link #MAX_PRELOAD_WAIT}.
+   * Has the followers fetch those of the stored {@code files} that {@link #pushFiles} cannot
+   * deliver, and waits until they have, or for {@link #MAX_PRELOAD_WAIT}.
    */
   public void preloadFiles(TableName table, List<DataFile> files) {
     PreloadFilesRequest request =

@@ -1,16 +1,14 @@
 package dev.lockstep.cluster.membership;
 
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.ImmutableListMultimap;
-import java.util.LinkedHashSet;
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.lockstep.cluster.proto.ClusterViewMessage;
 import dev.lockstep.cluster.proto.MemberMessage;
@@ -19,8 +17,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -9,6 +9,9 @@ record DatasetJoin(String dataset, String joinedDataset) {
   }
 
   DatasetJoinMessage toMessage() {
-    return DatasetJoinMessage.newBuilder().setDataset(dataset).setJoinedDataset(joinedDataset).build();
+    return DatasetJoinMessage.newBuilder()
+        .setDataset(dataset)
+        .setJoinedDataset(joinedDataset)
+        .build();
   }
 }

@@ -1,10 +1,10 @@
 package dev.lockstep.cluster.membership;
 
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Exponentially weighted query load per dataset, in cores, and recent joins. Thread-safe. */
@@ -36,7 +36,9 @@ final class LoadEstimator {
     }
   }
 
-  /** Returns the joins reported within {@link #JOIN_TIMEOUT}, in the order of their first report. */
+  /**
+   * Returns the joins reported within {@link #JOIN_TIMEOUT}, in the order of their first report.
+   */
   synchronized List<DatasetJoin> getJoins() {
     lastReportNanosByJoin.values().removeIf(nanos -> clock.hasElapsed(nanos, JOIN_TIMEOUT));
     return List.copyOf(lastReportNanosByJoin.keySet());

@@ -1,7 +1,5 @@
 package dev.lockstep.cluster.membership;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.protobuf.ByteString;
@@ -20,6 +18,8 @@ import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

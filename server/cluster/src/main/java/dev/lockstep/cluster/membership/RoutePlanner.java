@@ -30,7 +30,6 @@ final class RoutePlanner {
   /** Below this share of a core in query CPU time, queries rarely queue. */
   private static final double MIN_UTILIZATION_BOUND = 0.2;
 
-
   private static final double BOUND_OVER_MEAN = 1.25;
   private static final double HYSTERESIS_FACTOR = 1.5;
 

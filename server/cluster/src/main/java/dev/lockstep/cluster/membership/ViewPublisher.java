@@ -80,7 +80,8 @@ final class ViewPublisher implements AutoCloseable {
       previous.getJoins().forEach(loads::addJoin);
     }
     ByteString value =
-        new ClusterView(members, standbyMembers, planRoutes(previous), loads.getJoins(), address).toBytes();
+        new ClusterView(members, standbyMembers, planRoutes(previous), loads.getJoins(), address)
+            .toBytes();
     // A rejected or lost write is repaired by the next rebalance.
     if (entry.isEmpty()) {
       catalog.transact(new Operation.Create(Membership.VIEW_PATH, value));
