@@ -66,9 +66,10 @@ public final class StatementParser {
     TablePlaceholders names = new TablePlaceholders(tokens);
 
     List<Literal> literals = Literal.findAll(sql, tokens);
-    return parseShared(execution, sql, names, literals, InLists.padAll(tokens, literals))
-        .or(() -> parseShared(execution, sql, names, literals, InLists.padNone(literals)))
-        .orElseGet(() -> parse(execution, sql));
+    Optional<Parsed> shared =
+        parseShared(execution, sql, names, literals, InLists.padAll(tokens, literals))
+            .or(() -> parseShared(execution, sql, names, literals, InLists.padNone(literals)));
+    return shared.isPresent() ? shared.get() : parse(execution, sql);
   }
 
   private Optional<Parsed> parseShared(

@@ -237,7 +237,7 @@ public final class Membership implements AutoCloseable {
     for (String dataset : List.copyOf(unreportedMicros.asMap().keySet())) {
       report.putBusyMicrosByDataset(dataset, unreportedMicros.remove(dataset));
     }
-    for (DatasetJoin join : unreportedJoins) {
+    for (DatasetJoin join : List.copyOf(unreportedJoins)) {
       unreportedJoins.remove(join);
       report.addJoins(join.toMessage());
     }
