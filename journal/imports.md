@@ -46,3 +46,7 @@ Refusing every URI that has an entry would refuse a delete followed by an import
 runs. The import therefore asks whether the entry still has a live row. A converted file records its
 source URI, and like a file in place it is not merged for being small. The check runs on the node's
 snapshot and not in the sequencer, where listing a table's files would delay all commits.
+
+That alone let four concurrent imports of one file all commit. An import now records a read of its written keys, and the key of an
+imported file is its URI. The conflict screen compares it with the entries of later commits, which it reads anyway. Two other designs were not built:
+a read of the whole table would conflict with every append, and a digest of the table's imports would make the sequencer list its files.

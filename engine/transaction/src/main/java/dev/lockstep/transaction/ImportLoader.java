@@ -38,6 +38,8 @@ final class ImportLoader {
   List<StagedFile> loadFiles(BoundTable table, List<String> uris) {
     Set<String> keys = resolveKeys(table, uris);
     checkNotImported(table, keys);
+    // Extends that check to the commits after the snapshot.
+    workspace.getReads().recordKeyRead(table);
     ParquetImporter importer = new ParquetImporter(dependencies.store(), workspace.getStager());
     List<StagedFile> files = new ArrayList<>();
     for (List<String> batch : Iterables.partition(keys, MAX_CONCURRENT_FILES)) {

@@ -201,6 +201,23 @@ class ForeignFilesTest extends WarehouseTestBase {
     assertThat(readTable(IMPORTED.toString())).containsExactly("1", "5", "9");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a.parquet", "shift=1/a.parquet"})
+  void refusesConcurrentImportOnlyOfTheSameFile(String path) throws Exception {
+    createTables("id BIGINT, shift INT");
+    BaseVersion base = BaseVersion.of(warehouse.getLatestVersion());
+    byte[] content = writeParquet("SELECT 1::BIGINT AS id", "");
+    warehouse.putExternalObject(TestWarehouse.IMPORT_PREFIX + "other.parquet", content);
+    importFile(path, content);
+
+    warehouse
+        .assertRefused(ErrorCode.CONFLICT, () -> warehouse.commit(base, createImport(path)))
+        .contains("imported '" + TestWarehouse.IMPORT_PREFIX + path);
+
+    warehouse.commit(base, createImport("other.parquet"));
+    assertThat(warehouse.query("SELECT count(*) FROM " + IMPORTED)).containsExactly("2");
+  }
+
   @Test
   void importsDataFilesOfDirectory() throws IOException {
     createTables("id BIGINT, shift INT");

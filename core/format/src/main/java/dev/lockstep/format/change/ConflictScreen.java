@@ -1,5 +1,10 @@
 package dev.lockstep.format.change;
 
+import dev.lockstep.format.table.DataFile;
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.Optional;
+import static java.util.stream.Collectors.toSet;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.root.Snapshot;
@@ -54,6 +59,9 @@ public final class ConflictScreen {
   /** Returns false only if {@code change} cannot have touched a row that {@code read} covers. */
   public static boolean mayConflict(
       TableRead read, List<Change.WriteRows> writes, List<Integer> primaryKey, TableChange change) {
+    if (primaryKey.isEmpty() && findRepeatedImport(read, writes, change).isPresent()) {
+      return true;
+    }
     for (FileEntry entry : change.entries()) {
       if (read.predicates().stream()
           .anyMatch(
@@ -71,6 +79,25 @@ public final class ConflictScreen {
       }
     }
     return false;
+  }
+
+  /** Returns a URI that both {@code writes} and {@code change} import, which is a conflict. */
+  public static Optional<String> findRepeatedImport(
+      TableRead read, List<Change.WriteRows> writes, TableChange change) {
+    if (!read.readsWrittenKeys()) {
+      return Optional.empty();
+    }
+    Set<String> laterUris =
+        streamImportUris(change.entries().stream().map(FileEntry::content)).collect(toSet());
+    return laterUris.isEmpty()
+        ? Optional.empty()
+        : streamImportUris(writes.stream().flatMap(write -> write.contents().stream()))
+            .filter(laterUris::contains)
+            .findFirst();
+  }
+
+  private static Stream<String> streamImportUris(Stream<EntryContent> contents) {
+    return contents.flatMap(content -> content.findFile().flatMap(DataFile::findImportUri).stream());
   }
 
   private static boolean mayChangeMatchingRow(

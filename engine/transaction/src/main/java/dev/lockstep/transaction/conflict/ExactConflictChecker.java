@@ -72,6 +72,11 @@ public final class ExactConflictChecker implements ConflictChecker {
     List<Integer> primaryKey = table.getSchema().primaryKey();
     List<FileEntry> laterEntries = new ArrayList<>();
     for (TableChange change : listChanges(table, validatedVersion)) {
+      Optional<String> uri = ConflictScreen.findRepeatedImport(read, writes, change);
+      if (uri.isPresent()) {
+        return Optional.of(
+            "table %s: version %d imported '%s'".formatted(table.getName(), change.version(), uri.get()));
+      }
       // Screening each entry by itself often rules out the deletes, whose check costs the most.
       for (FileEntry entry : change.entries()) {
         TableChange part =
