@@ -1,5 +1,6 @@
 package dev.lockstep.postgres;
 
+import dev.lockstep.commit.retention.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -268,6 +269,27 @@ class TransactionTest extends EndpointTestBase {
 
     assertThat(getCommittedVersion()).isEqualTo(version);
     assertThat(query("SELECT n FROM totals WHERE id = 3")).containsExactly("0");
+  }
+
+  @Test
+  void replaysALoneStatementAfterItsTagIsDeletedOrMoved() throws SQLException {
+    Retention retention = endpoint.node().getServices().retention();
+    execute("INSERT INTO totals VALUES (2, 0)");
+    retention.createTag("source", getCommittedVersion());
+    execute("SET lockstep.tag = 'source'");
+    execute("SET lockstep.idempotency_key = 'tagged'");
+    String update = "UPDATE totals SET n = n + 1";
+    execute(update);
+    long version = getCommittedVersion();
+
+    retention.deleteTag("source");
+    assertThat(execute(update)).isZero();
+    assertSqlState("22023", () -> execute("UPDATE totals SET n = n + 2"));
+    retention.createTag("source", version);
+    assertThat(execute(update)).isZero();
+
+    assertThat(getCommittedVersion()).isEqualTo(version);
+    assertThat(query(other, "SELECT n FROM totals")).containsExactly("1", "1");
   }
 
   @Test

@@ -1,5 +1,10 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.commit.KeyReusedException;
+import dev.lockstep.transaction.RequestFingerprints;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.command.Command;
@@ -245,24 +250,10 @@ final class CommandRunner {
       Operation operation, VersionSelector selector, Cancellation cancellation) {
     String key =
         settings.findValue(Setting.IDEMPOTENCY_KEY).orElse("statement-" + UUID.randomUUID());
-    BaseVersion base =
-        selector instanceof VersionSelector.Latest || selector instanceof VersionSelector.AtLeast
-            ? BaseVersion.LATEST
-            : BaseVersion.of(services.snapshots().resolveVersion(selector));
     CommitResult result =
-        services
-            .transactions()
-            .commit(
-                new CommitRequest(
-                    key,
-                    base,
-                    settings.getValue(Setting.COMMIT_MESSAGE),
-                    List.of(operation),
-                    List.of(),
-                    principal.getDatasetRights(),
-                    null),
-                ClientConnection.ALWAYS_OPEN,
-                cancellation);
+        selector instanceof VersionSelector.Latest || selector instanceof VersionSelector.AtLeast
+            ? commitRequest(createRequest(key, BaseVersion.LATEST, List.of(operation)), cancellation)
+            : commitOnVersion(key, operation, selector, cancellation);
     settings.recordVersion(Setting.COMMITTED_VERSION, result.version());
     if (result.replayed()) {
       writer.sendNotice(
@@ -271,6 +262,45 @@ final class CommandRunner {
       return OptionalLong.empty();
     }
     return result.rowCounts().getFirst();
+  }
+
+  /** Compares only the writes of a retry, because a tag can be deleted or moved in between. */
+  private CommitResult commitOnVersion(
+      String key, Operation operation, VersionSelector selector, Cancellation cancellation) {
+    Fingerprint fingerprint = RequestFingerprints.computeForWrites(List.of(operation));
+    CommitRequest request;
+    try {
+      BaseVersion base = BaseVersion.of(services.snapshots().resolveVersion(selector));
+      request = createRequest(key, base, List.of(operation));
+    } catch (LockstepException e) {
+      if (e.getCode().isRetryable()
+          || !(services.commits().getCommitter().findOutcome(key) instanceof KeyState.Finished)) {
+        throw e;
+      }
+      // A request without operations can only replay.
+      request = createRequest(key, BaseVersion.LATEST, List.of());
+    }
+    try {
+      return commitRequest(request.withWritesFingerprint(fingerprint), cancellation);
+    } catch (KeyReusedException _) {
+      // An outcome of format 1 has the fingerprint of the whole request.
+      return commitRequest(request, cancellation);
+    }
+  }
+
+  private CommitRequest createRequest(String key, BaseVersion base, List<Operation> operations) {
+    return new CommitRequest(
+        key,
+        base,
+        settings.getValue(Setting.COMMIT_MESSAGE),
+        operations,
+        List.of(),
+        principal.getDatasetRights(),
+        null);
+  }
+
+  private CommitResult commitRequest(CommitRequest request, Cancellation cancellation) {
+    return services.transactions().commit(request, ClientConnection.ALWAYS_OPEN, cancellation);
   }
 
   private String beginTransaction(@Nullable Boolean isReadOnly) {
