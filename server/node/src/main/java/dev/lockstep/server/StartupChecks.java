@@ -1,5 +1,10 @@
 package dev.lockstep.server;
 
+import java.util.List;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.cluster.membership.Member;
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.format.FormatVersion;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
@@ -10,7 +15,7 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Delays the start of a node until the store answers and the cluster accepts its secret. */
+/** Delays the start of a node until the store answers and the cluster accepts its secret. Refuses it beside a node of another storage format. */
 final class StartupChecks {
   private static final Logger LOG = LoggerFactory.getLogger(StartupChecks.class);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
@@ -24,7 +29,23 @@ final class StartupChecks {
       repeatWhileRetryable(
           () ->
               Membership.readCoordinatorAddress(backends.catalog()).ifPresent(client::checkSecret));
+      repeatWhileRetryable(() -> checkFormatVersions(backends.catalog(), client));
     }
+  }
+
+  /** Nodes of two formats cannot commit through each other's sequencer. */
+  private static void checkFormatVersions(Catalog catalog, RpcClient client) {
+    List<Member> members = Membership.listIncompatibleMembers(catalog);
+    if (members.isEmpty()) {
+      return;
+    }
+    // The entry of a killed node remains until its session expires, so this failure is retried.
+    Member member = members.getFirst();
+    client.checkReachable(member.rpcAddress(), RETRY_INTERVAL);
+    throw new LockstepException(
+        ErrorCode.INVALID_REQUEST,
+        "node %s at %s does not write formatVersion=%d; stop all nodes of its release, of which %d are registered, before starting this one"
+            .formatted(member.name(), member.url(), FormatVersion.CURRENT, members.size()));
   }
 
   private static void repeatWhileRetryable(Runnable step) {

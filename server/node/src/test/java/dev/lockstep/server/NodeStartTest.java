@@ -1,5 +1,8 @@
 package dev.lockstep.server;
 
+import dev.lockstep.cluster.proto.MemberMessage;
+import dev.lockstep.catalog.Operation;
+import dev.lockstep.catalog.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,6 +93,26 @@ class NodeStartTest {
       assertThatThrownBy(() -> start.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
     start.get().close();
+  }
+
+  @Test
+  void refusesToStartBesideANodeOfAnotherFormat(@TempDir Path directory) throws Exception {
+    InMemoryCatalog catalog = new InMemoryCatalog();
+    Backends backends = new Backends(catalog, new InMemoryObjectStore(), List.of(), "region");
+    NodeConfig first = TestCluster.createConfig("first", directory, EnumSet.allOf(Duty.class), null);
+    NodeConfig second = TestCluster.createConfig("second", directory, Set.of(Duty.QUERY), null);
+    String path = "/members/first";
+
+    try (var _ = Node.start(first, backends)) {
+      TestCluster.waitUntil(() -> catalog.read(path).isPresent());
+      Entry entry = catalog.read(path).orElseThrow();
+      MemberMessage format1Member =
+          MemberMessage.parseFrom(entry.value()).toBuilder().clearFormatVersion().build();
+      catalog.transact(new Operation.Update(path, entry.revision(), format1Member.toByteString()));
+
+      assertThatThrownBy(() -> Node.start(second, backends))
+          .hasMessageContainingAll("node first", "formatVersion=2");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.membership;
 
+import dev.lockstep.format.FormatVersion;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.protobuf.ByteString;
@@ -94,6 +95,14 @@ public final class Membership implements AutoCloseable {
         .readStale(VIEW_PATH)
         .map(entry -> ClusterView.parse(entry.value()).getCoordinatorAddress())
         .filter(address -> !address.isEmpty());
+  }
+
+  /** Returns the registered nodes that write another storage format than this release. */
+  public static List<Member> listIncompatibleMembers(Catalog catalog) {
+    return ViewPublisher.listMembers(catalog).stream()
+        .filter(message -> message.getFormatVersion() != FormatVersion.CURRENT)
+        .map(Member::fromMessage)
+        .toList();
   }
 
   /** Joins the cluster. Call it once the node can serve other nodes. */
@@ -204,7 +213,7 @@ public final class Membership implements AutoCloseable {
   private boolean registerSelf() {
     // After a restart, the entry of the previous session can still exist; Update takes it over.
     String path = getMemberPath();
-    ByteString value = self.toMessage(isStandby).toByteString();
+    ByteString value = self.toMessage(isStandby).toBuilder().setFormatVersion(FormatVersion.CURRENT).build().toByteString();
     Optional<Entry> entry = catalog.read(path);
     Operation operation =
         entry.isPresent()

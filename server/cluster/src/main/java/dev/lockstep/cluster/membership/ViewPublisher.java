@@ -65,7 +65,7 @@ final class ViewPublisher implements AutoCloseable {
     lastPublishNanos = clock.getNanos();
     if (haveMembersChanged.getAndSet(false)) {
       try {
-        List<MemberMessage> messages = listMembers();
+        List<MemberMessage> messages = listMembers(catalog);
         members = messages.stream().map(Member::fromMessage).toList();
         standbyMembers =
             RoutePlanner.admitStandbyMembers(members, ClusterView.parseStandbyMembers(messages));
@@ -107,7 +107,7 @@ final class ViewPublisher implements AutoCloseable {
     return routes;
   }
 
-  private List<MemberMessage> listMembers() {
+  static List<MemberMessage> listMembers(Catalog catalog) {
     List<MemberMessage> result = new ArrayList<>();
     for (Entry entry : catalog.listEntriesStale(Membership.MEMBERS_DIRECTORY)) {
       try {
