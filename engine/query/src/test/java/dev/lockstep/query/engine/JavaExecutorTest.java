@@ -187,6 +187,17 @@ final class JavaExecutorTest extends EngineTestBase {
   }
 
   @Test
+  void ignoresReplacedAndDeletedRowsInFiltersBoundsAndTopRows() {
+    warehouse.insert("f.t", row(1, "1"));
+    delete("f.t", "v = 'b'");
+
+    assertThat(queryInJava("SELECT k FROM f.t ORDER BY v DESC LIMIT 1")).isEqualTo("3");
+    assertThat(queryInJava("SELECT max(v), count(*) FROM f.t")).isEqualTo("3,2");
+    assertThat(queryInJava("SELECT count(*) FROM f.t WHERE v >= 'a'")).isEqualTo("0");
+    assertThat(query("SELECT sum(v::INT) FROM f.t WHERE v::INT > 0")).isEqualTo("4");
+  }
+
+  @Test
   void leavesErrorsToDuckDb() {
     Map.of(
             "SELECT k * 2147483647 FROM f.t",

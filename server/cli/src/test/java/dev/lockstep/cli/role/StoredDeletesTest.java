@@ -1,5 +1,9 @@
 package dev.lockstep.cli.role;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.stream.IntStream;
+import static java.util.stream.Collectors.joining;
+import static dev.lockstep.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 final class StoredDeletesTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/warehouses/format-1-deletes");
+  private static final int TABLE_COUNT = 14;
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @TempDir private static Path directory;
@@ -40,7 +45,35 @@ final class StoredDeletesTest {
   }
 
   @Test
-  void returnsTheSameRowsAndReadsTheTablesThatWereUnreadable() throws Exception {
+  void returnsTheSameRowsBeforeAndAfterCompaction() throws Exception {
+    assertRecordedRows();
+    assertThat(countFiles()).isGreaterThan(TABLE_COUNT);
+
+    cluster.stopAll();
+    // Compaction's intervals shrink with the retention period.
+    runSuccessfully(
+        directory, "cluster", "up", "--retention=1m", "--node-option=duties=query,ingest,sequencer,maintenance");
+    cluster = LocalCluster.open(directory);
+    runSuccessfully(directory, "sql", formatForTables("ALTER TABLE old.t%d CLUSTER BY (k)", ";"));
+    while (countFiles() > TABLE_COUNT) {
+      Thread.sleep(200);
+    }
+
+    assertRecordedRows();
+  }
+
+  private static int countFiles() throws Exception {
+    ObjectNode exchange = MAPPER.createObjectNode().put("path", "/v1/query");
+    exchange.putObject("request").put("sql", formatForTables("SELECT k FROM old.t%d", " UNION ALL "));
+    return sendRequest(exchange).requiredAt("/results/0/stats/file_count").asInt();
+  }
+
+  private static String formatForTables(String template, String separator) {
+    return IntStream.range(0, TABLE_COUNT).mapToObj(template::formatted).collect(joining(separator));
+  }
+
+  /** Includes the rows of the two tables that release 0.1.0 could not read. */
+  private static void assertRecordedRows() throws Exception {
     List<String> recoveredRows = new ArrayList<>();
     for (JsonNode exchange : readExchanges("/v1/query")) {
       JsonNode response = sendRequest(exchange);
