@@ -123,11 +123,21 @@ final class CommitExecution {
                     ? dependencies.resolver().holdHistory(baseVersion.getAsLong())
                     : null) {
           yield executeAndSubmit(attempt);
+        } catch (LockstepException e) {
+          throw translateFailure(e);
         } finally {
           releaseSnapshot();
         }
       }
     };
+  }
+
+  private RuntimeException translateFailure(LockstepException failure) {
+    OptionalLong version =
+        lease == null ? baseVersion : OptionalLong.of(lease.getSnapshot().getVersion());
+    return version.isEmpty()
+        ? failure
+        : dependencies.resolver().translateFailure(version.getAsLong(), failure);
   }
 
   private OpenResult openAttempt() {

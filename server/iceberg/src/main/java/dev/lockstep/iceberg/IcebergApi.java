@@ -3,7 +3,6 @@ package dev.lockstep.iceberg;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Dataset;
@@ -80,14 +79,12 @@ public final class IcebergApi {
     return new Route(
         method,
         BASE_PATH + template,
-        exchange -> {
-          try (SnapshotLease lease =
-              services
-                  .resolver()
-                  .openSnapshot(Warehouses.parsePrefix(exchange.getPathParameter("prefix")))) {
-            handler.handleRequest(exchange, lease.getSnapshot());
-          }
-        });
+        exchange ->
+            services
+                .resolver()
+                .runRead(
+                    Warehouses.parsePrefix(exchange.getPathParameter("prefix")),
+                    snapshot -> handler.handleRequest(exchange, snapshot)));
   }
 
   /** Refuses the writes of clients that ignore the advertised endpoints. */

@@ -1,21 +1,24 @@
 package dev.lockstep.server;
 
-import java.util.List;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.cluster.membership.Member;
-import dev.lockstep.catalog.Catalog;
-import dev.lockstep.format.FormatVersion;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.FormatVersion;
 import dev.lockstep.storage.ConditionalPutProbe;
 import java.time.Duration;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Delays the start of a node until the store answers and the cluster accepts its secret. Refuses it beside a node of another storage format. */
+/**
+ * Delays the start of a node until the store answers and the cluster accepts its secret. Refuses it
+ * beside a node of another storage format.
+ */
 final class StartupChecks {
   private static final Logger LOG = LoggerFactory.getLogger(StartupChecks.class);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);

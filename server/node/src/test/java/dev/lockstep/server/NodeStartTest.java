@@ -1,14 +1,14 @@
 package dev.lockstep.server;
 
-import dev.lockstep.cluster.proto.MemberMessage;
-import dev.lockstep.catalog.Operation;
-import dev.lockstep.catalog.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.catalog.Operation;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.proto.MemberMessage;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -99,7 +99,8 @@ class NodeStartTest {
   void refusesToStartBesideANodeOfAnotherFormat(@TempDir Path directory) throws Exception {
     InMemoryCatalog catalog = new InMemoryCatalog();
     Backends backends = new Backends(catalog, new InMemoryObjectStore(), List.of(), "region");
-    NodeConfig first = TestCluster.createConfig("first", directory, EnumSet.allOf(Duty.class), null);
+    NodeConfig first =
+        TestCluster.createConfig("first", directory, EnumSet.allOf(Duty.class), null);
     NodeConfig second = TestCluster.createConfig("second", directory, Set.of(Duty.QUERY), null);
     String path = "/members/first";
 

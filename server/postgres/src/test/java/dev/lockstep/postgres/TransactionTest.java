@@ -1,9 +1,9 @@
 package dev.lockstep.postgres;
 
-import dev.lockstep.commit.retention.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.commit.retention.Retention;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;

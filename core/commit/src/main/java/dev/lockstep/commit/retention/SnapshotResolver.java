@@ -135,6 +135,23 @@ public final class SnapshotResolver implements AutoCloseable {
     return failure;
   }
 
+  /** A read of a snapshot. */
+  @FunctionalInterface
+  public interface SnapshotRead<E extends Exception> {
+    void readSnapshot(Snapshot snapshot) throws E;
+  }
+
+  /** Runs {@code read} under a lease, and applies {@link #translateFailure} to its errors. */
+  public <E extends Exception> void runRead(VersionSelector selector, SnapshotRead<E> read)
+      throws E {
+    SnapshotLease lease = openSnapshot(selector);
+    try (lease) {
+      read.readSnapshot(lease.getSnapshot());
+    } catch (LockstepException e) {
+      throw translateFailure(lease.getSnapshot().getVersion(), e);
+    }
+  }
+
   private SnapshotLease openVersion(long version) {
     RootPointer pointer = getRecentPointer(version);
     VersionSet versions = VersionSet.of(version);

@@ -1,18 +1,19 @@
 package dev.lockstep.format.change;
 
-import dev.lockstep.format.table.DataFile;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
+
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +98,8 @@ public final class ConflictScreen {
   }
 
   private static Stream<String> streamImportUris(Stream<EntryContent> contents) {
-    return contents.flatMap(content -> content.findFile().flatMap(DataFile::findImportUri).stream());
+    return contents.flatMap(
+        content -> content.findFile().flatMap(DataFile::findImportUri).stream());
   }
 
   private static boolean mayChangeMatchingRow(

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param target the table as it was at the base version
  * @param predicates the commit depends on the rows that match any of them
- * @param readsWrittenKeys the commit also depends on every primary key that it writes to the table, or without a primary key on every URI that it imports
+ * @param readsWrittenKeys the commit also depends on every primary key that it writes to the table,
+ *     or without a primary key on every URI that it imports
  */
 public record TableRead(
     TableTarget target, List<RowPredicate> predicates, boolean readsWrittenKeys) {

@@ -75,7 +75,8 @@ public final class ExactConflictChecker implements ConflictChecker {
       Optional<String> uri = ConflictScreen.findRepeatedImport(read, writes, change);
       if (uri.isPresent()) {
         return Optional.of(
-            "table %s: version %d imported '%s'".formatted(table.getName(), change.version(), uri.get()));
+            "table %s: version %d imported '%s'"
+                .formatted(table.getName(), change.version(), uri.get()));
       }
       // Screening each entry by itself often rules out the deletes, whose check costs the most.
       for (FileEntry entry : change.entries()) {

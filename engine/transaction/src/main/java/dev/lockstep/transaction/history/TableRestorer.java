@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.history;
 
-import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
@@ -38,16 +37,18 @@ public final class TableRestorer {
     }
     names.forEach(name -> workspace.getRights().checkWritable(name.dataset()));
     // The lease may end before the commit: the sequencer refuses entries whose objects expired.
-    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(version))) {
-      if (version > workspace.getBaseVersion()) {
-        throw new LockstepException(
-            ErrorCode.INVALID_REQUEST,
-            "cannot restore version %d, which is after the base version %d"
-                .formatted(version, workspace.getBaseVersion()));
-      }
-      lease.getSnapshot().prefetchTables(names);
-      names.forEach(name -> restoreTable(lease.getSnapshot().getTable(name)));
-    }
+    resolver.runRead(
+        new VersionSelector.Exact(version),
+        snapshot -> {
+          if (version > workspace.getBaseVersion()) {
+            throw new LockstepException(
+                ErrorCode.INVALID_REQUEST,
+                "cannot restore version %d, which is after the base version %d"
+                    .formatted(version, workspace.getBaseVersion()));
+          }
+          snapshot.prefetchTables(names);
+          names.forEach(name -> restoreTable(snapshot.getTable(name)));
+        });
   }
 
   private void restoreTable(Table source) {

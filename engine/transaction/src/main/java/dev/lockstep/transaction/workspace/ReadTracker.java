@@ -69,7 +69,10 @@ public final class ReadTracker {
     recordDefinition(new Definition.Schema(name));
   }
 
-  /** Records a read of every key or imported URI that the commit writes to {@code table}, present or not. */
+  /**
+   * Records a read of every key or imported URI that the commit writes to {@code table}, present or
+   * not.
+   */
   public void recordKeyRead(BoundTable table) {
     getReads(table).coversWrittenKeys = true;
   }

@@ -1,13 +1,12 @@
 package dev.lockstep.cli.role;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.stream.IntStream;
-import static java.util.stream.Collectors.joining;
 import static dev.lockstep.cli.CommandResult.runSuccessfully;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.cli.cluster.LocalCluster;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -17,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -52,7 +52,11 @@ final class StoredDeletesTest {
     cluster.stopAll();
     // Compaction's intervals shrink with the retention period.
     runSuccessfully(
-        directory, "cluster", "up", "--retention=1m", "--node-option=duties=query,ingest,sequencer,maintenance");
+        directory,
+        "cluster",
+        "up",
+        "--retention=1m",
+        "--node-option=duties=query,ingest,sequencer,maintenance");
     cluster = LocalCluster.open(directory);
     runSuccessfully(directory, "sql", formatForTables("ALTER TABLE old.t%d CLUSTER BY (k)", ";"));
     while (countFiles() > TABLE_COUNT) {
@@ -64,12 +68,16 @@ final class StoredDeletesTest {
 
   private static int countFiles() throws Exception {
     ObjectNode exchange = MAPPER.createObjectNode().put("path", "/v1/query");
-    exchange.putObject("request").put("sql", formatForTables("SELECT k FROM old.t%d", " UNION ALL "));
+    exchange
+        .putObject("request")
+        .put("sql", formatForTables("SELECT k FROM old.t%d", " UNION ALL "));
     return sendRequest(exchange).requiredAt("/results/0/stats/file_count").asInt();
   }
 
   private static String formatForTables(String template, String separator) {
-    return IntStream.range(0, TABLE_COUNT).mapToObj(template::formatted).collect(joining(separator));
+    return IntStream.range(0, TABLE_COUNT)
+        .mapToObj(template::formatted)
+        .collect(joining(separator));
   }
 
   /** Includes the rows of the two tables that release 0.1.0 could not read. */

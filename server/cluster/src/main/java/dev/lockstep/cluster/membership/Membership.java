@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.membership;
 
-import dev.lockstep.format.FormatVersion;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.FormatVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -213,7 +213,11 @@ public final class Membership implements AutoCloseable {
   private boolean registerSelf() {
     // After a restart, the entry of the previous session can still exist; Update takes it over.
     String path = getMemberPath();
-    ByteString value = self.toMessage(isStandby).toBuilder().setFormatVersion(FormatVersion.CURRENT).build().toByteString();
+    ByteString value =
+        self.toMessage(isStandby).toBuilder()
+            .setFormatVersion(FormatVersion.CURRENT)
+            .build()
+            .toByteString();
     Optional<Entry> entry = catalog.read(path);
     Operation operation =
         entry.isPresent()

@@ -5,12 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.CommitInfo;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
@@ -73,26 +73,28 @@ final class HistoryApi {
       throw new LockstepException(ErrorCode.INVALID_REQUEST, "from_version is required");
     }
     SnapshotResolver resolver = services.resolver();
-    try (SnapshotLease before = resolver.openSnapshot(selectVersion(exchange, "from_version"));
-        SnapshotLease after = resolver.openSnapshot(selectVersion(exchange, "to_version"))) {
-      VersionComparator comparator =
-          new VersionComparator(
-              services.engine(),
-              before.getSnapshot(),
-              after.getSnapshot(),
-              exchange.getPrincipal().grants()::canRead);
-      Optional<TableName> table = findTable(exchange);
-      ObjectNode body =
-          Json.createObject()
-              .put("from_version", before.getSnapshot().getVersion())
-              .put("to_version", after.getSnapshot().getVersion());
-      List<RelationDiff> diffs = comparator.compareRelations(table.orElse(null));
-      body.putArray("tables").addAll(Lists.transform(diffs, HistoryApi::formatDiff));
-      if (table.isPresent() && diffs.stream().anyMatch(diff -> !diff.view())) {
-        body.set("rows", formatRows(comparator.compareRows(table.get(), getLimit(exchange))));
-      }
-      exchange.sendJson(body);
+    resolver.runRead(
+        selectVersion(exchange, "from_version"),
+        before ->
+            resolver.runRead(
+                selectVersion(exchange, "to_version"), after -> sendDiff(exchange, before, after)));
+  }
+
+  private void sendDiff(Exchange exchange, Snapshot before, Snapshot after) throws IOException {
+    VersionComparator comparator =
+        new VersionComparator(
+            services.engine(), before, after, exchange.getPrincipal().grants()::canRead);
+    Optional<TableName> table = findTable(exchange);
+    ObjectNode body =
+        Json.createObject()
+            .put("from_version", before.getVersion())
+            .put("to_version", after.getVersion());
+    List<RelationDiff> diffs = comparator.compareRelations(table.orElse(null));
+    body.putArray("tables").addAll(Lists.transform(diffs, HistoryApi::formatDiff));
+    if (table.isPresent() && diffs.stream().anyMatch(diff -> !diff.view())) {
+      body.set("rows", formatRows(comparator.compareRows(table.get(), getLimit(exchange))));
     }
+    exchange.sendJson(body);
   }
 
   private static ObjectNode formatDiff(RelationDiff diff) {

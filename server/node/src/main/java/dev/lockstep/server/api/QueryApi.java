@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
@@ -93,11 +94,16 @@ final class QueryApi {
       sendPage(exchange, caller, fields, new ReadSource.Selected(base));
       return;
     }
-    try (var opened = services.snapshots().openSnapshot(base, List.of());
-        Transaction transaction =
-            services
-                .transactions()
-                .begin(opened.snapshot(), writes.rights(), writes.clientAttemptId())) {
+    services
+        .resolver()
+        .runRead(base, snapshot -> sendPendingPage(exchange, caller, fields, writes, snapshot));
+  }
+
+  private void sendPendingPage(
+      Exchange exchange, Caller caller, QueryFields fields, CommitRequest writes, Snapshot snapshot)
+      throws IOException {
+    try (Transaction transaction =
+        services.transactions().begin(snapshot, writes.rights(), writes.clientAttemptId())) {
       var _ =
           services
               .statements()

@@ -1,12 +1,11 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.commit.KeyReusedException;
-import dev.lockstep.transaction.RequestFingerprints;
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.commit.outcome.Fingerprint;
-import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.commit.KeyReusedException;
+import dev.lockstep.commit.KeyState;
+import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.MessageReader;
 import dev.lockstep.postgres.wire.MessageWriter;
@@ -18,6 +17,7 @@ import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
 import dev.lockstep.transaction.Operation;
+import dev.lockstep.transaction.RequestFingerprints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -252,7 +252,8 @@ final class CommandRunner {
         settings.findValue(Setting.IDEMPOTENCY_KEY).orElse("statement-" + UUID.randomUUID());
     CommitResult result =
         selector instanceof VersionSelector.Latest || selector instanceof VersionSelector.AtLeast
-            ? commitRequest(createRequest(key, BaseVersion.LATEST, List.of(operation)), cancellation)
+            ? commitRequest(
+                createRequest(key, BaseVersion.LATEST, List.of(operation)), cancellation)
             : commitOnVersion(key, operation, selector, cancellation);
     settings.recordVersion(Setting.COMMITTED_VERSION, result.version());
     if (result.replayed()) {

@@ -1,0 +1,70 @@
+package dev.lockstep.transaction;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.commit.retention.Retention;
+import dev.lockstep.commit.retention.RetentionPolicy;
+import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectNotFoundException;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.transaction.workspace.DatasetRights;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A closed resolver renews no lease, like that of a frozen node. */
+class ExpiredBaseTest extends WarehouseTestBase {
+  @Test
+  void commitReportsExpiryInsteadOfMissingObject() {
+    warehouse.execute("TRUNCATE " + EVENTS);
+    ObjectStore store =
+        new ForwardingObjectStore(warehouse.getStore()) {
+          @Override
+          public byte[] getRange(String key, long offset, int length) {
+            expireInitialVersion();
+            throw new ObjectNotFoundException(key);
+          }
+        };
+    SnapshotResolver resolver = warehouse.startResolver(TestWarehouse.createNodeCache(store));
+    resolver.close();
+    CommitRequest request =
+        TestWarehouse.createRequest(
+            initialBase,
+            List.of(),
+            DatasetRights.ALL,
+            Operation.Sql.of("UPDATE fleet.events SET id = 2"));
+
+    warehouse.assertRefused(
+        ErrorCode.VERSION_EXPIRED, () -> warehouse.createManager(resolver, store).commit(request));
+  }
+
+  @Test
+  void readReportsExpiryInsteadOfMissingObject() {
+    warehouse.execute("TRUNCATE " + EVENTS);
+    SnapshotResolver resolver = warehouse.getResolver();
+    resolver.close();
+
+    assertThatThrownBy(
+            () ->
+                resolver.runRead(
+                    new VersionSelector.Exact(initialVersion),
+                    _ -> {
+                      expireInitialVersion();
+                      throw new ObjectNotFoundException("data/missing");
+                    }))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
+  }
+
+  private void expireInitialVersion() {
+    Retention retention = warehouse.createMaintenanceContext().retention();
+    retention.setPolicy(new RetentionPolicy(Duration.ofSeconds(1)));
+    while (retention.readRetainedVersions().contains(initialVersion)) {
+      retention.rotateIfDue();
+      SystemScheduler.INSTANCE.sleep(Duration.ofMillis(20));
+    }
+  }
+}
