@@ -48,3 +48,8 @@ Only the small write shows a cost above the noise, about 2 ms. An earlier pair o
 
 With the faults damaging DuckDB's output again, 70 s of only cache faults (about 44,000 hits on files) had no
 violation. `FileCacheTest` and `StagerTest` damage each kind of file directly.
+
+## Spill files
+
+`temp_file_encryption` might have made DuckDB detect a damaged spill file. Without the `httpfs` extension, which nodes do not load,
+a statement that spills with it fails with "read-only crypto module". Spill files therefore stay unchecked.
