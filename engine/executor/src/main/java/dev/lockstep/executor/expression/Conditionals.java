@@ -19,18 +19,18 @@ final class Conditionals {
     return NAMES.contains(name);
   }
 
-  static Evaluator createEvaluator(Call call) {
+  static Evaluator createEvaluator(Call call, EvaluationContext context) {
     return switch (call.name()) {
-      case "and" -> createConnective(call, 0);
-      case "or" -> createConnective(call, 1);
-      case "in" -> InLists.createEvaluator(call);
-      default -> new Choice(call);
+      case "and" -> createConnective(call, 0, context);
+      case "or" -> createConnective(call, 1, context);
+      case "in" -> InLists.createEvaluator(call, context);
+      default -> new Choice(call, context);
     };
   }
 
   /** An operand that equals {@code decisiveValue} decides the row, even beside a NULL. */
-  private static Evaluator createConnective(Call call, long decisiveValue) {
-    List<Operand> operands = call.arguments().stream().map(Operand::new).toList();
+  private static Evaluator createConnective(Call call, long decisiveValue, EvaluationContext context) {
+    List<Operand> operands = call.arguments().stream().map(argument -> new Operand(argument, context)).toList();
     Vector result = new Vector(Layout.LONGS);
     RowSet undecided = new RowSet();
     return batch -> {
@@ -77,8 +77,8 @@ final class Conditionals {
     private final RowSet undecided = new RowSet();
     private final RowSet chosen = new RowSet();
 
-    Choice(Call call) {
-      operands = call.arguments().stream().map(Operand::new).toList();
+    Choice(Call call, EvaluationContext context) {
+      operands = call.arguments().stream().map(argument -> new Operand(argument, context)).toList();
       hasConditions = call.name().equals("case");
       layout = call.type().getLayout();
       result = new Vector(layout);
@@ -167,7 +167,7 @@ final class Conditionals {
     private final RowSet denseRows = new RowSet();
     private final Vector result = new Vector(Layout.LONGS);
 
-    Operand(Expression expression) {
+    Operand(Expression expression, EvaluationContext context) {
       canFail = expression.canFail();
       int[] indexes = canFail ? expression.listColumns().stream().toArray() : new int[0];
       columnIndexes = indexes;
@@ -175,7 +175,7 @@ final class Conditionals {
           Evaluator.create(
               canFail
                   ? expression.remapColumns(index -> Arrays.binarySearch(indexes, index))
-                  : expression);
+                  : expression, context);
       while (columns.size() < indexes.length) {
         columns.add(new Vector(Layout.LONGS));
       }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class InLists {
   private InLists() {}
 
-  static Evaluator createEvaluator(Call call) {
+  static Evaluator createEvaluator(Call call, EvaluationContext context) {
     Expression input = call.arguments().getFirst();
     List<Expression> candidates = call.arguments().subList(1, call.arguments().size());
     boolean hasSqlEquality = !input.type().isFloating() && input.type().kind() != Kind.INTERVAL;
@@ -28,7 +28,7 @@ final class InLists {
               candidates.stream()
                   .map(candidate -> Expression.createPredicate("=", input, candidate))
                   .toList(),
-              ValueType.BOOLEAN));
+              ValueType.BOOLEAN), context);
     }
     Set<@Nullable Object> values = new HashSet<>();
     candidates.forEach(candidate -> values.add(((Constant) candidate).value()));
@@ -39,7 +39,7 @@ final class InLists {
             .sorted()
             .toArray();
     boolean hasNull = values.contains(null);
-    Evaluator evaluator = Evaluator.create(input);
+    Evaluator evaluator = Evaluator.create(input, context);
     Vector result = new Vector(Layout.LONGS);
     return batch -> {
       Vector tested = evaluator.evaluate(batch);

@@ -64,12 +64,13 @@ interface Kernel {
   static Kernel mapRows(RowFunction function) {
     return (inputs, result, rowCount) -> {
       Object[] values = new Object[inputs.length];
+TextBudget budget = new TextBudget();
       for (int i = 0; i < rowCount; i++) {
         if (!result.isNull(i)) {
           for (int j = 0; j < values.length; j++) {
             values[j] = requireNonNull(inputs[j].getValue(i));
           }
-          result.setValue(i, function.apply(values));
+          result.setValue(i, budget.applyFunction(function, values));
         }
       }
     };

@@ -19,6 +19,9 @@ final class PatternFunctions {
   private static final int ANY_CHARACTER = -2;
   private static final int MAX_REGEX_LENGTH = 256;
 
+  /** For one row. A match may run every instruction on every character, without interruption. */
+  private static final int MAX_REGEX_STEP_COUNT = 1 << 15;
+
   private PatternFunctions() {}
 
   static void register(Functions functions) {
@@ -124,7 +127,11 @@ final class PatternFunctions {
     try {
       Pattern pattern = Pattern.compile(options.isEmpty() ? regex : "(?" + options + ")" + regex);
       return MemoizingKernel.create(
-          call, values -> function.apply(pattern.matcher((String) values[0])));
+          call, values -> {
+String text = (String) values[0];
+checkSupported((long) text.length() * pattern.programSize() <= MAX_REGEX_STEP_COUNT, "long string");
+return function.apply(pattern.matcher(text));
+});
     } catch (PatternSyntaxException _) {
       throw new UnsupportedPlanException("regular expression");
     }

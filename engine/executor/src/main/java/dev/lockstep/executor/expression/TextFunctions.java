@@ -1,5 +1,6 @@
 package dev.lockstep.executor.expression;
 
+import com.google.common.collect.Iterables;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -198,10 +199,10 @@ final class TextFunctions {
 
   private static String getPart(String text, Object[] values) {
     checkSupported(!values[1].equals(""), "empty separator");
-    List<String> parts = Splitter.on((String) values[1]).splitToList(text);
+    Iterable<String> parts = Splitter.on((String) values[1]).split(text);
     long position = getInt(values[2]);
-    long index = position < 0 ? parts.size() + position : position - 1;
-    return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+    long index = position < 0 ? Iterables.size(parts) + position : position - 1;
+    return index >= 0 ? Iterables.get(parts, (int) index, "") : "";
   }
 
   /** The one format that the PostgreSQL dialect uses, to round a quotient. */
@@ -222,16 +223,19 @@ final class TextFunctions {
   /** Skips NULL values. The argument before {@code firstIndex}, if any, is the separator. */
   private static Kernel createConcatenation(Call call, int firstIndex) {
     call.checkSignature(call.arguments().stream().allMatch(argument -> argument.type().isText()));
-    return (inputs, result, rowCount) -> {
-      for (int i = 0; i < rowCount; i++) {
-        if ((firstIndex == 0 ? "" : inputs[0].getValue(i)) instanceof String separator) {
+    return (inputs, result, rowCount) -> { TextBudget budget = new TextBudget(); for (int i = 0; i < rowCount; i++) { if ((firstIndex == 0 ? "" : inputs[0].getValue(i)) instanceof String separator) {
           List<String> parts = new ArrayList<>();
+long length = 0;
           for (int j = firstIndex; j < inputs.length; j++) {
             if (inputs[j].getValue(i) instanceof String part) {
-              parts.add(checkLength(part));
+              parts.add(part);
+length += part.length() + separator.length();
             }
           }
-          result.setValue(i, checkLength(String.join(separator, parts)));
+          checkSupported(length <= MAX_RESULT_LENGTH, "long string");
+String joined = String.join(separator, parts);
+budget.addResult(joined);
+result.setValue(i, joined);
         }
       }
     };

@@ -1,17 +1,17 @@
 package dev.lockstep.executor.operator;
 
-import dev.lockstep.executor.rows.MemoryAccount;
+import dev.lockstep.executor.expression.EvaluationContext;
+
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What the engine provides to one running plan. Thread-safe. */
-public interface ExecutionContext extends MemoryAccount {
+public interface ExecutionContext extends EvaluationContext {
   Scan openScan(ScanRequest request);
 
-  /** Throws if the statement has timed out or been cancelled, and may yield to other work. */
-  void checkActive();
+  
 
   /** Runs {@code task} on another thread, or returns empty if no core is idle. */
   Optional<CompletableFuture<Void>> startWorker(Runnable task);

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.operator;
 
+import dev.lockstep.executor.expression.EvaluationContext;
 import dev.lockstep.executor.expression.Evaluator;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
@@ -17,17 +18,17 @@ final class FilterOperator extends StreamingOperator {
 
   private final Expression predicate;
   private final List<ColumnRef> outputs;
-  private final Evaluator evaluator;
+  private final EvaluationContext context;
+private final Evaluator evaluator;
   private final Projection projection;
   private final List<Vector> buffers = new ArrayList<>();
   private int[] selectedRows = {};
 
-  FilterOperator(Operator input, Expression predicate, List<ColumnRef> outputs) {
-    super(input, outputs);
+  FilterOperator(Operator input, Expression predicate, List<ColumnRef> outputs, EvaluationContext context) { super(input, outputs); this.context = context;
     this.predicate = predicate;
     this.outputs = outputs;
-    this.evaluator = Evaluator.create(predicate);
-    this.projection = new Projection(outputs);
+    this.evaluator = Evaluator.create(predicate, context);
+    this.projection = new Projection(outputs, context);
   }
 
   @Override
@@ -52,6 +53,6 @@ final class FilterOperator extends StreamingOperator {
 
   @Override
   Operator copyWithInput(Operator newInput) {
-    return new FilterOperator(newInput, predicate, outputs);
+    return new FilterOperator(newInput, predicate, outputs, context);
   }
 }

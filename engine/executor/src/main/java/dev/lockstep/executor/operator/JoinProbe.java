@@ -76,7 +76,7 @@ final class JoinProbe implements Operator {
     this.probeSide = probeSide;
     this.input = input;
     this.context = context;
-    keyProjection = new Projection(probeSide.keys());
+    keyProjection = new Projection(probeSide.keys(), context);
     lookup = table.keys.createLookup();
     matchedBuildRows = new boolean[buildSide.tracksMatches() ? table.rows.rowCount() : 0];
     remainingPairCount = FREE_PAIR_COUNT + (long) PAIRS_PER_INPUT_ROW * table.rows.rowCount();
@@ -90,8 +90,7 @@ final class JoinProbe implements Operator {
                           if (!conditionColumns.contains(column)) {
                             conditionColumns.add(column);
                           }
-                          return new ColumnRef(conditionColumns.indexOf(column), column.type());
-                        }));
+                          return new ColumnRef(conditionColumns.indexOf(column), column.type()); }), context);
   }
 
   @Override

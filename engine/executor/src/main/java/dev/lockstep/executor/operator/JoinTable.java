@@ -1,5 +1,6 @@
 package dev.lockstep.executor.operator;
 
+import dev.lockstep.executor.expression.EvaluationContext;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.plan.SortKey;
 import dev.lockstep.executor.rows.Capacity;
@@ -27,17 +28,16 @@ final class JoinTable {
   private final boolean asOfAcceptsEqual;
   private final RowBuffer asOfValues;
 
-  JoinTable(PlanNode.Join node, JoinSide build, MemoryAccount memory) {
-    String asOfOperator = node.type().isAsOf() ? node.keys().getLast().operator() : "";
+  JoinTable(PlanNode.Join node, JoinSide build, EvaluationContext context) { String asOfOperator = node.type().isAsOf() ? node.keys().getLast().operator() : "";
     asOfOrder =
         asOfOperator.isEmpty()
             ? List.of()
             : List.of(new SortKey(build.keys().getLast(), asOfOperator.startsWith("<"), false));
     asOfAcceptsEqual = asOfOperator.endsWith("=");
-    asOfValues = new RowBuffer(memory);
-    keys = new KeyTable(memory);
-    RowBuffer buffer = new RowBuffer(memory);
-    Projection keyProjection = new Projection(build.keys());
+    asOfValues = new RowBuffer(context);
+    keys = new KeyTable(context);
+    RowBuffer buffer = new RowBuffer(context);
+    Projection keyProjection = new Projection(build.keys(), context);
     int[] keyIds = {};
     for (Batch batch = build.input().readBatch();
         batch != null;

@@ -36,7 +36,7 @@ final class MarkJoinOperator implements Operator {
     right = execution.createOperator(node.right());
     leftKeys = execution.createProjection(Lists.transform(node.keys(), JoinKey::left));
     rightKeys = execution.createProjection(Lists.transform(node.keys(), JoinKey::right));
-    outputs = new Projection(node.outputs());
+    outputs = new Projection(node.outputs(), execution.getContext());
     isInPredicate = !node.keys().isEmpty() && !node.keys().getLast().isNullSafe();
     keys = new KeyTable(execution.getContext());
     groups = new KeyTable(execution.getContext());

@@ -88,7 +88,7 @@ public final class PlanExecution implements BatchSource {
   }
 
   Projection createProjection(List<Expression> expressions) {
-    return new Projection(bindExpressions(expressions));
+    return new Projection(bindExpressions(expressions), context);
   }
 
   /**
@@ -109,10 +109,10 @@ public final class PlanExecution implements BatchSource {
       case PlanNode.OneRow _ -> createSource(() -> 1L, () -> new Batch(List.of(), 1));
       case PlanNode.Filter filter ->
           new FilterOperator(
-              createOperator(filter.input()), bindExpression(filter.predicate()), filter.outputs());
+              createOperator(filter.input()), bindExpression(filter.predicate()), filter.outputs(), context);
       case PlanNode.Project project ->
           new ProjectOperator(
-              createOperator(project.input()), bindExpressions(project.expressions()));
+              createOperator(project.input()), bindExpressions(project.expressions()), context);
       case PlanNode.Aggregate aggregate -> new AggregateOperator(aggregate, this);
       case PlanNode.Join join ->
           join.type() == JoinType.MARK
@@ -158,7 +158,7 @@ public final class PlanExecution implements BatchSource {
             ScanRequest.of(
                 table, columns.stream().mapToObj(node.columns()::get).toList(), split.filter()));
     return new FilterOperator(
-        scan, Expressions.compactColumns(residual, columns), node.listColumnRefs());
+        scan, Expressions.compactColumns(residual, columns), node.listColumnRefs(), context);
   }
 
   private Operator addScan(ScanRequest request) {

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.operator;
 
+import dev.lockstep.executor.expression.EvaluationContext;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.scan.vector.Batch;
 import java.util.List;
@@ -8,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 /** Computes one column per expression. */
 final class ProjectOperator extends StreamingOperator {
   private final List<Expression> expressions;
-  private final Projection projection;
+  private final EvaluationContext context;
+private final Projection projection;
 
-  ProjectOperator(Operator input, List<Expression> expressions) {
-    super(input, expressions);
+  ProjectOperator(Operator input, List<Expression> expressions, EvaluationContext context) { super(input, expressions); this.context = context;
     this.expressions = expressions;
-    this.projection = new Projection(expressions);
+    this.projection = new Projection(expressions, context);
   }
 
   @Override
@@ -24,6 +25,6 @@ final class ProjectOperator extends StreamingOperator {
 
   @Override
   Operator copyWithInput(Operator newInput) {
-    return new ProjectOperator(newInput, expressions);
+    return new ProjectOperator(newInput, expressions, context);
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.operator;
 
+import dev.lockstep.executor.expression.EvaluationContext;
 import dev.lockstep.executor.expression.Evaluator;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.scan.vector.Batch;
@@ -13,10 +14,10 @@ final class Projection {
   private final Vector[] results;
   private final List<Vector> resultList;
 
-  Projection(List<? extends Expression> expressions) {
+  Projection(List<? extends Expression> expressions, EvaluationContext context) {
     evaluators = new Evaluator[expressions.size()];
     for (int i = 0; i < evaluators.length; i++) {
-      evaluators[i] = Evaluator.create(expressions.get(i));
+      evaluators[i] = Evaluator.create(expressions.get(i), context);
     }
     results = new Vector[evaluators.length];
     resultList = Arrays.asList(results);

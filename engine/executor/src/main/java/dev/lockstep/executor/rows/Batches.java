@@ -58,7 +58,7 @@ public final class Batches {
     return byteCount;
   }
 
-  static long estimateBytes(Vector vector, int start, int end) {
+  public static long estimateBytes(Vector vector, int start, int end) {
     long byteCount = (long) VALUE_BYTES * (end - start);
     if (vector.getLayout() == Layout.OBJECTS) {
       Object[] values = vector.getObjects();
