@@ -30,7 +30,10 @@ public final class Database implements AutoCloseable {
   /** Leaves room for short queries beside this many long ones. */
   private static final int EXTRA_CONCURRENT_QUERIES = 16;
 
-  private final Semaphore queryPermits;
+  private static final long MAX_RESERVED_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+ private final AtomicLong reservedHeapBytes = new AtomicLong();
+ private final Semaphore queryPermits;
   private final Supervisor supervisor = Supervisor.getInstance();
   private final Set<Execution> executions = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastExecutionId = new AtomicLong();
@@ -87,7 +90,11 @@ public final class Database implements AutoCloseable {
     return idleConnections;
   }
 
-  Semaphore getQueryPermits() {
+  HeapReservation createHeapReservation() {
+ return new HeapReservation(reservedHeapBytes, MAX_RESERVED_HEAP_BYTES);
+}
+
+Semaphore getQueryPermits() {
     return queryPermits;
   }
 

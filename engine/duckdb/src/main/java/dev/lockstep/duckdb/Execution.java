@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -33,8 +34,8 @@ public final class Execution implements AutoCloseable {
   private static final long MAX_ROW_BYTES =
       Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  /** A syntax tree or a plan is one value, many times the size of its statement. */
-  private static final long MAX_PLANNING_RESULT_BYTES = 2 * MAX_ROW_BYTES;
+  /** A syntax tree or a plan as JSON. Its parsed copies take about 16 times as much heap. */
+ private static final long MAX_PLANNING_RESULT_BYTES = MAX_ROW_BYTES * 3 / 8;
 
   /** Each poll wakes a waiter and sends it to the end of the queue, so it must be rare. */
   private static final Duration ABORT_POLL_INTERVAL = Duration.ofMillis(250);
@@ -52,12 +53,14 @@ public final class Execution implements AutoCloseable {
   private final Database database;
   private final long id;
   private final Duration timeout;
+private final HeapReservation heap;
 
   /** Never completes normally. */
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   private final List<InputCheck> inputChecks = new CopyOnWriteArrayList<>();
-  private final List<RowSource> rowSources = new ArrayList<>();
+  private final AtomicLong maxResultBytes = new AtomicLong();
+private final List<RowSource> rowSources = new ArrayList<>();
 
   // Guarded by this.
   private final Deque<Runnable> cleanups = new ArrayDeque<>();
@@ -71,6 +74,8 @@ public final class Execution implements AutoCloseable {
     this.database = database;
     this.id = id;
     this.timeout = timeout;
+this.heap = database.createHeapReservation();
+cleanups.push(heap::close);
   }
 
   /**
@@ -218,6 +223,29 @@ public final class Execution implements AutoCloseable {
 
   void checkInputs(boolean isLastPart) {
     inputChecks.forEach(check -> check.verifyInput(isLastPart));
+  }
+
+  /**
+   * Reserves heap until this execution ends, or ends it with {@code OVERLOADED}. Writes and
+   * maintenance reserve none, so that queries cannot stop them.
+   */
+  public void reserveHeap(long byteCount) {
+    if (workload != Workload.WRITES) {
+      try {
+        heap.addBytes(byteCount);
+      } catch (LockstepException e) {
+        abort(e);
+        throw e;
+      }
+    }
+  }
+
+  /** Reserves the heap of the largest result message so far, once decoded. */
+  void reserveResultHeap(long byteCount) {
+    long previousBytes = maxResultBytes.getAndAccumulate(byteCount, Math::max);
+    if (byteCount > previousBytes) {
+      reserveHeap(byteCount - previousBytes);
+    }
   }
 
   /** Waits for {@code future}, which keeps running if this execution is aborted. */

@@ -63,7 +63,8 @@ final class SourceFeeder implements AutoCloseable {
     private final BatchSource batches;
     private final Message message = new Message(MessageType.CHUNKS);
     private int targetRowCount = FIRST_MESSAGE_ROWS;
-    private boolean filled;
+    private int reservedBytes;
+private boolean filled;
     private boolean ended;
 
     Pass(List<Column> columns, BatchSource batches) {
@@ -84,7 +85,15 @@ final class SourceFeeder implements AutoCloseable {
       }
     }
 
-    private void fillMessage() {
+    private void reserveMessageHeap() {
+int capacity = message.getBuffer().capacity();
+if (capacity > reservedBytes) {
+execution.reserveHeap(capacity - reservedBytes);
+reservedBytes = capacity;
+}
+}
+
+private void fillMessage() {
       message.clear();
       for (int rowCount = 0;
           !ended && rowCount < targetRowCount && message.getSize() < TARGET_MESSAGE_BYTES; ) {
@@ -95,6 +104,7 @@ final class SourceFeeder implements AutoCloseable {
         } else {
           ChunkEncoder.writeBatch(message, columns, batch);
           rowCount += batch.rowCount();
+reserveMessageHeap();
         }
       }
       message.writeInt(ended ? VectorLayout.END_OF_SOURCE : VectorLayout.END_OF_MESSAGE);

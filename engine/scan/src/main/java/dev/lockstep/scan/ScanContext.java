@@ -12,7 +12,10 @@ public interface ScanContext {
   /** Throws if the statement has ended, timed out or been cancelled. Called once per segment. */
   void checkActive();
 
-  /** Blocks a thread that reads a scan until {@code future} completes or the statement ends. */
+  /** Charges the statement for columns that it is about to decode, or throws to refuse them. */
+ default void reserveBytes(long byteCount) {}
+
+/** Blocks a thread that reads a scan until {@code future} completes or the statement ends. */
   <T> T await(CompletableFuture<T> future);
 
   /** Returns the content of a file that is not in the object store yet. */

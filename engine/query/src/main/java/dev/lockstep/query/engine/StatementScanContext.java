@@ -30,7 +30,11 @@ final class StatementScanContext implements ScanContext {
   }
 
   @Override
-  public <T> T await(CompletableFuture<T> future) {
+public void reserveBytes(long byteCount) {
+execution.reserveHeap(byteCount);
+}
+
+@Override public <T> T await(CompletableFuture<T> future) {
     T result = execution.await(future);
     context.runCheckpoint();
     return result;

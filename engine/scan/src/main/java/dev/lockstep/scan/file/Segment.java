@@ -139,6 +139,18 @@ public final class Segment implements BoundsSource {
     return hasAll;
   }
 
+  /** Returns about the heap that those of {@code columns} that are not decoded yet will take. */
+  public long estimateDecodingBytes(List<ColumnRef> columns) {
+    long byteCount = 0;
+    for (ColumnRef column : columns) {
+      int index = source.findColumnIndex(column.id());
+      if (index >= 0 && peekColumn(column.id()) == null) {
+        byteCount += rowGroup.chunks.get(index).uncompressedLength();
+      }
+    }
+    return byteCount * rowCount / rowGroup.rowCount;
+  }
+
   /** Returns what {@link #loadColumn} would read for {@code columns}. */
   public List<FileRange> listRequiredRanges(List<ColumnRef> columns) {
     Set<FileRange> ranges = new LinkedHashSet<>();

@@ -1,5 +1,7 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.scan.file.ColumnRef;
+import java.util.List;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.Segment;
@@ -14,12 +16,14 @@ final class SegmentReader implements BatchSource {
   private final SplitQueue queue;
   private final DeletionVectors deletions;
   private final BatchBuilder builder;
+private final List<ColumnRef> usedColumns;
 
   /** With an order hint, the consumer narrows the filter before the next segment is opened. */
   private final boolean coalescesSegments;
 
   private @Nullable OpenSegment current;
   private boolean isFirstBatch = true;
+private long reservedBytes;
 
   private record OpenSegment(Segment segment, CompiledFilter filter, RowCursor cursor) {}
 
@@ -28,6 +32,7 @@ final class SegmentReader implements BatchSource {
     this.context = context;
     this.queue = queue;
     this.deletions = deletions;
+this.usedColumns = queue.listUsedColumns();
     this.builder =
         new BatchBuilder(
             context, request.columns(), request.entries() == null ? queue.getCacheableBytes() : 0);
@@ -72,6 +77,7 @@ final class SegmentReader implements BatchSource {
         split = queue.pollSegment(mayBlock)) {
       context.checkActive();
       Segment segment = split.segment();
+reserveDecodingBytes(segment);
       CompiledFilter filter = queue.getFilter();
       RowCursor cursor = new RowCursor(segment.getRowCount(), filter.bindSegment(context, segment));
       if (cursor.hasRows()) {
@@ -84,7 +90,16 @@ final class SegmentReader implements BatchSource {
     return null;
   }
 
-  long countRemainingRows() {
+  /** A reader retains the columns of one segment, even if the cache has evicted them. */
+private void reserveDecodingBytes(Segment segment) {
+long byteCount = segment.estimateDecodingBytes(usedColumns);
+if (byteCount > reservedBytes) {
+context.reserveBytes(byteCount - reservedBytes);
+reservedBytes = byteCount;
+}
+}
+
+long countRemainingRows() {
     long count = current == null ? 0 : current.cursor().countRemainingRows();
     for (current = openNextSegment(true); current != null; current = openNextSegment(true)) {
       count += current.cursor().countRemainingRows();

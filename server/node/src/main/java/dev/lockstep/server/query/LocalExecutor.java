@@ -1,5 +1,6 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.server.service.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cluster.membership.Membership;
@@ -36,6 +37,7 @@ public final class LocalExecutor {
   private final SlotScheduler scheduler;
   private final Membership membership;
   private final SlowQueryLog slowQueryLog;
+private final MemoryBudget memoryBudget;
   private final WorkingSets workingSets = new WorkingSets();
   private final ShapeHistory shapes = new ShapeHistory();
   private final LongAdder openPageCount = new LongAdder();
@@ -45,7 +47,7 @@ public final class LocalExecutor {
       SnapshotSource snapshots,
       SlotScheduler scheduler,
       Membership membership,
-      SlowQueryLog slowQueryLog) {
+      SlowQueryLog slowQueryLog, MemoryBudget memoryBudget) { this.memoryBudget = memoryBudget;
     this.engine = engine;
     this.snapshots = snapshots;
     this.scheduler = scheduler;
@@ -83,8 +85,8 @@ public final class LocalExecutor {
     AccessPolicy policy = caller.principal().grants()::canRead;
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
-      QueryContext context =
-          switch (request.source()) {
+page.cleanups.push(memoryBudget.openSqlLease(request.getSqlLength())::close);
+ QueryContext context = switch (request.source()) {
             case ReadSource.Selected(VersionSelector selector) -> {
               var opened = snapshots.openSnapshot(selector, datasets);
               page.cleanups.push(opened::close);

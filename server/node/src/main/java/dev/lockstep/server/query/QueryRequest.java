@@ -36,7 +36,11 @@ public record QueryRequest(
     }
   }
 
-  List<String> listSqlTexts() {
+  long getSqlLength() {
+return statements.stream().mapToLong(statement -> statement.sql().length()).sum();
+}
+
+List<String> listSqlTexts() {
     return Lists.transform(statements, SqlStatement::sql);
   }
 

@@ -96,10 +96,10 @@ public final class Session implements AutoCloseable {
   private void handleMessage(Message message) {
     switch (message.getType()) {
       case Message.QUERY -> {
-        runRequest("query", () -> protocol.handleQuery(message));
+        runRequest("query", () -> handleSql(message, protocol::handleQuery));
         sendReadyForQuery();
       }
-      case Message.PARSE -> skipsToSync = !runGuarded(() -> protocol.handleParse(message));
+      case Message.PARSE -> skipsToSync = !runGuarded(() -> handleSql(message, protocol::handleParse));
       case Message.BIND -> skipsToSync = !runGuarded(() -> protocol.handleBind(message));
       case Message.CLOSE -> skipsToSync = !runGuarded(() -> protocol.handleClose(message));
       case Message.DESCRIBE ->
@@ -127,7 +127,13 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  private void finishExtendedQuery() {
+  private void handleSql(Message message, Consumer<Message> handler) {
+try (var _ = services.admission().getMemoryBudget().openSqlLease(message.getLength())) {
+handler.accept(message);
+}
+}
+
+private void finishExtendedQuery() {
     if (block.getState() == TransactionBlock.State.IMPLICIT) {
       services.tokens().checkNotRevoked(principal);
     }

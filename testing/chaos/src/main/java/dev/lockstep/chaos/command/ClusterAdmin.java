@@ -1,5 +1,6 @@
 package dev.lockstep.chaos.command;
 
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.lockstep.cli.cluster.LocalCluster;
@@ -32,10 +33,15 @@ final class ClusterAdmin implements AutoCloseable {
 
   /** Returns the response of {@code POST /v1/query}, which may be an error. */
   JsonNode sendQuery(URI node, String sql) throws IOException, InterruptedException {
+return sendQuery(node, sql, QUERY_TIMEOUT);
+}
+
+/** Closes the connection and throws if the response takes longer than {@code timeout}. */
+JsonNode sendQuery(URI node, String sql, Duration timeout) throws IOException, InterruptedException {
     JsonMapper mapper = new JsonMapper();
     HttpRequest request =
         HttpRequest.newBuilder(node.resolve("/v1/query"))
-            .timeout(QUERY_TIMEOUT)
+            .timeout(timeout)
             .header("Authorization", "Bearer " + cluster.getSettings().token())
             .header("Content-Type", "application/json")
             .POST(
@@ -45,7 +51,13 @@ final class ClusterAdmin implements AutoCloseable {
     return mapper.readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
   }
 
-  /** Returns the number of tables whose compaction fails, summed over all nodes. */
+  /** Returns the SQL of the statements that run on any node. */
+List<String> listRunningQueries(URI node) throws IOException, InterruptedException {
+String body = sendRequest("GET", node.resolve("/v1/queries"), cluster.getSettings().token()).body();
+return new JsonMapper().readTree(body).required("queries").findValuesAsText("sql");
+}
+
+/** Returns the number of tables whose compaction fails, summed over all nodes. */
   long countFailingTables() throws IOException, InterruptedException {
     String prefix = "lockstep_compaction_failing_tables ";
     long count = 0;

@@ -1,5 +1,6 @@
 package dev.lockstep.chaos.command;
 
+import java.net.URI;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -20,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Injects one fault at a time, and undoes it. Each method returns a description of its target. */
 final class FaultInjector {
-  private enum Direction {
+  /** Long enough for a starting node to send its first request to the store. */
+private static final Duration NODE_START_TIME = Duration.ofSeconds(10);
+
+private enum Direction {
     BOTH,
     OUTBOUND,
     INBOUND
@@ -63,7 +67,9 @@ final class FaultInjector {
       case CACHE_TRUNCATE -> damageCaches(/* truncate= */ true);
       case DUCKDB_CRASH -> sendStatements(StatementFaults.CRASHING);
       case DUCKDB_MEMORY -> sendStatements(StatementFaults.EXHAUSTING_MEMORY);
-      case COMPACTION_LARGE_STRINGS, COMPACTION_MANY_FILES, COMPACTION_MISSING_FILE ->
+      case QUERY_HEAP -> StatementFaults.exhaustHeap(admin, pickNodeUrl());
+case QUERY_DISCONNECT -> StatementFaults.abandonQueries(admin, pickNodeUrl());
+case COMPACTION_LARGE_STRINGS, COMPACTION_MANY_FILES, COMPACTION_MISSING_FILE ->
           injectCompactionFault(kind);
       case SEQUENCER_KILL -> killProcesses(findSequencer());
       case SEQUENCER_DRAIN -> drainNode(findSequencer());
@@ -96,6 +102,7 @@ final class FaultInjector {
       case STORE_OLD_DISK -> restoreOldDisk(pickProcess(Role.STORE));
       case STORE_EMPTY_DISK -> wipeDisk(pickProcess(Role.STORE));
       case STORE_503_BURST -> throttleStore();
+case STORE_OUTAGE_AT_START -> restartDuringStoreOutage(pickOtherNode());
       case EVERY_ROLE_KILL ->
           killProcesses(findSequencer(), findCatalogLeader(), pickProcess(Role.STORE));
     };
@@ -205,7 +212,7 @@ final class FaultInjector {
   private String sendStatements(List<StatementFaults.FailingStatement> statements)
       throws IOException, InterruptedException {
     return StatementFaults.sendStatements(
-        admin, pickElement(cluster.readClusterFile().getNodeUrls()), statements, duration);
+        admin, pickNodeUrl(), statements, duration);
   }
 
   private String injectCompactionFault(FaultKind kind) throws IOException, InterruptedException {
@@ -225,7 +232,16 @@ final class FaultInjector {
     return "probability " + probability;
   }
 
-  private String findSequencer() throws IOException, InterruptedException {
+  private String restartDuringStoreOutage(String name) throws IOException, InterruptedException {
+Duration outage = duration.plus(NODE_START_TIME);
+cluster.killProcess(name);
+admin.throttleStore(outage, 1.0);
+cluster.startProcess(name);
+Thread.sleep(outage);
+return name;
+}
+
+private String findSequencer() throws IOException, InterruptedException {
     String name = admin.readStatus().path("sequencer").asText();
     return cluster.getProcessNames(Role.NODE).contains(name) ? name : pickProcess(Role.NODE);
   }
@@ -246,7 +262,11 @@ final class FaultInjector {
     return pickElement(nodes);
   }
 
-  private Direction pickDirection() {
+  private URI pickNodeUrl() {
+return pickElement(cluster.readClusterFile().getNodeUrls());
+}
+
+private Direction pickDirection() {
     return random.nextBoolean() ? Direction.INBOUND : Direction.OUTBOUND;
   }
 
