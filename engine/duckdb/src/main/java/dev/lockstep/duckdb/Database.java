@@ -32,8 +32,8 @@ public final class Database implements AutoCloseable {
 
   private static final long MAX_RESERVED_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
- private final AtomicLong reservedHeapBytes = new AtomicLong();
- private final Semaphore queryPermits;
+  private final AtomicLong reservedHeapBytes = new AtomicLong();
+  private final Semaphore queryPermits;
   private final Supervisor supervisor = Supervisor.getInstance();
   private final Set<Execution> executions = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastExecutionId = new AtomicLong();
@@ -91,10 +91,10 @@ public final class Database implements AutoCloseable {
   }
 
   HeapReservation createHeapReservation() {
- return new HeapReservation(reservedHeapBytes, MAX_RESERVED_HEAP_BYTES);
-}
+    return new HeapReservation(reservedHeapBytes, MAX_RESERVED_HEAP_BYTES);
+  }
 
-Semaphore getQueryPermits() {
+  Semaphore getQueryPermits() {
     return queryPermits;
   }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.duckdb;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ public final class Execution implements AutoCloseable {
       Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /** A syntax tree or a plan as JSON. Its parsed copies take about 16 times as much heap. */
- private static final long MAX_PLANNING_RESULT_BYTES = MAX_ROW_BYTES * 3 / 8;
+  private static final long MAX_PLANNING_RESULT_BYTES = MAX_ROW_BYTES * 3 / 8;
 
   /** Each poll wakes a waiter and sends it to the end of the queue, so it must be rare. */
   private static final Duration ABORT_POLL_INTERVAL = Duration.ofMillis(250);
@@ -53,14 +53,14 @@ public final class Execution implements AutoCloseable {
   private final Database database;
   private final long id;
   private final Duration timeout;
-private final HeapReservation heap;
+  private final HeapReservation heap;
 
   /** Never completes normally. */
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   private final List<InputCheck> inputChecks = new CopyOnWriteArrayList<>();
   private final AtomicLong maxResultBytes = new AtomicLong();
-private final List<RowSource> rowSources = new ArrayList<>();
+  private final List<RowSource> rowSources = new ArrayList<>();
 
   // Guarded by this.
   private final Deque<Runnable> cleanups = new ArrayDeque<>();
@@ -74,8 +74,8 @@ private final List<RowSource> rowSources = new ArrayList<>();
     this.database = database;
     this.id = id;
     this.timeout = timeout;
-this.heap = database.createHeapReservation();
-cleanups.push(heap::close);
+    this.heap = database.createHeapReservation();
+    cleanups.push(heap::close);
   }
 
   /**

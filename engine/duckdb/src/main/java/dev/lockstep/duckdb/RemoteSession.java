@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteSession {
   private static final int MAX_ATTEMPTS = 5;
-private static final long HEAP_BYTES_PER_JSON_BYTE = 16;
-private static final long HEAP_BYTES_PER_ROW_BYTE = 3;
+  private static final long HEAP_BYTES_PER_JSON_BYTE = 16;
+  private static final long HEAP_BYTES_PER_ROW_BYTE = 3;
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration QUARANTINE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -114,7 +114,9 @@ private static final long HEAP_BYTES_PER_ROW_BYTE = 3;
   }
 
   private Message checkResult(Message result) {
-execution.reserveResultHeap(result.getBuffer().capacity() * (workload == Workload.PLANNING ? HEAP_BYTES_PER_JSON_BYTE : HEAP_BYTES_PER_ROW_BYTE));
+    execution.reserveResultHeap(
+        result.getBuffer().capacity()
+            * (workload == Workload.PLANNING ? HEAP_BYTES_PER_JSON_BYTE : HEAP_BYTES_PER_ROW_BYTE));
     if (result.getType() != MessageType.PART) {
       execution.addCpuNanos(result.removeLastLong());
     }

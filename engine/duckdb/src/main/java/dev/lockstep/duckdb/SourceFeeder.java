@@ -64,7 +64,7 @@ final class SourceFeeder implements AutoCloseable {
     private final Message message = new Message(MessageType.CHUNKS);
     private int targetRowCount = FIRST_MESSAGE_ROWS;
     private int reservedBytes;
-private boolean filled;
+    private boolean filled;
     private boolean ended;
 
     Pass(List<Column> columns, BatchSource batches) {
@@ -86,14 +86,14 @@ private boolean filled;
     }
 
     private void reserveMessageHeap() {
-int capacity = message.getBuffer().capacity();
-if (capacity > reservedBytes) {
-execution.reserveHeap(capacity - reservedBytes);
-reservedBytes = capacity;
-}
-}
+      int capacity = message.getBuffer().capacity();
+      if (capacity > reservedBytes) {
+        execution.reserveHeap(capacity - reservedBytes);
+        reservedBytes = capacity;
+      }
+    }
 
-private void fillMessage() {
+    private void fillMessage() {
       message.clear();
       for (int rowCount = 0;
           !ended && rowCount < targetRowCount && message.getSize() < TARGET_MESSAGE_BYTES; ) {
@@ -104,7 +104,7 @@ private void fillMessage() {
         } else {
           ChunkEncoder.writeBatch(message, columns, batch);
           rowCount += batch.rowCount();
-reserveMessageHeap();
+          reserveMessageHeap();
         }
       }
       message.writeInt(ended ? VectorLayout.END_OF_SOURCE : VectorLayout.END_OF_MESSAGE);

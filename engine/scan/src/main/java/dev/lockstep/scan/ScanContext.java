@@ -13,9 +13,9 @@ public interface ScanContext {
   void checkActive();
 
   /** Charges the statement for columns that it is about to decode, or throws to refuse them. */
- default void reserveBytes(long byteCount) {}
+  default void reserveBytes(long byteCount) {}
 
-/** Blocks a thread that reads a scan until {@code future} completes or the statement ends. */
+  /** Blocks a thread that reads a scan until {@code future} completes or the statement ends. */
   <T> T await(CompletableFuture<T> future);
 
   /** Returns the content of a file that is not in the object store yet. */

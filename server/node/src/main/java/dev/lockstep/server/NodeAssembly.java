@@ -223,7 +223,8 @@ final class NodeAssembly {
   private QueryService startQueryService(
       SnapshotSource snapshots, StatementRegistry statements, Admission admission) {
     LocalExecutor executor =
-        new LocalExecutor(engine, snapshots, scheduler, membership, slowQueryLog, admission.getMemoryBudget());
+        new LocalExecutor(
+            engine, snapshots, scheduler, membership, slowQueryLog, admission.getMemoryBudget());
     ReplicaWarmer warmer = new ReplicaWarmer(executor, membership, rpcClient);
     warmer.register(rpcServer);
     new ForwardedQueryHandler(executor, warmer, admission).register(rpcServer);

@@ -185,7 +185,8 @@ class ForwardingTest extends SingleNodeTest {
             services.snapshots(),
             services.scheduler(),
             services.membership(),
-            new SlowQueryLog(Duration.ofMinutes(1)), services.admission().getMemoryBudget());
+            new SlowQueryLog(Duration.ofMinutes(1)),
+            services.admission().getMemoryBudget());
     return new QueryService(
         executor,
         new ReplicaWarmer(executor, services.membership(), rpcClient),

@@ -1,10 +1,10 @@
 package dev.lockstep.duckdb.child;
 
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.sql.ResultColumn;
 import java.sql.Connection;
 import java.sql.ParameterMetaData;
@@ -89,7 +89,10 @@ public final class Jdbc {
       if (HIDDEN_CAUSE_MESSAGE.equals(e.getMessage())) {
         // This repeats the work without streaming or keeping rows, and so throws the cause.
         execute(connection, "EXPLAIN ANALYZE " + sql);
-throw new LockstepException(ErrorCode.OVERLOADED, "the statement failed for a transient cause, such as the memory use of others; retry later", e);
+        throw new LockstepException(
+            ErrorCode.OVERLOADED,
+            "the statement failed for a transient cause, such as the memory use of others; retry later",
+            e);
       }
       throw e;
     }

@@ -29,8 +29,10 @@ final class Conditionals {
   }
 
   /** An operand that equals {@code decisiveValue} decides the row, even beside a NULL. */
-  private static Evaluator createConnective(Call call, long decisiveValue, EvaluationContext context) {
-    List<Operand> operands = call.arguments().stream().map(argument -> new Operand(argument, context)).toList();
+  private static Evaluator createConnective(
+      Call call, long decisiveValue, EvaluationContext context) {
+    List<Operand> operands =
+        call.arguments().stream().map(argument -> new Operand(argument, context)).toList();
     Vector result = new Vector(Layout.LONGS);
     RowSet undecided = new RowSet();
     return batch -> {
@@ -175,7 +177,8 @@ final class Conditionals {
           Evaluator.create(
               canFail
                   ? expression.remapColumns(index -> Arrays.binarySearch(indexes, index))
-                  : expression, context);
+                  : expression,
+              context);
       while (columns.size() < indexes.length) {
         columns.add(new Vector(Layout.LONGS));
       }

@@ -30,17 +30,19 @@ public interface Evaluator {
   }
 
   /** Creates an evaluator without limits, for a constant or for single rows. */
-static Evaluator create(Expression expression) {
-return create(expression, EvaluationContext.UNLIMITED);
-}
+  static Evaluator create(Expression expression) {
+    return create(expression, EvaluationContext.UNLIMITED);
+  }
 
-/** Creates the evaluator of an expression whose parameters have been substituted. */
-static Evaluator create(Expression expression, EvaluationContext context) {
-Evaluator evaluator = createNode(expression, context);
-return expression instanceof ColumnRef ? evaluator : new AccountedEvaluator(expression, evaluator, context);
-}
+  /** Creates the evaluator of an expression whose parameters have been substituted. */
+  static Evaluator create(Expression expression, EvaluationContext context) {
+    Evaluator evaluator = createNode(expression, context);
+    return expression instanceof ColumnRef
+        ? evaluator
+        : new AccountedEvaluator(expression, evaluator, context);
+  }
 
-private static Evaluator createNode(Expression expression, EvaluationContext context) {
+  private static Evaluator createNode(Expression expression, EvaluationContext context) {
     return switch (expression) {
       case ColumnRef column -> batch -> batch.getVector(column.index());
       case Constant constant -> createConstant(constant);
@@ -51,14 +53,16 @@ private static Evaluator createNode(Expression expression, EvaluationContext con
           when call.name().equals("cast")
               && Casts.keepsRepresentation(call.getArgumentType(0), call.type()) ->
           createNode(call.arguments().getFirst(), context);
-      case Call call -> createCall(Functions.createKernel(call), call.arguments(), call.type(), context);
+      case Call call ->
+          createCall(Functions.createKernel(call), call.arguments(), call.type(), context);
     };
   }
 
   /**
    * Returns an evaluator whose result is NULL wherever an argument is, unless the kernel sets it.
    */
-  private static Evaluator createCall(Kernel kernel, List<Expression> arguments, ValueType type, EvaluationContext context) {
+  private static Evaluator createCall(
+      Kernel kernel, List<Expression> arguments, ValueType type, EvaluationContext context) {
     Evaluator[] evaluators = new Evaluator[arguments.size()];
     Arrays.setAll(evaluators, i -> create(arguments.get(i), context));
     Vector[] inputs = new Vector[evaluators.length];

@@ -28,7 +28,8 @@ final class InLists {
               candidates.stream()
                   .map(candidate -> Expression.createPredicate("=", input, candidate))
                   .toList(),
-              ValueType.BOOLEAN), context);
+              ValueType.BOOLEAN),
+          context);
     }
     Set<@Nullable Object> values = new HashSet<>();
     candidates.forEach(candidate -> values.add(((Constant) candidate).value()));

@@ -64,7 +64,7 @@ interface Kernel {
   static Kernel mapRows(RowFunction function) {
     return (inputs, result, rowCount) -> {
       Object[] values = new Object[inputs.length];
-TextBudget budget = new TextBudget();
+      TextBudget budget = new TextBudget();
       for (int i = 0; i < rowCount; i++) {
         if (!result.isNull(i)) {
           for (int j = 0; j < values.length; j++) {

@@ -39,7 +39,7 @@ final class MemoizingKernel implements Kernel {
   @Override
   public void apply(Vector[] inputs, Vector result, int rowCount) {
     Object[] texts = inputs[variableIndex].getObjects();
-TextBudget budget = new TextBudget();
+    TextBudget budget = new TextBudget();
     for (int i = 0; i < rowCount; i++) {
       if (!result.isNull(i)) {
         Optional<Object> value = results.get(texts[i]);
@@ -53,7 +53,8 @@ TextBudget budget = new TextBudget();
     Arrays.setAll(values, index -> requireNonNull(inputs[index].getValue(rowIndex)));
     Optional<Object> value = Optional.ofNullable(budget.applyFunction(function, values));
     if (results.size() < MAX_ENTRY_COUNT
-        && ((String) values[variableIndex]).length() <= MAX_TEXT_LENGTH && !(value.orElse(null) instanceof String text && text.length() > MAX_TEXT_LENGTH)) {
+        && ((String) values[variableIndex]).length() <= MAX_TEXT_LENGTH
+        && !(value.orElse(null) instanceof String text && text.length() > MAX_TEXT_LENGTH)) {
       results.put(values[variableIndex], value);
     }
     return value;

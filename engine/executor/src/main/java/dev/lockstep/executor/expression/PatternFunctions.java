@@ -127,11 +127,14 @@ final class PatternFunctions {
     try {
       Pattern pattern = Pattern.compile(options.isEmpty() ? regex : "(?" + options + ")" + regex);
       return MemoizingKernel.create(
-          call, values -> {
-String text = (String) values[0];
-checkSupported((long) text.length() * pattern.programSize() <= MAX_REGEX_STEP_COUNT, "long string");
-return function.apply(pattern.matcher(text));
-});
+          call,
+          values -> {
+            String text = (String) values[0];
+            checkSupported(
+                (long) text.length() * pattern.programSize() <= MAX_REGEX_STEP_COUNT,
+                "long string");
+            return function.apply(pattern.matcher(text));
+          });
     } catch (PatternSyntaxException _) {
       throw new UnsupportedPlanException("regular expression");
     }

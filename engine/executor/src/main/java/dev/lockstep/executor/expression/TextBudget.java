@@ -16,7 +16,9 @@ final class TextBudget {
   private long resultCharacterCount;
 
   @Nullable Object applyFunction(Kernel.RowFunction function, Object[] values) {
-    if (values.length > 1 && values[0] instanceof String text && values[1] instanceof String pattern) {
+    if (values.length > 1
+        && values[0] instanceof String text
+        && values[1] instanceof String pattern) {
       comparisonCount += (long) text.length() * pattern.length();
       checkSupported(comparisonCount <= MAX_COMPARISON_COUNT, "long string");
     }

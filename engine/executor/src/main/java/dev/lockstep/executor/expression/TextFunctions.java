@@ -1,11 +1,11 @@
 package dev.lockstep.executor.expression;
 
-import com.google.common.collect.Iterables;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import dev.lockstep.executor.expression.Expression.Call;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -223,19 +223,22 @@ final class TextFunctions {
   /** Skips NULL values. The argument before {@code firstIndex}, if any, is the separator. */
   private static Kernel createConcatenation(Call call, int firstIndex) {
     call.checkSignature(call.arguments().stream().allMatch(argument -> argument.type().isText()));
-    return (inputs, result, rowCount) -> { TextBudget budget = new TextBudget(); for (int i = 0; i < rowCount; i++) { if ((firstIndex == 0 ? "" : inputs[0].getValue(i)) instanceof String separator) {
+    return (inputs, result, rowCount) -> {
+      TextBudget budget = new TextBudget();
+      for (int i = 0; i < rowCount; i++) {
+        if ((firstIndex == 0 ? "" : inputs[0].getValue(i)) instanceof String separator) {
           List<String> parts = new ArrayList<>();
-long length = 0;
+          long length = 0;
           for (int j = firstIndex; j < inputs.length; j++) {
             if (inputs[j].getValue(i) instanceof String part) {
               parts.add(part);
-length += part.length() + separator.length();
+              length += part.length() + separator.length();
             }
           }
           checkSupported(length <= MAX_RESULT_LENGTH, "long string");
-String joined = String.join(separator, parts);
-budget.addResult(joined);
-result.setValue(i, joined);
+          String joined = String.join(separator, parts);
+          budget.addResult(joined);
+          result.setValue(i, joined);
         }
       }
     };

@@ -1,7 +1,6 @@
 package dev.lockstep.executor.operator;
 
 import dev.lockstep.executor.expression.EvaluationContext;
-
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
 import java.util.Optional;
@@ -10,8 +9,6 @@ import java.util.concurrent.CompletableFuture;
 /** What the engine provides to one running plan. Thread-safe. */
 public interface ExecutionContext extends EvaluationContext {
   Scan openScan(ScanRequest request);
-
-  
 
   /** Runs {@code task} on another thread, or returns empty if no core is idle. */
   Optional<CompletableFuture<Void>> startWorker(Runnable task);

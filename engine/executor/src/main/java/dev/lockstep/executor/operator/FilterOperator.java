@@ -19,12 +19,15 @@ final class FilterOperator extends StreamingOperator {
   private final Expression predicate;
   private final List<ColumnRef> outputs;
   private final EvaluationContext context;
-private final Evaluator evaluator;
+  private final Evaluator evaluator;
   private final Projection projection;
   private final List<Vector> buffers = new ArrayList<>();
   private int[] selectedRows = {};
 
-  FilterOperator(Operator input, Expression predicate, List<ColumnRef> outputs, EvaluationContext context) { super(input, outputs); this.context = context;
+  FilterOperator(
+      Operator input, Expression predicate, List<ColumnRef> outputs, EvaluationContext context) {
+    super(input, outputs);
+    this.context = context;
     this.predicate = predicate;
     this.outputs = outputs;
     this.evaluator = Evaluator.create(predicate, context);

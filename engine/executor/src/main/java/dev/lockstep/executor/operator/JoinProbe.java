@@ -90,7 +90,9 @@ final class JoinProbe implements Operator {
                           if (!conditionColumns.contains(column)) {
                             conditionColumns.add(column);
                           }
-                          return new ColumnRef(conditionColumns.indexOf(column), column.type()); }), context);
+                          return new ColumnRef(conditionColumns.indexOf(column), column.type());
+                        }),
+                context);
   }
 
   @Override

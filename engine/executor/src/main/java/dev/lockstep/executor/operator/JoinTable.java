@@ -5,7 +5,6 @@ import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.plan.SortKey;
 import dev.lockstep.executor.rows.Capacity;
 import dev.lockstep.executor.rows.KeyTable;
-import dev.lockstep.executor.rows.MemoryAccount;
 import dev.lockstep.executor.rows.RowBuffer;
 import dev.lockstep.executor.rows.RowSorter;
 import dev.lockstep.scan.vector.Batch;
@@ -28,7 +27,8 @@ final class JoinTable {
   private final boolean asOfAcceptsEqual;
   private final RowBuffer asOfValues;
 
-  JoinTable(PlanNode.Join node, JoinSide build, EvaluationContext context) { String asOfOperator = node.type().isAsOf() ? node.keys().getLast().operator() : "";
+  JoinTable(PlanNode.Join node, JoinSide build, EvaluationContext context) {
+    String asOfOperator = node.type().isAsOf() ? node.keys().getLast().operator() : "";
     asOfOrder =
         asOfOperator.isEmpty()
             ? List.of()

@@ -109,7 +109,10 @@ public final class PlanExecution implements BatchSource {
       case PlanNode.OneRow _ -> createSource(() -> 1L, () -> new Batch(List.of(), 1));
       case PlanNode.Filter filter ->
           new FilterOperator(
-              createOperator(filter.input()), bindExpression(filter.predicate()), filter.outputs(), context);
+              createOperator(filter.input()),
+              bindExpression(filter.predicate()),
+              filter.outputs(),
+              context);
       case PlanNode.Project project ->
           new ProjectOperator(
               createOperator(project.input()), bindExpressions(project.expressions()), context);

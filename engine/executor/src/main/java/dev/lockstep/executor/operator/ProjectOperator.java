@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
 final class ProjectOperator extends StreamingOperator {
   private final List<Expression> expressions;
   private final EvaluationContext context;
-private final Projection projection;
+  private final Projection projection;
 
-  ProjectOperator(Operator input, List<Expression> expressions, EvaluationContext context) { super(input, expressions); this.context = context;
+  ProjectOperator(Operator input, List<Expression> expressions, EvaluationContext context) {
+    super(input, expressions);
+    this.context = context;
     this.expressions = expressions;
     this.projection = new Projection(expressions, context);
   }

@@ -94,7 +94,9 @@ final class WindowRows {
         checkSupported(
             bound.value().type().equals(sortKeys.getFirst().expression().type()),
             "RANGE offset of another type");
-        Vector limits = Evaluator.create(execution.bindExpression(bound.value()), execution.getContext()).evaluate(rows);
+        Vector limits =
+            Evaluator.create(execution.bindExpression(bound.value()), execution.getContext())
+                .evaluate(rows);
         int direction = bound.kind() == WindowCall.BoundKind.EXPR_PRECEDING_RANGE ? -1 : 1;
         yield row -> findRangeBound(row, limits, direction, isEnd);
       }

@@ -30,11 +30,12 @@ final class StatementScanContext implements ScanContext {
   }
 
   @Override
-public void reserveBytes(long byteCount) {
-execution.reserveHeap(byteCount);
-}
+  public void reserveBytes(long byteCount) {
+    execution.reserveHeap(byteCount);
+  }
 
-@Override public <T> T await(CompletableFuture<T> future) {
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
     T result = execution.await(future);
     context.runCheckpoint();
     return result;

@@ -89,7 +89,8 @@ public final class SlotAnalysis {
     if (node.isArray()) {
       node.forEach(element -> visitNode(element, position, slots));
     } else if (node.has("class")) {
-      node.forEach(child -> visitOperands(node, child, position, slots));
+      boolean isComparison = isComparison(node); // Once, because it reads every operand.
+      node.forEach(child -> visitOperands(node, isComparison, child, position, slots));
     } else {
       node.forEachEntry((field, child) -> visitClause(field, child, position, slots));
     }
@@ -120,11 +121,12 @@ public final class SlotAnalysis {
     return !alias.isEmpty() && !alias.startsWith(ErrorTranslator.INTERNAL_PREFIX);
   }
 
-  private void visitOperands(JsonNode parent, JsonNode child, Position outer, Slots slots) {
+  private void visitOperands(
+      JsonNode parent, boolean isComparison, JsonNode child, Position outer, Slots slots) {
     if (child.isArray() || (child.has("expression") && child.has("name"))) {
-      child.forEach(element -> visitOperands(parent, element, outer, slots));
+      child.forEach(element -> visitOperands(parent, isComparison, element, outer, slots));
     } else if (child.isObject()) {
-      boolean isComparison = isComparison(parent);
+
       boolean isCast = Ast.hasClass(parent, "CAST") && !parent.path("try_cast").asBoolean();
       boolean isCompared = isComparison || (isCast && outer.isCompared);
       boolean isInOperand =

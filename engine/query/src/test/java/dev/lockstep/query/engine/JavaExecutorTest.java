@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import java.util.stream.Collectors;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -235,7 +235,10 @@ final class JavaExecutorTest extends EngineTestBase {
   @Test
   void chargesTheBuffersOfExpressions() {
     engine = openEngine(config -> config.withExecutorMemoryBytes(8 << 20));
-    String padded = IntStream.range(0, 8).mapToObj(i -> "length(lpad(range::VARCHAR, %d, 'x'))".formatted(1000 + i)).collect(Collectors.joining(" + "));
+    String padded =
+        IntStream.range(0, 8)
+            .mapToObj(i -> "length(lpad(range::VARCHAR, %d, 'x'))".formatted(1000 + i))
+            .collect(Collectors.joining(" + "));
     String nestedLists = "(".repeat(7) + "k = 1" + ") IN (k = 1, k = 2, k = 3, k = 4)".repeat(7);
 
     assertFallsBack("SELECT max(" + padded + ") FROM range(4096)", "memory limit", "8028");
@@ -247,9 +250,13 @@ final class JavaExecutorTest extends EngineTestBase {
     warehouse.createTable("f.texts", "v VARCHAR");
     warehouse.insert("f.texts", row("a".repeat(100_000)));
 
-    assertFallsBack("SELECT max(length(substr(v, range + 2))) FROM f.texts, range(100)", "long string", "99999");
+    assertFallsBack(
+        "SELECT max(length(substr(v, range + 2))) FROM f.texts, range(100)",
+        "long string",
+        "99999");
     assertFallsBack("SELECT length(concat_ws(v, 'a', 'b')) FROM f.texts", "long string", "100002");
-    assertFallsBack("SELECT v LIKE '%" + "_".repeat(5000) + "%' FROM f.texts", "long string", "true");
+    assertFallsBack(
+        "SELECT v LIKE '%" + "_".repeat(5000) + "%' FROM f.texts", "long string", "true");
     assertFallsBack("SELECT regexp_matches(v, '.{99}b') FROM f.texts", "long string", "false");
   }
 

@@ -1,13 +1,13 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.scan.file.ColumnRef;
-import java.util.List;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the segments that it takes from a queue into batches of live rows. Not thread-safe. */
@@ -16,14 +16,14 @@ final class SegmentReader implements BatchSource {
   private final SplitQueue queue;
   private final DeletionVectors deletions;
   private final BatchBuilder builder;
-private final List<ColumnRef> usedColumns;
+  private final List<ColumnRef> usedColumns;
 
   /** With an order hint, the consumer narrows the filter before the next segment is opened. */
   private final boolean coalescesSegments;
 
   private @Nullable OpenSegment current;
   private boolean isFirstBatch = true;
-private long reservedBytes;
+  private long reservedBytes;
 
   private record OpenSegment(Segment segment, CompiledFilter filter, RowCursor cursor) {}
 
@@ -32,7 +32,7 @@ private long reservedBytes;
     this.context = context;
     this.queue = queue;
     this.deletions = deletions;
-this.usedColumns = queue.listUsedColumns();
+    this.usedColumns = queue.listUsedColumns();
     this.builder =
         new BatchBuilder(
             context, request.columns(), request.entries() == null ? queue.getCacheableBytes() : 0);
@@ -77,7 +77,7 @@ this.usedColumns = queue.listUsedColumns();
         split = queue.pollSegment(mayBlock)) {
       context.checkActive();
       Segment segment = split.segment();
-reserveDecodingBytes(segment);
+      reserveDecodingBytes(segment);
       CompiledFilter filter = queue.getFilter();
       RowCursor cursor = new RowCursor(segment.getRowCount(), filter.bindSegment(context, segment));
       if (cursor.hasRows()) {
@@ -91,15 +91,15 @@ reserveDecodingBytes(segment);
   }
 
   /** A reader retains the columns of one segment, even if the cache has evicted them. */
-private void reserveDecodingBytes(Segment segment) {
-long byteCount = segment.estimateDecodingBytes(usedColumns);
-if (byteCount > reservedBytes) {
-context.reserveBytes(byteCount - reservedBytes);
-reservedBytes = byteCount;
-}
-}
+  private void reserveDecodingBytes(Segment segment) {
+    long byteCount = segment.estimateDecodingBytes(usedColumns);
+    if (byteCount > reservedBytes) {
+      context.reserveBytes(byteCount - reservedBytes);
+      reservedBytes = byteCount;
+    }
+  }
 
-long countRemainingRows() {
+  long countRemainingRows() {
     long count = current == null ? 0 : current.cursor().countRemainingRows();
     for (current = openNextSegment(true); current != null; current = openNextSegment(true)) {
       count += current.cursor().countRemainingRows();

@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 
 /** Splits SQL text into tokens, with the quoting and comment rules of DuckDB and PostgreSQL. */
 public final class Lexer {
-/** A token takes 80 bytes of heap, and a statement is tokenized several times. */
-public static final long MAX_TOKEN_COUNT = Runtime.getRuntime().maxMemory() / 1024;
+  /** A token takes 80 bytes of heap, and a statement is tokenized several times. */
+  public static final long MAX_TOKEN_COUNT = Runtime.getRuntime().maxMemory() / 1024;
 
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher WORD_START =
@@ -47,9 +47,12 @@ public static final long MAX_TOKEN_COUNT = Runtime.getRuntime().maxMemory() / 10
         lexer.position < sql.length();
         separator = lexer.skipSeparator()) {
       if (tokens.size() == MAX_TOKEN_COUNT) {
-throw new LockstepException(ErrorCode.LIMIT_EXCEEDED, "the SQL text has more than this node's limit of %d tokens; split it, or send its values as rows or files".formatted(MAX_TOKEN_COUNT));
-}
-int start = lexer.position;
+        throw new LockstepException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the SQL text has more than this node's limit of %d tokens; split it, or send its values as rows or files"
+                .formatted(MAX_TOKEN_COUNT));
+      }
+      int start = lexer.position;
       Kind kind = lexer.scanToken();
       tokens.add(new Token(kind, sql.substring(start, lexer.position), start, separator));
     }

@@ -1,6 +1,5 @@
 package dev.lockstep.server.query;
 
-import dev.lockstep.server.service.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cluster.membership.Membership;
@@ -15,6 +14,7 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.server.json.JsonResultWriter;
 import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.service.MemoryBudget;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.transaction.Transaction;
@@ -37,7 +37,7 @@ public final class LocalExecutor {
   private final SlotScheduler scheduler;
   private final Membership membership;
   private final SlowQueryLog slowQueryLog;
-private final MemoryBudget memoryBudget;
+  private final MemoryBudget memoryBudget;
   private final WorkingSets workingSets = new WorkingSets();
   private final ShapeHistory shapes = new ShapeHistory();
   private final LongAdder openPageCount = new LongAdder();
@@ -47,7 +47,9 @@ private final MemoryBudget memoryBudget;
       SnapshotSource snapshots,
       SlotScheduler scheduler,
       Membership membership,
-      SlowQueryLog slowQueryLog, MemoryBudget memoryBudget) { this.memoryBudget = memoryBudget;
+      SlowQueryLog slowQueryLog,
+      MemoryBudget memoryBudget) {
+    this.memoryBudget = memoryBudget;
     this.engine = engine;
     this.snapshots = snapshots;
     this.scheduler = scheduler;
@@ -85,8 +87,9 @@ private final MemoryBudget memoryBudget;
     AccessPolicy policy = caller.principal().grants()::canRead;
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
-page.cleanups.push(memoryBudget.openSqlLease(request.getSqlLength())::close);
- QueryContext context = switch (request.source()) {
+      page.cleanups.push(memoryBudget.openSqlLease(request.getSqlLength())::close);
+      QueryContext context =
+          switch (request.source()) {
             case ReadSource.Selected(VersionSelector selector) -> {
               var opened = snapshots.openSnapshot(selector, datasets);
               page.cleanups.push(opened::close);

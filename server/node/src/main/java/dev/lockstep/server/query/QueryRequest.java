@@ -37,10 +37,10 @@ public record QueryRequest(
   }
 
   long getSqlLength() {
-return statements.stream().mapToLong(statement -> statement.sql().length()).sum();
-}
+    return statements.stream().mapToLong(statement -> statement.sql().length()).sum();
+  }
 
-List<String> listSqlTexts() {
+  List<String> listSqlTexts() {
     return Lists.transform(statements, SqlStatement::sql);
   }
 

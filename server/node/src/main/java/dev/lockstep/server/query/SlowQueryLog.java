@@ -18,9 +18,8 @@ public final class SlowQueryLog {
   private static final Logger LOG = LoggerFactory.getLogger(SlowQueryLog.class);
   private static final int MAX_SQL_LENGTH = 2000;
 
-/** Tokenizing longer SQL would take heap that no request has reserved. */
-private static final int MAX_REDACTED_LENGTH = 64 << 10;
-
+  /** Tokenizing longer SQL would take heap that no request has reserved. */
+  private static final int MAX_REDACTED_LENGTH = 64 << 10;
 
   private static final Set<Token.Kind> LITERAL_KINDS =
       EnumSet.of(Token.Kind.STRING, Token.Kind.OPAQUE_LITERAL, Token.Kind.NUMBER);
@@ -63,9 +62,9 @@ private static final int MAX_REDACTED_LENGTH = 64 << 10;
   }
 
   static String redactLiterals(String sql) {
-if (sql.length() > MAX_REDACTED_LENGTH) {
-return "(%d characters)".formatted(sql.length());
-}
+    if (sql.length() > MAX_REDACTED_LENGTH) {
+      return "(%d characters)".formatted(sql.length());
+    }
     try {
       return Lexer.tokenize(sql).stream()
           .map(

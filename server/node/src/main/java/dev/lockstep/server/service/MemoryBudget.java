@@ -1,20 +1,20 @@
 package dev.lockstep.server.service;
 
-import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.sql.lexer.Lexer;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the heap that parsed requests and buffered results hold at once. Thread-safe. */
 public final class MemoryBudget {
   /** Shorter SQL reserves nothing, so that long statements never cause its refusal. */
-private static final long FREE_SQL_LENGTH = 64 << 10;
+  private static final long FREE_SQL_LENGTH = 64 << 10;
 
-private static final int HEAP_BYTES_PER_CHARACTER = 6;
-private static final int HEAP_BYTES_PER_TOKEN = 160;
-private static final int CHARACTERS_PER_TOKEN = 4;
+  private static final int HEAP_BYTES_PER_CHARACTER = 6;
+  private static final int HEAP_BYTES_PER_TOKEN = 160;
+  private static final int CHARACTERS_PER_TOKEN = 4;
 
-private final long maxBytes;
+  private final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
   public MemoryBudget(long maxBytes) {
@@ -25,17 +25,19 @@ private final long maxBytes;
     return new Lease();
   }
 
-  /** Returns a lease of the heap for the tokens and copies of {@code sqlLength} characters of SQL. */
-public Lease openSqlLease(long sqlLength) {
-Lease lease = new Lease();
-if (sqlLength > FREE_SQL_LENGTH) {
-long tokenCount = Math.min(sqlLength / CHARACTERS_PER_TOKEN, Lexer.MAX_TOKEN_COUNT);
-lease.reserveBytes(HEAP_BYTES_PER_CHARACTER * sqlLength + HEAP_BYTES_PER_TOKEN * tokenCount);
-}
-return lease;
-}
+  /**
+   * Returns a lease of the heap for the tokens and copies of {@code sqlLength} characters of SQL.
+   */
+  public Lease openSqlLease(long sqlLength) {
+    Lease lease = new Lease();
+    if (sqlLength > FREE_SQL_LENGTH) {
+      long tokenCount = Math.min(sqlLength / CHARACTERS_PER_TOKEN, Lexer.MAX_TOKEN_COUNT);
+      lease.reserveBytes(HEAP_BYTES_PER_CHARACTER * sqlLength + HEAP_BYTES_PER_TOKEN * tokenCount);
+    }
+    return lease;
+  }
 
-/** The share of one request. Closing it returns all of its bytes. Not thread-safe. */
+  /** The share of one request. Closing it returns all of its bytes. Not thread-safe. */
   public final class Lease implements AutoCloseable {
     private long reservedBytes;
 

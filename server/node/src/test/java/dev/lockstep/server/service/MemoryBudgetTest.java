@@ -6,15 +6,16 @@ import dev.lockstep.common.ErrorCode;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
-@Test
-void refusesConcurrentLongSqlButNeverShortSql() {
-MemoryBudget budget = new MemoryBudget(64 << 20);
-try (var _ = budget.openSqlLease(1 << 20)) {
-assertThatThrownBy(() -> budget.openSqlLease(1 << 20)).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
-}
-budget.openSqlLease(1 << 20).close();
-new MemoryBudget(0).openSqlLease(64 << 10).close();
-}
+  @Test
+  void refusesConcurrentLongSqlButNeverShortSql() {
+    MemoryBudget budget = new MemoryBudget(64 << 20);
+    try (var _ = budget.openSqlLease(1 << 20)) {
+      assertThatThrownBy(() -> budget.openSqlLease(1 << 20))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    }
+    budget.openSqlLease(1 << 20).close();
+    new MemoryBudget(0).openSqlLease(64 << 10).close();
+  }
 
   @Test
   void refusesTheRequestThatExceedsTheBudgetAndFreesItsBytes() {

@@ -99,7 +99,8 @@ public final class Session implements AutoCloseable {
         runRequest("query", () -> handleSql(message, protocol::handleQuery));
         sendReadyForQuery();
       }
-      case Message.PARSE -> skipsToSync = !runGuarded(() -> handleSql(message, protocol::handleParse));
+      case Message.PARSE ->
+          skipsToSync = !runGuarded(() -> handleSql(message, protocol::handleParse));
       case Message.BIND -> skipsToSync = !runGuarded(() -> protocol.handleBind(message));
       case Message.CLOSE -> skipsToSync = !runGuarded(() -> protocol.handleClose(message));
       case Message.DESCRIBE ->
@@ -128,12 +129,12 @@ public final class Session implements AutoCloseable {
   }
 
   private void handleSql(Message message, Consumer<Message> handler) {
-try (var _ = services.admission().getMemoryBudget().openSqlLease(message.getLength())) {
-handler.accept(message);
-}
-}
+    try (var _ = services.admission().getMemoryBudget().openSqlLease(message.getLength())) {
+      handler.accept(message);
+    }
+  }
 
-private void finishExtendedQuery() {
+  private void finishExtendedQuery() {
     if (block.getState() == TransactionBlock.State.IMPLICIT) {
       services.tokens().checkNotRevoked(principal);
     }

@@ -1,6 +1,5 @@
 package dev.lockstep.chaos.command;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.lockstep.cli.cluster.LocalCluster;
@@ -11,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 
 /** The administrative HTTP requests of a chaos run. They are not part of the history. */
 final class ClusterAdmin implements AutoCloseable {
@@ -33,11 +33,12 @@ final class ClusterAdmin implements AutoCloseable {
 
   /** Returns the response of {@code POST /v1/query}, which may be an error. */
   JsonNode sendQuery(URI node, String sql) throws IOException, InterruptedException {
-return sendQuery(node, sql, QUERY_TIMEOUT);
-}
+    return sendQuery(node, sql, QUERY_TIMEOUT);
+  }
 
-/** Closes the connection and throws if the response takes longer than {@code timeout}. */
-JsonNode sendQuery(URI node, String sql, Duration timeout) throws IOException, InterruptedException {
+  /** Closes the connection and throws if the response takes longer than {@code timeout}. */
+  JsonNode sendQuery(URI node, String sql, Duration timeout)
+      throws IOException, InterruptedException {
     JsonMapper mapper = new JsonMapper();
     HttpRequest request =
         HttpRequest.newBuilder(node.resolve("/v1/query"))
@@ -52,12 +53,13 @@ JsonNode sendQuery(URI node, String sql, Duration timeout) throws IOException, I
   }
 
   /** Returns the SQL of the statements that run on any node. */
-List<String> listRunningQueries(URI node) throws IOException, InterruptedException {
-String body = sendRequest("GET", node.resolve("/v1/queries"), cluster.getSettings().token()).body();
-return new JsonMapper().readTree(body).required("queries").findValuesAsText("sql");
-}
+  List<String> listRunningQueries(URI node) throws IOException, InterruptedException {
+    String body =
+        sendRequest("GET", node.resolve("/v1/queries"), cluster.getSettings().token()).body();
+    return new JsonMapper().readTree(body).required("queries").findValuesAsText("sql");
+  }
 
-/** Returns the number of tables whose compaction fails, summed over all nodes. */
+  /** Returns the number of tables whose compaction fails, summed over all nodes. */
   long countFailingTables() throws IOException, InterruptedException {
     String prefix = "lockstep_compaction_failing_tables ";
     long count = 0;

@@ -1,6 +1,5 @@
 package dev.lockstep.chaos.command;
 
-import java.net.URI;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.cluster.Role;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Injects one fault at a time, and undoes it. Each method returns a description of its target. */
 final class FaultInjector {
   /** Long enough for a starting node to send its first request to the store. */
-private static final Duration NODE_START_TIME = Duration.ofSeconds(10);
+  private static final Duration NODE_START_TIME = Duration.ofSeconds(10);
 
-private enum Direction {
+  private enum Direction {
     BOTH,
     OUTBOUND,
     INBOUND
@@ -68,8 +68,8 @@ private enum Direction {
       case DUCKDB_CRASH -> sendStatements(StatementFaults.CRASHING);
       case DUCKDB_MEMORY -> sendStatements(StatementFaults.EXHAUSTING_MEMORY);
       case QUERY_HEAP -> StatementFaults.exhaustHeap(admin, pickNodeUrl());
-case QUERY_DISCONNECT -> StatementFaults.abandonQueries(admin, pickNodeUrl());
-case COMPACTION_LARGE_STRINGS, COMPACTION_MANY_FILES, COMPACTION_MISSING_FILE ->
+      case QUERY_DISCONNECT -> StatementFaults.abandonQueries(admin, pickNodeUrl());
+      case COMPACTION_LARGE_STRINGS, COMPACTION_MANY_FILES, COMPACTION_MISSING_FILE ->
           injectCompactionFault(kind);
       case SEQUENCER_KILL -> killProcesses(findSequencer());
       case SEQUENCER_DRAIN -> drainNode(findSequencer());
@@ -102,7 +102,7 @@ case COMPACTION_LARGE_STRINGS, COMPACTION_MANY_FILES, COMPACTION_MISSING_FILE ->
       case STORE_OLD_DISK -> restoreOldDisk(pickProcess(Role.STORE));
       case STORE_EMPTY_DISK -> wipeDisk(pickProcess(Role.STORE));
       case STORE_503_BURST -> throttleStore();
-case STORE_OUTAGE_AT_START -> restartDuringStoreOutage(pickOtherNode());
+      case STORE_OUTAGE_AT_START -> restartDuringStoreOutage(pickOtherNode());
       case EVERY_ROLE_KILL ->
           killProcesses(findSequencer(), findCatalogLeader(), pickProcess(Role.STORE));
     };
@@ -211,8 +211,7 @@ case STORE_OUTAGE_AT_START -> restartDuringStoreOutage(pickOtherNode());
 
   private String sendStatements(List<StatementFaults.FailingStatement> statements)
       throws IOException, InterruptedException {
-    return StatementFaults.sendStatements(
-        admin, pickNodeUrl(), statements, duration);
+    return StatementFaults.sendStatements(admin, pickNodeUrl(), statements, duration);
   }
 
   private String injectCompactionFault(FaultKind kind) throws IOException, InterruptedException {
@@ -233,15 +232,15 @@ case STORE_OUTAGE_AT_START -> restartDuringStoreOutage(pickOtherNode());
   }
 
   private String restartDuringStoreOutage(String name) throws IOException, InterruptedException {
-Duration outage = duration.plus(NODE_START_TIME);
-cluster.killProcess(name);
-admin.throttleStore(outage, 1.0);
-cluster.startProcess(name);
-Thread.sleep(outage);
-return name;
-}
+    Duration outage = duration.plus(NODE_START_TIME);
+    cluster.killProcess(name);
+    admin.throttleStore(outage, 1.0);
+    cluster.startProcess(name);
+    Thread.sleep(outage);
+    return name;
+  }
 
-private String findSequencer() throws IOException, InterruptedException {
+  private String findSequencer() throws IOException, InterruptedException {
     String name = admin.readStatus().path("sequencer").asText();
     return cluster.getProcessNames(Role.NODE).contains(name) ? name : pickProcess(Role.NODE);
   }
@@ -263,10 +262,10 @@ private String findSequencer() throws IOException, InterruptedException {
   }
 
   private URI pickNodeUrl() {
-return pickElement(cluster.readClusterFile().getNodeUrls());
-}
+    return pickElement(cluster.readClusterFile().getNodeUrls());
+  }
 
-private Direction pickDirection() {
+  private Direction pickDirection() {
     return random.nextBoolean() ? Direction.INBOUND : Direction.OUTBOUND;
   }
 

@@ -14,9 +14,9 @@ enum FaultKind {
   CACHE_TRUNCATE,
   DUCKDB_CRASH,
   DUCKDB_MEMORY,
-/** Concurrent queries that would each fill the heap of a node. */
-QUERY_HEAP,
-QUERY_DISCONNECT,
+  /** Concurrent queries that would each fill the heap of a node. */
+  QUERY_HEAP,
+  QUERY_DISCONNECT,
 
   COMPACTION_LARGE_STRINGS,
   COMPACTION_MANY_FILES,
@@ -50,8 +50,8 @@ QUERY_DISCONNECT,
   STORE_OLD_DISK,
   STORE_EMPTY_DISK,
   STORE_503_BURST,
-/** A node starts while the store refuses every request. */
-STORE_OUTAGE_AT_START,
+  /** A node starts while the store refuses every request. */
+  STORE_OUTAGE_AT_START,
   /** The sequencer, the catalog leader and a store member die at once. */
   EVERY_ROLE_KILL;
 
