@@ -137,12 +137,15 @@ final class Dashboards implements AutoCloseable {
         () -> {
           try {
             clock.waitPreciselyUntil(scheduledOffset);
+            long sendOffset = clock.getOffset();
             Target.QueryResult result = sender.get();
             recorder.recordSuccess(scheduledOffset, series);
             if (result.fetchedBytes() > 0) {
               recorder.recordSuccess(scheduledOffset, List.of(series.getFirst() + ".cache_miss"));
             }
             if (series.contains(Measurements.QUERY)) {
+              recorder.recordLatency(
+                  scheduledOffset, List.of("query.send_delay"), sendOffset - scheduledOffset);
               recordStatistics(scheduledOffset, result);
             }
           } catch (RuntimeException e) {
@@ -154,6 +157,12 @@ final class Dashboards implements AutoCloseable {
   }
 
   private void recordStatistics(long offset, Target.QueryResult result) {
+    result
+        .millisByStage()
+        .forEach(
+            (stage, millis) ->
+                recorder.recordLatency(
+                    offset, List.of("query.node_" + stage), (long) (millis * 1e6)));
     recorder.addCount(offset, Measurements.STATEMENTS, result.results().size());
     recorder.addCount(offset, Measurements.FILES, (double) result.fileCount());
     result

@@ -95,7 +95,7 @@ final class Recorder {
         List.copyOf(errors));
   }
 
-  private void recordLatency(long scheduledOffset, List<String> series, long latencyNanos) {
+  synchronized void recordLatency(long scheduledOffset, List<String> series, long latencyNanos) {
     for (String name : series) {
       interval.recordLatency(name, latencyNanos);
       if (scheduledOffset >= 0) {

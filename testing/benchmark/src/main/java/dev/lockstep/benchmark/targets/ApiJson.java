@@ -124,7 +124,11 @@ final class ApiJson {
         fileCount,
         fetchedBytes,
         executors,
-        fallbackReasons);
+        fallbackReasons,
+        response
+            .path("timing_ms")
+            .propertyStream()
+            .collect(Collectors.toMap(Map.Entry::getKey, stage -> stage.getValue().asDouble())));
   }
 
   private static String formatCreateTable(TableSpec table) {

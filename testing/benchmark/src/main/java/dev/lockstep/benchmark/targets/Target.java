@@ -5,6 +5,7 @@ import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.ResultTable;
 import dev.lockstep.benchmark.data.Statement;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A system that runs the workload. Implementations are blocking and thread-safe. Versions need to
@@ -29,10 +30,11 @@ public interface Target extends AutoCloseable {
       long fileCount,
       long fetchedBytes,
       List<String> executors,
-      List<String> fallbackReasons) {
+      List<String> fallbackReasons,
+      Map<String, Double> millisByStage) {
     /** Creates a result without statistics. */
     public QueryResult(long version, List<ResultTable> results) {
-      this(version, results, 0, 0, List.of(), List.of());
+      this(version, results, 0, 0, List.of(), List.of(), Map.of());
     }
   }
 

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -173,7 +174,13 @@ class BenchRunTest {
           public QueryResult query(Dataset dataset, List<Statement> statements, int excludedNode) {
             QueryResult result = super.query(dataset, statements, excludedNode);
             return new QueryResult(
-                result.version(), result.results(), 0, 0, List.of("duckdb"), List.of("window"));
+                result.version(),
+                result.results(),
+                0,
+                0,
+                List.of("duckdb"),
+                List.of("window"),
+                Map.of());
           }
         };
 

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntSupplier;
@@ -119,7 +120,8 @@ class LockstepTargetTest {
                   3,
                   0,
                   List.of("duckdb"),
-                  List.of("window")));
+                  List.of("window"),
+                  Map.of()));
     }
   }
 
