@@ -51,7 +51,19 @@ final class ExecutorDifferentialTest extends EngineTestBase {
 
   private static final String AVOIDED_ERROR = "error in DuckDB only";
 
-  private record TableSpec(String name, int keyCount, boolean hasPrimaryKey, int weight) {}
+  /** Forms that one round of generated statements is unlikely to reach. All are ordered. */
+private static final List<String> FIXED_TEMPLATES = """
+SELECT count(*), sum(l.bigint_), sum(s.id) FROM large l JOIN small s USING (id) WHERE s.code_ <> @CODE@
+SELECT l.code_, sum(l.bigint_), count(t.id) FROM large l LEFT JOIN tiny t ON l.code_ = t.id - 1 AND t.id > 0 GROUP BY 1 ORDER BY 1
+SELECT integer_ FROM (FROM large WHERE integer_ > 0 UNION ALL FROM large) ORDER BY 1 DESC NULLS FIRST LIMIT 3
+SELECT id, count(*) OVER (ORDER BY code_ DESC RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING) FROM small ORDER BY 1
+WITH w AS (SELECT code_, count(*) AS n FROM small GROUP BY 1) FROM w a, w b WHERE a.code_ = @CODE@ AND b.code_ <> @CODE@ ORDER BY ALL
+SELECT count(*), sum(a.id) FROM tiny a, unkeyed b, small c WHERE a.code_ = c.code_ AND b.id = c.id AND b.code_ >= @CODE@
+SELECT count(*), min(varchar_), max(double_), min(float_), max(uuid_), min(wide_decimal_) FROM large
+SELECT id, unnest(range(code_, @CODE@)) AS n FROM tiny ORDER BY ALL
+""".lines().toList();
+
+private record TableSpec(String name, int keyCount, boolean hasPrimaryKey, int weight) {}
 
   private static final List<TableSpec> TABLES =
       List.of(
@@ -70,7 +82,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
     engine = openEngine(config -> config);
     long firstSeed = Long.getLong("executor.seed", 1);
     for (long seed = firstSeed;
-        seed < firstSeed + Integer.getInteger("executor.rounds", 1);
+        seed < firstSeed + Integer.getInteger("executor.rounds", 1) && differences.isEmpty();
         seed++) {
       try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
         plain = connection;
@@ -98,8 +110,7 @@ final class ExecutorDifferentialTest extends EngineTestBase {
       versions.add(createContext().withDefaultDataset(dataset));
     }
     for (int shape = 0; shape < SHAPES_PER_ROUND; shape++) {
-      boolean isOrdered = random.nextInt(3) == 0;
-      String template = new StatementGenerator(random, sources).generateStatement(isOrdered);
+      boolean isFixed = shape < FIXED_TEMPLATES.size(); boolean isOrdered = isFixed || random.nextInt(3) == 0; String template = isFixed ? FIXED_TEMPLATES.get(shape) : new StatementGenerator(random, sources).generateStatement(isOrdered);
       long formSeed = random.nextLong();
       for (int run = 0;
           run < (template.contains("@") ? RUNS_PER_SHAPE : Math.min(RUNS_PER_SHAPE, VERSION_COUNT));
