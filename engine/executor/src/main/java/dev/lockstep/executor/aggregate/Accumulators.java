@@ -75,7 +75,7 @@ public final class Accumulators {
                   !call.name().endsWith("_pop"), call.name().startsWith("stddev"))
               : null;
       case "median", "quantile_cont" ->
-          option != null && (input.isFloating() || (input.isExact() && !input.isWide()))
+          option != null && (input.isFloating() || input.isExact())
               ? new QuantileAccumulator(call, /* interpolates= */ true, memory)
               : null;
       case "quantile", "quantile_disc" ->

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.aggregate;
 
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.executor.expression.Constants;
@@ -131,7 +132,14 @@ final class QuantileAccumulator implements Accumulator {
       case FLOAT ->
           Double.valueOf(
               (float) (toDouble(lower) + (float) (toDouble(upper) - toDouble(lower)) * weight));
-      default -> Long.valueOf((long) (lower + (upper - lower) * weight));
+      default -> {
+        long distance = Math.subtractExact(upper, lower);
+        checkSupported(!resultType.isWide() || distance < 1L << 53, "quantile of distant values");
+        yield Long.valueOf(
+            resultType.isWide()
+                ? lower + (long) (distance * weight)
+                : (long) (lower + distance * weight));
+      }
     };
   }
 

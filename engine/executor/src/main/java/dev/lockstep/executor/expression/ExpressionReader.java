@@ -46,6 +46,14 @@ public final class ExpressionReader {
           new Parameter(Integer.parseInt(node.path("identifier").asText()) - 1, readType(node));
       case "BOUND_FUNCTION" -> {
         JsonNode path = node.path("qname").path("path");
+        JsonNode list = node.path("children").path(0);
+        // The macro split_part expands to this, which needs no list.
+        if (path.path(2).asText().equals("array_extract")
+            && list.at("/qname/path/2").asText().equals("string_split")) {
+          List<Expression> arguments = new ArrayList<>(readChildren(list));
+          arguments.add(read(node.path("children").path(1)));
+          yield createCall("string_split_element", arguments, readType(node));
+        }
         yield createCall(
             Ascii.toLowerCase(path.path(path.size() - 1).asText()),
             readChildren(node),
@@ -68,11 +76,14 @@ public final class ExpressionReader {
       case "CASE_EXPR" -> {
         List<Expression> arguments = new ArrayList<>();
         for (JsonNode check : node.path("case_checks")) {
-          arguments.add(read(check.path("when_expr")));
-          arguments.add(read(check.path("then_expr")));
+          Expression condition = read(check.path("when_expr"));
+          if (!condition.equals(new Constant(0L, ValueType.BOOLEAN))) {
+            arguments.add(condition);
+            arguments.add(read(check.path("then_expr")));
+          }
         }
         arguments.add(read(node.path("else_expr")));
-        yield createCall("case", arguments, readType(node));
+        yield createCall(arguments.size() == 1 ? "cast" : "case", arguments, readType(node));
       }
       default -> createCall(getOperatorName(type), readChildren(node), readType(node));
     };

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 public record Interval(int months, int days, long micros) {
   private static final Pattern TERM =
       Pattern.compile(
-          "\\G *(-?\\d{1,9}) *(microsecond|millisecond|second|minute|hour|day|week|month|year)s?(?: |\\z)");
+          "\\G *(-?\\d{1,9}|-?\\d{1,18}(?= *micro)) *(microsecond|millisecond|second|minute|hour|day|week|month|year)s?(?: |\\z)");
 
   static Interval of(long count, String unit) {
     return switch (unit) {

@@ -90,7 +90,7 @@ final class TextFunctions {
         "rpad",
         3,
         (text, values) -> sliceText(text, 0, getInt(values[1])) + createPadding(text, values));
-    addFunction(functions, "split_part", 3, TextFunctions::getPart);
+    addFunction(functions, "string_split_element", 3, TextFunctions::getPart);
     addFunction(functions, "printf", 2, TextFunctions::formatSignificantDigits);
     functions.add("concat", call -> createConcatenation(call, 0));
     functions.add("concat_ws", call -> createConcatenation(call, 1));
@@ -197,12 +197,12 @@ final class TextFunctions {
     return sliceText(filler.repeat((int) count), 0, count);
   }
 
-  private static String getPart(String text, Object[] values) {
+  private static @Nullable String getPart(String text, Object[] values) {
     checkSupported(!values[1].equals(""), "empty separator");
     Iterable<String> parts = Splitter.on((String) values[1]).split(text);
     long position = getInt(values[2]);
     long index = position < 0 ? Iterables.size(parts) + position : position - 1;
-    return index >= 0 ? Iterables.get(parts, (int) index, "") : "";
+    return index >= 0 ? Iterables.get(parts, (int) index, null) : null;
   }
 
   /** The one format that the PostgreSQL dialect uses, to round a quotient. */

@@ -1,5 +1,7 @@
 package dev.lockstep.executor.operator;
 
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.plan.JoinKey;
 import dev.lockstep.executor.plan.PlanNode;
@@ -10,6 +12,7 @@ import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,10 @@ final class MarkJoinOperator implements Operator {
   private final Projection rightKeys;
   private final Projection outputs;
   private final boolean isInPredicate;
+
+  /** The keys that are operands of IN. */
+  private final int[] rowKeyIndexes;
+
   private final KeyTable keys;
   private final KeyTable groups;
   private final KeyTable.Lookup keyLookup;
@@ -37,6 +44,10 @@ final class MarkJoinOperator implements Operator {
     leftKeys = execution.createProjection(Lists.transform(node.keys(), JoinKey::left));
     rightKeys = execution.createProjection(Lists.transform(node.keys(), JoinKey::right));
     outputs = new Projection(node.outputs(), execution.getContext());
+    rowKeyIndexes =
+        IntStream.range(0, node.keys().size())
+            .filter(i -> !node.keys().get(i).isNullSafe())
+            .toArray();
     isInPredicate = !node.keys().isEmpty() && !node.keys().getLast().isNullSafe();
     keys = new KeyTable(execution.getContext());
     groups = new KeyTable(execution.getContext());
@@ -46,7 +57,7 @@ final class MarkJoinOperator implements Operator {
 
   private void buildTables() {
     for (Batch batch = right.readBatch(); batch != null; batch = right.readBatch()) {
-      var _ = keys.insertKeys(rightKeys.evaluate(batch));
+      var _ = keys.insertKeys(checkRowOperand(rightKeys.evaluate(batch)));
     }
     if (isInPredicate && keys.getSize() > 0) {
       Batch distinctKeys = keys.getKeys();
@@ -58,6 +69,18 @@ final class MarkJoinOperator implements Operator {
       }
     }
     isBuilt = true;
+  }
+
+  /** Without NULLs, IN on a row of values is a plain lookup. */
+  private Batch checkRowOperand(Batch batchKeys) {
+    if (rowKeyIndexes.length > 0 && rowKeyIndexes[0] < batchKeys.vectors().size() - 1) {
+      for (int index : rowKeyIndexes) {
+        checkSupported(
+            IntStream.range(0, batchKeys.rowCount()).noneMatch(batchKeys.getVector(index)::isNull),
+            "NULL in a row operand of IN");
+      }
+    }
+    return batchKeys;
   }
 
   private static Batch removeLastColumn(Batch batch) {
@@ -73,7 +96,7 @@ final class MarkJoinOperator implements Operator {
     if (!isBuilt) {
       buildTables();
     }
-    Batch batchKeys = leftKeys.evaluate(batch);
+    Batch batchKeys = checkRowOperand(leftKeys.evaluate(batch));
     int[] keyIds = keyLookup.findKeys(batchKeys);
     marks.reset(Layout.LONGS, batch.rowCount());
     for (int i = 0; i < batch.rowCount(); i++) {

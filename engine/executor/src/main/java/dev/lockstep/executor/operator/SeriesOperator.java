@@ -1,9 +1,16 @@
 package dev.lockstep.executor.operator;
 
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.executor.expression.Constants;
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.Interval;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.expression.ValueType.Kind;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.scan.vector.Batch;
@@ -22,11 +29,13 @@ final class SeriesOperator implements Operator {
   private final Operator input;
   private final Projection argumentProjection;
   private final boolean includesStop;
+  private final ValueType type;
   private Batch rows = new Batch(List.of(), 0);
   private Batch arguments = rows;
   private int nextRow;
   private long nextValue;
   private long step;
+  private @Nullable Interval monthStep;
   private long remainingCount;
 
   SeriesOperator(PlanNode.Series node, PlanExecution execution) {
@@ -34,6 +43,7 @@ final class SeriesOperator implements Operator {
     input = execution.createOperator(node.input());
     argumentProjection = execution.createProjection(node.arguments());
     includesStop = node.includesStop();
+    type = node.arguments().getFirst().type();
   }
 
   @Override
@@ -57,7 +67,7 @@ final class SeriesOperator implements Operator {
     values.resize(count);
     for (int i = 0; i < count; i++) {
       values.getLongs()[i] = nextValue;
-      nextValue += step;
+      nextValue = monthStep == null ? nextValue + step : addMonths(nextValue, monthStep);
     }
     int[] indexes = new int[count];
     Arrays.fill(indexes, nextRow - 1);
@@ -66,10 +76,33 @@ final class SeriesOperator implements Operator {
     return new Batch(vectors, count);
   }
 
+  private long addMonths(long value, Interval months) {
+    List<Expression> operands =
+        List.of(new Constant(value, type), new Constant(months, ValueType.of(Kind.INTERVAL)));
+    return (Long) requireNonNull(Constants.evaluate(new Call("+", operands, type)).value());
+  }
+
   private void startSeries(int row) {
     if (!(arguments.getVector(0).getValue(row) instanceof Long start)
         || !(arguments.getVector(1).getValue(row) instanceof Long stop)) {
       throw new UnsupportedPlanException("series with a NULL bound");
+    }
+    nextValue = start;
+    monthStep =
+        arguments.getVector(2).getValue(row) instanceof Interval interval
+                && interval.months() > 0
+                && interval.days() == 0
+                && interval.micros() == 0
+            ? interval
+            : null;
+    if (monthStep != null) {
+      remainingCount = 0;
+      for (long value = start;
+          includesStop ? value <= stop : value < stop;
+          value = addMonths(value, monthStep)) {
+        remainingCount++;
+      }
+      return;
     }
     step =
         switch (arguments.getVector(2).getValue(row)) {
@@ -84,7 +117,7 @@ final class SeriesOperator implements Operator {
         step != 0 && Math.absExact(start) < Long.MAX_VALUE && Math.absExact(stop) < Long.MAX_VALUE,
         "series without a fixed step or finite bounds");
     long distance = Math.multiplyExact(Math.subtractExact(stop, start), Long.signum(step));
-    nextValue = start;
+
     remainingCount =
         includesStop
             ? Math.incrementExact(Math.floorDiv(distance, Math.absExact(step)))

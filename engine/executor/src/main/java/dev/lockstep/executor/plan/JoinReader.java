@@ -69,10 +69,7 @@ final class JoinReader {
       }
     }
     if (type == JoinType.MARK) {
-      // The keys of a correlation are null-safe, and precede the key of IN.
-      checkSupported(
-          conditions.isEmpty() && keys.reversed().stream().skip(1).allMatch(JoinKey::isNullSafe),
-          "subquery with a row or inequality comparison");
+      checkSupported(conditions.isEmpty(), "subquery with an inequality comparison");
     }
     return applyProjectionMaps(node, PlanNode.Join.of(type, left, right, keys, conditions));
   }

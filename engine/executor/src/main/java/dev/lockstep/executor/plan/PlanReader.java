@@ -96,13 +96,21 @@ final class PlanReader {
       case "UNNEST" -> {
         checkSupported(expressions.size() == 1, "operator UNNEST");
         JsonNode list = expressions.path(0).path("child");
+        if (InputScope.getFunctionName(list).equals("list_value")
+            && !list.path("children").isEmpty()
+            && hasOneRow(node)) {
+          // The right side of "= ANY (ARRAY[...])".
+          yield createUnion(
+              scope.readExpressions(list.path("children")).stream()
+                  .<PlanNode>map(
+                      element -> new PlanNode.Project(input, List.of(DUMMY_COLUMN, element)))
+                  .toList());
+        }
         yield createSeries(
             input, InputScope.getFunctionName(list), scope.readExpressions(list.path("children")));
       }
       case "EXPRESSION_GET" -> {
-        checkSupported(
-            node.at("/children/0/type").asText().equals("LOGICAL_DUMMY_SCAN"),
-            "subquery in VALUES");
+        checkSupported(hasOneRow(node), "subquery in VALUES");
         yield createUnion(
             expressions
                 .valueStream()
@@ -111,6 +119,10 @@ final class PlanReader {
       }
       default -> throw new UnsupportedPlanException("operator " + type);
     };
+  }
+
+  private static boolean hasOneRow(JsonNode parent) {
+    return parent.at("/children/0/type").asText().equals("LOGICAL_DUMMY_SCAN");
   }
 
   /** Refuses a node in which one of {@code fields}, an object or array, has content. */

@@ -168,17 +168,20 @@ public final class PlanCache {
       QueryContext context,
       StatementParser.Parsed parsed,
       List<String> parameters) {
+    execution.setShape(StatementParser.createShape(parsed.sql()));
     StatementBinder binder = compiler.createBinder(execution, context);
-    String sql =
-        binder
-            .bind(binder.parse(parsed.sql()), parameters)
-            .renderer()
-            .render(BoundScan::renderEmpty);
-    checkSupported(!binder.hasShadowedKeywords(), "column named like a session keyword");
-    checkSupported(sql.length() <= 2 * MAX_STATEMENT_LENGTH, "long statement");
-    return binder.hasNarrowedParameters()
-        ? Optional.empty()
-        : Optional.of(execution.describeColumns(sql));
+    try {
+      String sql = binder.bind(parsed, parameters).renderer().render(BoundScan::renderEmpty);
+      checkSupported(!binder.hasShadowedKeywords(), "column named like a session keyword");
+      checkSupported(sql.length() <= 2 * MAX_STATEMENT_LENGTH, "long statement");
+      return binder.hasNarrowedParameters()
+          ? Optional.empty()
+          : Optional.of(execution.describeColumns(sql));
+    } catch (LockstepException e) {
+      // The message may show generated aliases, so the fallback reports the error.
+      checkSupported(e.getCode() != ErrorCode.INVALID_SQL, "invalid statement");
+      throw e;
+    }
   }
 
   private Outcome createPlan(

@@ -122,6 +122,11 @@ public final class StatementParser {
     return literal.token().text();
   }
 
+  /** Returns {@code sql} without its literals. */
+  public static String createShape(String sql) {
+    return createShape(sql, Literal.findAll(sql));
+  }
+
   private static String createShape(String sql, List<Literal> literals) {
     return "\0" + Literal.replaceAll(sql, literals, Literal::getMarker);
   }

@@ -52,18 +52,26 @@ final class ExecutorDifferentialTest extends EngineTestBase {
   private static final String AVOIDED_ERROR = "error in DuckDB only";
 
   /** Forms that one round of generated statements is unlikely to reach. All are ordered. */
-private static final List<String> FIXED_TEMPLATES = """
-SELECT count(*), sum(l.bigint_), sum(s.id) FROM large l JOIN small s USING (id) WHERE s.code_ <> @CODE@
-SELECT l.code_, sum(l.bigint_), count(t.id) FROM large l LEFT JOIN tiny t ON l.code_ = t.id - 1 AND t.id > 0 GROUP BY 1 ORDER BY 1
-SELECT integer_ FROM (FROM large WHERE integer_ > 0 UNION ALL FROM large) ORDER BY 1 DESC NULLS FIRST LIMIT 3
-SELECT id, count(*) OVER (ORDER BY code_ DESC RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING) FROM small ORDER BY 1
-WITH w AS (SELECT code_, count(*) AS n FROM small GROUP BY 1) FROM w a, w b WHERE a.code_ = @CODE@ AND b.code_ <> @CODE@ ORDER BY ALL
-SELECT count(*), sum(a.id) FROM tiny a, unkeyed b, small c WHERE a.code_ = c.code_ AND b.id = c.id AND b.code_ >= @CODE@
-SELECT count(*), min(varchar_), max(double_), min(float_), max(uuid_), min(wide_decimal_) FROM large
-SELECT id, unnest(range(code_, @CODE@)) AS n FROM tiny ORDER BY ALL
-""".lines().toList();
+  private static final List<String> FIXED_TEMPLATES =
+      """
+      SELECT count(*), sum(l.bigint_), sum(s.id) FROM large l JOIN small s USING (id) WHERE s.code_ <> @CODE@
+      SELECT l.code_, sum(l.bigint_), count(t.id) FROM large l LEFT JOIN tiny t ON l.code_ = t.id - 1 AND t.id > 0 GROUP BY 1 ORDER BY 1
+      SELECT integer_ FROM (FROM large WHERE integer_ > 0 UNION ALL FROM large) ORDER BY 1 DESC NULLS FIRST LIMIT 3
+      SELECT id, count(*) OVER (ORDER BY code_ DESC RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING) FROM small ORDER BY 1
+      WITH w AS (SELECT code_, count(*) AS n FROM small GROUP BY 1) FROM w a, w b WHERE a.code_ = @CODE@ AND b.code_ <> @CODE@ ORDER BY ALL
+      SELECT count(*), sum(a.id) FROM tiny a, unkeyed b, small c WHERE a.code_ = c.code_ AND b.id = c.id AND b.code_ >= @CODE@
+      SELECT count(*), min(varchar_), max(double_), min(float_), max(uuid_), min(wide_decimal_) FROM large
+      SELECT id, unnest(range(code_, @CODE@)) AS n FROM tiny ORDER BY ALL
+      SELECT id, (id, code_) IN (SELECT id, code_ FROM unkeyed), integer_ = ANY ([1, NULL, 3]) FROM small ORDER BY 1
+      SELECT id FROM small WHERE (integer_, boolean_) IN (SELECT integer_, boolean_ FROM unkeyed) ORDER BY 1
+      FROM generate_series(TIMESTAMPTZ '2024-01-31', TIMESTAMPTZ '2024-04-29', INTERVAL 1 MONTH) UNION ALL FROM range(DATE '2024-01-31', DATE '2024-04-29', INTERVAL 1 MONTH) ORDER BY 1
+      SELECT id % 900, median(a), median(b), quantile_cont(a, 0.37), quantile_cont(b, 0.37) FROM (SELECT id, sum(decimal_ - id) * 701 a, sum(id) b FROM large GROUP BY 1) GROUP BY 1 ORDER BY 1
+      SELECT id, split_part(varchar_, ' ', code_), timestamptz_ - INTERVAL '0 months 0 days 3600000000 microseconds' FROM small ORDER BY 1
+      """
+          .lines()
+          .toList();
 
-private record TableSpec(String name, int keyCount, boolean hasPrimaryKey, int weight) {}
+  private record TableSpec(String name, int keyCount, boolean hasPrimaryKey, int weight) {}
 
   private static final List<TableSpec> TABLES =
       List.of(
@@ -110,7 +118,12 @@ private record TableSpec(String name, int keyCount, boolean hasPrimaryKey, int w
       versions.add(createContext().withDefaultDataset(dataset));
     }
     for (int shape = 0; shape < SHAPES_PER_ROUND; shape++) {
-      boolean isFixed = shape < FIXED_TEMPLATES.size(); boolean isOrdered = isFixed || random.nextInt(3) == 0; String template = isFixed ? FIXED_TEMPLATES.get(shape) : new StatementGenerator(random, sources).generateStatement(isOrdered);
+      boolean isFixed = shape < FIXED_TEMPLATES.size();
+      boolean isOrdered = isFixed || random.nextInt(3) == 0;
+      String template =
+          isFixed
+              ? FIXED_TEMPLATES.get(shape)
+              : new StatementGenerator(random, sources).generateStatement(isOrdered);
       long formSeed = random.nextLong();
       for (int run = 0;
           run < (template.contains("@") ? RUNS_PER_SHAPE : Math.min(RUNS_PER_SHAPE, VERSION_COUNT));
