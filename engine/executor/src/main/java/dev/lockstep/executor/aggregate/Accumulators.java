@@ -62,8 +62,9 @@ public final class Accumulators {
     Constant option = call.option();
     return switch (call.name()) {
       case "count" -> new CountAccumulator();
-      case "sum", "count_if", "countif" -> createSum(input, call.type(), /* isAverage= */ false);
-      case "avg", "mean" -> createSum(input, call.type(), /* isAverage= */ true);
+      case "sum", "count_if", "countif" -> createSum(input, call.type(), /* average= */ null);
+      case "avg", "mean", AggregateCall.SUM_OVER_COUNT ->
+          createSum(input, call.type(), ExactAverage.forCall(call));
       case "min", "bool_and" -> createChoice(call, ChoiceAccumulator.Rule.LEAST_KEY, memory);
       case "max", "bool_or" -> createChoice(call, ChoiceAccumulator.Rule.GREATEST_KEY, memory);
       case "first", "arbitrary" -> createChoice(call, ChoiceAccumulator.Rule.FIRST, memory);
@@ -95,7 +96,8 @@ public final class Accumulators {
   }
 
   private static @Nullable Accumulator createSum(
-      ValueType input, ValueType result, boolean isAverage) {
+      ValueType input, ValueType result, @Nullable ExactAverage average) {
+    boolean isAverage = average != null;
     if (input.kind() == Kind.DOUBLE) {
       return new DoubleSumAccumulator(isAverage);
     }
@@ -104,7 +106,7 @@ public final class Accumulators {
             ? result.kind() == Kind.DOUBLE
             : result.isExact() && result.scale() == input.scale();
     return hasExpectedResult && (input.isExact() || input.kind() == Kind.BOOLEAN)
-        ? new ExactSumAccumulator(input.scale(), result)
+        ? new ExactSumAccumulator(input.scale(), result, average)
         : null;
   }
 

@@ -1,9 +1,5 @@
 package dev.lockstep.executor.aggregate;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.lockstep.executor.expression.Constants;
-import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.expression.ValueType.Kind;
 import dev.lockstep.executor.rows.Capacity;
@@ -16,20 +12,22 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The sum of integers or decimals, or their average if the result is a DOUBLE. */
+/** The sum of integers or decimals, or their average unless {@code average} is null. */
 final class ExactSumAccumulator implements Accumulator {
 
   private final int scale;
   private final ValueType resultType;
+  private final @Nullable ExactAverage average;
   private long[] sums = {};
   private long[] counts = {};
 
   /** For each group whose sum has exceeded 64 bits, the part that {@link #sums} lacks. */
   private final Map<Integer, BigInteger> overflows = new HashMap<>();
 
-  ExactSumAccumulator(int scale, ValueType resultType) {
+  ExactSumAccumulator(int scale, ValueType resultType, @Nullable ExactAverage average) {
     this.scale = scale;
     this.resultType = resultType;
+    this.average = average;
   }
 
   @Override
@@ -119,12 +117,6 @@ final class ExactSumAccumulator implements Accumulator {
             ? (Object) sums[group]
             : Vector.narrowInteger(
                 sumType.checkRange(overflow.add(BigInteger.valueOf(sums[group]))));
-    if (resultType.isExact()) {
-      return sum;
-    }
-    // DuckDB's optimizer rewrites a plain average to this quotient.
-    return (Double)
-            requireNonNull(Constants.cast(new Constant(sum, sumType), ValueType.DOUBLE).value())
-        / counts[group];
+    return average == null ? sum : average.divide(sum, sumType, counts[group]);
   }
 }

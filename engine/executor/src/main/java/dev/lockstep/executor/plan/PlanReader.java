@@ -217,11 +217,14 @@ final class PlanReader {
   }
 
   private PlanNode readAggregate(JsonNode node, PlanNode input, InputScope scope) {
+    List<Expression> keys = scope.readKeys(node.path("groups"));
+    List<AggregateCall> calls =
+        node.path("expressions").valueStream().map(scope::readAggregate).toList();
     PlanNode.Aggregate plain =
         PlanNode.Aggregate.of(
             input,
-            scope.readKeys(node.path("groups")),
-            node.path("expressions").valueStream().map(scope::readAggregate).toList());
+            keys,
+            calls.stream().map(call -> call.rewriteAverage(calls, !keys.isEmpty())).toList());
     plain.calls().forEach(callChecker);
     List<List<Integer>> sets = readIndexLists(node.path("grouping_sets"));
     return new PlanNode.Aggregate(

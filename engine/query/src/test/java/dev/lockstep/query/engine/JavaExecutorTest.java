@@ -15,12 +15,15 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.sql.ResultColumn;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,40 @@ final class JavaExecutorTest extends EngineTestBase {
       assertThat(queryInJava(sql)).isEqualTo(length % 2 == 0 ? "a" : "b");
     }
     assertThat(engine.getMetrics().planCount()).isOne();
+  }
+
+  @Test
+  void roundsAveragesLikeDuckDb() {
+    List<String> statements = new ArrayList<>();
+    for (String value :
+        List.of(
+            "(i * i % 997)::SMALLINT",
+            "i * i * 12345678901",
+            "((i * i % 997)::INTEGER * 0.001)::DECIMAL(4, 3)",
+            "((i * i)::INTEGER * 0.01)::DECIMAL(15, 2)",
+            "((i * i)::INTEGER * 0.000001)::DECIMAL(18, 6)")) {
+      for (String template :
+          List.of(
+              "SELECT avg(x) FROM %s",
+              "SELECT g, avg(x) FROM %s GROUP BY g ORDER BY g",
+              "SELECT g, avg(x), count(x) FROM %s GROUP BY g ORDER BY g",
+              "SELECT g, avg(x), avg(x) FILTER (g > 5), sum(x) FROM %s GROUP BY g ORDER BY g")) {
+        statements.add(
+            template.formatted("(SELECT i // 3 AS g, " + value + " AS x FROM f.numbers)"));
+      }
+    }
+    warehouse.createTable("f.numbers", "i BIGINT");
+    warehouse.insert(
+        "f.numbers", LongStream.range(0, 20_000).mapToObj(i -> row(i)).toArray(Object[][]::new));
+    List<String> answers = statements.stream().map(sql -> queryInJava(sql)).toList();
+
+    engine = openEngine(config -> config.withExecutorMemoryBytes(0));
+    for (int i = 0; i < statements.size(); i++) {
+      String expected = format(execute(statements.get(i)).readAllRows());
+      assertThat(Arrays.mismatch(answers.get(i).toCharArray(), expected.toCharArray()))
+          .as("offset of the first difference in the result of %s", statements.get(i))
+          .isEqualTo(-1);
+    }
   }
 
   @Test
