@@ -59,7 +59,12 @@ class JavaClientFaultTest extends JavaClientTestBase {
         transaction -> {
           transaction.append(events, createRow(crashStep, 1));
           transaction.append(copies, createRow(crashStep, 1));
-          transaction.query(Query.of("FROM " + events));
+          // A read of the concurrent jobs' rows would conflict with their commits.
+          assertThat(
+                  transaction
+                      .query(Query.of("FROM " + events + " WHERE id = " + crashStep))
+                      .getRows())
+              .containsExactly(List.of(crashStep, 1L));
         };
     AtomicInteger step = new AtomicInteger();
     // Once the job has crashed, nothing more gets through, not even its request to abandon.
