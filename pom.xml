@@ -233,6 +233,26 @@
         <module>testing/spark</module>
       </modules>
     </profile>
+    <!-- Tests the classes of an earlier build without writing any, so that runs can overlap. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <maven.main.skip>true</maven.main.skip>
+        <maven.resources.skip>true</maven.resources.skip>
+        <maven.test.skip>true</maven.test.skip>
+        <protobuf.skip>true</protobuf.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Linters and the nullness checker. -Dquick turns them off. -->
     <profile>
       <id>lint</id>
