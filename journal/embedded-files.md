@@ -44,3 +44,17 @@ An earlier entry rejected this because locations would be unknown until the seal
 
 The runs of [ingest cost](ingest-cost.md), at 25 commits/s with maintenance, had 2.42, 2.38 and 2.35 PUTs per commit before, and 1.87 and 2.19 after.
 Metadata stayed at 21 KiB per commit, and every answer was right. The machine's load average was 110 to 235, so their latencies show nothing.
+
+Both designs then alternated at 50 commits/s (`--load 2 --warm-up 30s --duration 15s`, no profiler), at a load average of 61 to 87. The second build also has
+unrelated changes, among them a second replica per dataset. Node cores include the JIT, which had not finished. No answer was wrong.
+
+| Seed | Two objects: p50 / p99 ms | PUTs | Node cores | One object: p50 / p99 ms | PUTs | Node cores |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 96 / 177 | 2.27 | 2.65 | 79 / 178 | 1.96 | 2.95 |
+| 2 | 132 / 311 | 2.10 | 2.88 | 80 / 173 | 1.93 | 3.11 |
+| 3 | 97 / 202 | 2.20 | 2.82 | 106 / 424 | 1.72 | 2.95 |
+
+**These runs do not show the latency target**, and one pair is worse. The choice rests on the model and on the PUT count.
+With `--heavy` at 20 commits/s, most packs are too large to attach, and PUTs per commit rose from 2.56 to 3.20, in one run each.
+
+A copy's 412 can overtake the other's 200. It now waits up to 20 ms for that response before it reads the object back. That was not measured by itself.

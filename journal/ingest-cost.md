@@ -41,6 +41,9 @@ The largest single item is the AWS SDK's pipeline, of which signing and hashing 
 
 Compaction now sorts and encodes up to 8 MiB of values in the node. Above 100,000 values it used to send them to DuckDB, whose CPU time these profiles do not include.
 
+With all changes and a second replica, a commit took 31 ms and 10.0 MB at 50 commits/s, at a load average of 57. That build also reads page headers without
+parquet-java's validator, which formats an error message for every page. With `--heavy`, in one run each, the request fell from 17.5 to 11.4 MB and the whole commit from 36 to 31 MB.
+
 ## Not tried
 
 - A leaner S3 client for PUT, and one message per replica for a batch's nodes and files.
