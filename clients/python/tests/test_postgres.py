@@ -116,7 +116,7 @@ def test_psql_describes_relations(dataset: str) -> None:
         f"{dataset}|fast|view|lockstep",
         "customer_id|bigint||not null|",
         '    "totals_pkey" PRIMARY KEY, btree (customer_id)',
-        "SELECT ts FROM events",
+        f'SELECT "ts" FROM "{dataset}"."events"',
     } <= set(lines)
 
 
@@ -133,8 +133,10 @@ def test_psql_shows_a_token_only_its_dataset(
 
     assert "totals" in listing
     assert "secret" not in listing
-    assert "not permitted" in run_psql("SELECT * FROM secret.secret_table").stderr
-    assert "may not write" in run_psql("INSERT INTO secret.secret_table VALUES (1)").stderr
+    read_error = run_psql("SELECT * FROM secret.secret_table").stderr
+    assert "lacks the right to read dataset 'secret'" in read_error
+    write_error = run_psql("INSERT INTO secret.secret_table VALUES (1)").stderr
+    assert "may not write" in write_error
 
 
 @pytest.mark.usefixtures("dataset")
