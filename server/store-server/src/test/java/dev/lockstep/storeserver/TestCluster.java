@@ -1,5 +1,6 @@
 package dev.lockstep.storeserver;
 
+import dev.lockstep.common.LoopbackPorts;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
@@ -7,16 +8,16 @@ import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Store servers on loopback ports, in this JVM. */
 public final class TestCluster implements AutoCloseable {
@@ -43,16 +44,10 @@ public final class TestCluster implements AutoCloseable {
     waitUntilReady();
   }
 
-  public static List<Integer> findFreePorts(int count) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    List<Integer> ports = sockets.stream().map(ServerSocket::getLocalPort).toList();
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
-    return ports;
+  public static List<Integer> findFreePorts(int count) {
+    return Stream.generate(() -> LoopbackPorts.findBasePort(List.of(0), new Random()))
+        .limit(count)
+        .toList();
   }
 
   public static void waitUntil(String description, BooleanSupplier condition) {
