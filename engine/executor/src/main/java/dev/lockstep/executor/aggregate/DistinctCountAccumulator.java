@@ -1,63 +1,83 @@
 package dev.lockstep.executor.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.executor.rows.KeyTable;
 import dev.lockstep.executor.rows.MemoryAccount;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** {@code count(DISTINCT x)} of 64-bit values, in sets that hold nothing but those values. */
 final class DistinctCountAccumulator implements Accumulator {
-  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 12;
+  private static final int MAX_SLOT_COUNT = 1 << 15;
+  private static final int MIN_SLOTS_PER_VALUE = 4;
 
   private final MemoryAccount memory;
   private final List<LongSet> sets = new ArrayList<>();
 
-  /** Open addressing with linear probing, in which 0 marks a free slot. */
+  /** A sparse hash table in which 0 marks a free slot, until it outgrows the cache. */
   private final class LongSet {
-    long[] slots = new long[4];
-    int occupiedCount;
-    boolean hasZero;
+    private long[] slots = new long[MIN_SLOTS_PER_VALUE];
+    private int occupiedCount;
+    private boolean hasZero;
+    private @Nullable PartitionedSet partitioned;
 
     void addValue(long value) {
-      int slot = findSlot(slots, value);
       if (value == 0) {
         hasZero = true;
-      } else if (slots[slot] == 0) {
-        slots[slot] = value;
-        if (++occupiedCount > slots.length / (slots.length < MAX_SPARSE_SLOT_COUNT ? 4 : 2)) {
-          growSlots();
+      } else if (partitioned != null) {
+        partitioned.addValue(value);
+      } else {
+        int slot = (int) (KeyTable.mixBits(value) >>> Integer.SIZE) & (slots.length - 1);
+        while (slots[slot] != value && slots[slot] != 0) {
+          slot = (slot + 1) & (slots.length - 1);
+        }
+        if (slots[slot] == 0) {
+          slots[slot] = value;
+          if (++occupiedCount > slots.length / MIN_SLOTS_PER_VALUE) {
+            moveValues(slots.length == MAX_SLOT_COUNT);
+          }
         }
       }
     }
 
-    private void growSlots() {
-      memory.reserveBytes((long) Long.BYTES * slots.length);
-      long[] grown = new long[2 * slots.length];
-      for (long value : slots) {
+    private void moveValues(boolean usesPartitions) {
+      long[] values = slots;
+      memory.reserveBytes((long) Long.BYTES * values.length);
+      slots = new long[usesPartitions ? 0 : 2 * values.length];
+      occupiedCount = 0;
+      partitioned = usesPartitions ? new PartitionedSet(memory) : null;
+      addSlots(values);
+    }
+
+    private void addSlots(long[] values) {
+      for (long value : values) {
         if (value != 0) {
-          grown[findSlot(grown, value)] = value;
+          addValue(value);
         }
       }
-      slots = grown;
+    }
+
+    void addAll(LongSet other) {
+      hasZero |= other.hasZero;
+      addSlots(other.slots);
+      if (other.partitioned != null) {
+        if (partitioned == null) {
+          moveValues(/* usesPartitions= */ true);
+        }
+        requireNonNull(partitioned).addAll(other.partitioned);
+      }
+    }
+
+    long countValues() {
+      return (partitioned == null ? occupiedCount : partitioned.countValues()) + (hasZero ? 1 : 0);
     }
   }
-
-  /** Differs between accumulators, or merging one in slot order would fill one run of another. */
-  private final long seed = ThreadLocalRandom.current().nextLong();
 
   DistinctCountAccumulator(MemoryAccount memory) {
     this.memory = memory;
-  }
-
-  /** Uses the hash's leading bits, so that growing a set writes its new slots in order. */
-  private int findSlot(long[] slots, long value) {
-    int slot = (int) (((KeyTable.mixBits(value + seed) >>> 32) * slots.length) >>> 32);
-    while (slots[slot] != value && slots[slot] != 0) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    return slot;
   }
 
   @Override
@@ -81,19 +101,12 @@ final class DistinctCountAccumulator implements Accumulator {
   @Override
   public void addGroups(Accumulator other, int[] targets, int groupCount) {
     for (int group = 0; group < groupCount; group++) {
-      LongSet source = ((DistinctCountAccumulator) other).sets.get(group);
-      LongSet target = sets.get(targets[group]);
-      target.hasZero |= source.hasZero;
-      for (long value : source.slots) {
-        if (value != 0) {
-          target.addValue(value);
-        }
-      }
+      sets.get(targets[group]).addAll(((DistinctCountAccumulator) other).sets.get(group));
     }
   }
 
   @Override
   public Long getResult(int group) {
-    return sets.get(group).occupiedCount + (sets.get(group).hasZero ? 1L : 0L);
+    return sets.get(group).countValues();
   }
 }

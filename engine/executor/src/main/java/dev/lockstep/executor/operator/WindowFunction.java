@@ -197,8 +197,9 @@ final class WindowFunction {
       } else if (newEnd == end) {
         return result;
       }
-      // The result of a quantile or a concatenation costs as much as its whole frame.
-      remainingRowCount -= newEnd - (call.function().option() == null ? end : start);
+      // The result of a quantile, concatenation or distinct count costs as much as its whole frame.
+      remainingRowCount -=
+          newEnd - (call.function().option() == null && !call.function().distinct() ? end : start);
       checkSupported(remainingRowCount >= 0, "large sliding window frame");
       if (newEnd > end) {
         accumulator.addRows(inputs, groups, end, newEnd);

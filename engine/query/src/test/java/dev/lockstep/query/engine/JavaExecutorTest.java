@@ -403,7 +403,7 @@ final class JavaExecutorTest extends EngineTestBase {
     }
     String sql =
         """
-        SELECT e.k, v, count(*), count(s), sum(id), sum(id::DOUBLE / 4 - id::DOUBLE / 4 + 0.5), min(s), max(id), arg_max(s, id), count(DISTINCT s),
+        SELECT e.k, v, count(*), count(s), sum(id), sum(id::DOUBLE / 4 - id::DOUBLE / 4 + 0.5), min(s), max(id), arg_max(s, id), count(DISTINCT s), count(DISTINCT id),
           approx_count_distinct(s), median(id), stddev(id)::FLOAT, string_agg(s ORDER BY id) FILTER (id % 9973 = 0), length(string_agg(s))
         FROM f.e LEFT JOIN f.t USING (k) GROUP BY ROLLUP (e.k, v) ORDER BY ALL
         """;
