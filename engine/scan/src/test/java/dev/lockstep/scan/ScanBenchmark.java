@@ -119,6 +119,7 @@ class ScanBenchmark extends ScanTestBase {
   }
 
   private long runScan(ScanRequest request, Filter filter) {
+    counters = new ScanCounters();
     long rowCount = 0;
     try (Scan scan =
         scanner.openScan(this, ScanRequest.of(request.table(), request.columns(), filter))) {

@@ -35,7 +35,7 @@ abstract class ScanTestBase implements ScanContext {
   @TempDir Path directory;
   final TableHistory history = new TableHistory();
   final CountingObjectStore store = new CountingObjectStore(history.objects);
-  private final ScanCounters counters = new ScanCounters();
+  ScanCounters counters = new ScanCounters();
   private final List<ScanService> scanners = new ArrayList<>();
   ScanService scanner;
 

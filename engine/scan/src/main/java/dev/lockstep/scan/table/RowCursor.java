@@ -56,13 +56,6 @@ final class RowCursor {
     while (index < end && hasRows()) {
       int firstRow = block * PackedCodes.BLOCK_ROWS;
       long remaining = mask;
-      if (remaining == -1 && end - index >= PackedCodes.BLOCK_ROWS) {
-        for (int bit = 0; bit < PackedCodes.BLOCK_ROWS; bit++) {
-          rows[index + bit] = firstRow + bit;
-        }
-        index += PackedCodes.BLOCK_ROWS;
-        remaining = 0;
-      }
       for (; remaining != 0 && index < end; remaining &= remaining - 1) {
         rows[index++] = firstRow + Long.numberOfTrailingZeros(remaining);
       }
