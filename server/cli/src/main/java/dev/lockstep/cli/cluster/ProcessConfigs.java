@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Derives each process's config file and JVM options from the settings. No I/O. */
@@ -22,12 +23,15 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
 
   /** Keep these, too, equal to those in bin/lockstep; see journal/node-runtime.md. */
   private static final List<String> NODE_JVM_OPTIONS =
-      List.of(
-          "-XX:InitialRAMPercentage=25",
-          "-XX:MaxHeapFreeRatio=100",
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=20",
-          "-XX:MaxTenuringThreshold=1");
+      List.of("-XX:InitialRAMPercentage=25", "-XX:MaxHeapFreeRatio=100");
+
+  private static final List<String> ZGC_OPTIONS = List.of("-XX:+UseZGC", "-XX:-ZUncommit");
+  private static final int MIN_ZGC_CORE_COUNT = 4;
+  private static final long MIN_ZGC_HEAP_MEBIBYTES = 4096;
+  private static final Pattern COLLECTOR_OR_SMALL_HEAP =
+      Pattern.compile("Use[A-Za-z0-9]+GC|-Xmx([1-3][gG]|[1-3]?[0-9]{1,3}[mM])");
+  private static final List<String> G1_OPTIONS =
+      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=1");
 
   static final String NODE_GLIBC_TUNABLES =
       "glibc.malloc.tcache_count=512:glibc.malloc.trim_threshold=268435456"
@@ -84,6 +88,11 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
     jvmOptions.add("-Xmx" + heapMebibytes + "m");
     if (process.role() == Role.NODE) {
       jvmOptions.addAll(NODE_JVM_OPTIONS);
+      boolean usesZgc =
+          Runtime.getRuntime().availableProcessors() >= MIN_ZGC_CORE_COUNT
+              && heapMebibytes >= MIN_ZGC_HEAP_MEBIBYTES
+              && options.jvmOptions().stream().noneMatch(COLLECTOR_OR_SMALL_HEAP.asPredicate());
+      jvmOptions.addAll(usesZgc ? ZGC_OPTIONS : G1_OPTIONS);
       if ("Linux".equals(System.getProperty("os.name"))) {
         jvmOptions.add("-XX:+UseTransparentHugePages");
       }
