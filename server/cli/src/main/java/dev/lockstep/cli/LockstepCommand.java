@@ -2,15 +2,18 @@ package dev.lockstep.cli;
 
 import dev.lockstep.cli.client.CancelCommand;
 import dev.lockstep.cli.client.CommitCommand;
+import dev.lockstep.cli.client.DatasetsCommand;
 import dev.lockstep.cli.client.DiffCommand;
 import dev.lockstep.cli.client.GcCommand;
 import dev.lockstep.cli.client.ImportCommand;
 import dev.lockstep.cli.client.IntentsCommand;
 import dev.lockstep.cli.client.LogCommand;
+import dev.lockstep.cli.client.PinsCommand;
 import dev.lockstep.cli.client.QueriesCommand;
 import dev.lockstep.cli.client.RestoreCommand;
 import dev.lockstep.cli.client.RetentionCommand;
 import dev.lockstep.cli.client.SqlCommand;
+import dev.lockstep.cli.client.TablesCommand;
 import dev.lockstep.cli.client.TagCommand;
 import dev.lockstep.cli.client.TokenCommand;
 import dev.lockstep.cli.client.VerifyCommand;
@@ -55,6 +58,9 @@ public final class LockstepCommand {
           TagCommand.class,
           RetentionCommand.class,
           TokenCommand.class,
+          TablesCommand.class,
+          DatasetsCommand.class,
+          PinsCommand.class,
           QueriesCommand.class,
           CancelCommand.class,
           IntentsCommand.class,

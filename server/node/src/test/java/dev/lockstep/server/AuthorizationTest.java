@@ -115,10 +115,13 @@ class AuthorizationTest extends SingleNodeTest {
             reader.query("SELECT * FROM information_schema.columns"),
             reader.query("SHOW ALL TABLES"),
             reader.get("/v1/log"),
+            reader.get("/v1/tables"),
+            reader.get("/v1/datasets"),
             reader.get("/v1/diff?from_version=" + before))) {
       assertThat(response.expectOk().toString()).contains(dataset).doesNotContain(other);
     }
     reader.get("/v1/tables/%s/events".formatted(other)).expectError(ErrorCode.PERMISSION_DENIED);
+    reader.get("/v1/tables?dataset=" + other).expectError(ErrorCode.PERMISSION_DENIED);
     reader.get("/v1/log?table=%s.events".formatted(other)).expectError(ErrorCode.PERMISSION_DENIED);
   }
 

@@ -23,7 +23,9 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +134,13 @@ public final class Retention {
   /** Reads the retained versions linearizably. A version outside the result never returns. */
   public VersionSet readRetainedVersions() {
     return read().retained();
+  }
+
+  /** Reads the retained versions, oldest first. */
+  public List<RetainedRange> listRetainedRanges() {
+    RetentionRecord record = read();
+    return RetainedRange.listRanges(
+        record.retained(), Set.copyOf(record.settings().tags().values()));
   }
 
   /** Returns the retained versions in {@code entry}, the catalog entry at {@link #PATH}. */

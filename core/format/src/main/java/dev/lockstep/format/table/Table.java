@@ -89,6 +89,16 @@ public final class Table {
     reader.readNodes(manifest.getChildren());
   }
 
+  /** Returns the number of data and delta files. */
+  public long countFiles() {
+    List<FileEntry> predicateDeletes =
+        listEntries(
+            summary -> summary.deleteCount() > 0,
+            entry -> entry.content().findFile().isEmpty(),
+            Integer.MAX_VALUE);
+    return findSummary().map(EntrySummary::entryCount).orElse(0L) - predicateDeletes.size();
+  }
+
   /** Returns the summary of all entries, or empty if there is none. */
   public Optional<EntrySummary> findSummary() {
     prefetch();

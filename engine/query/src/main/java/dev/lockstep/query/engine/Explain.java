@@ -4,9 +4,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.scan.ScanRequest;
@@ -71,18 +69,9 @@ record Explain(String statement, boolean analyze) {
             scan.table().getName(),
             Lists.transform(scan.columns(), Column::name),
             files.size(),
-            countFiles(scan.table()) - files.size(),
+            scan.table().countFiles() - files.size(),
             entries.size() - files.size(),
             files.stream().mapToLong(file -> file.location().length()).sum());
-  }
-
-  private static long countFiles(Table table) {
-    List<FileEntry> predicateDeletes =
-        table.listEntries(
-            summary -> summary.deleteCount() > 0,
-            entry -> entry.content().findFile().isEmpty(),
-            Integer.MAX_VALUE);
-    return table.findSummary().map(EntrySummary::entryCount).orElse(0L) - predicateDeletes.size();
   }
 
   private static List<String> describeCost(long rowCount, QueryStats stats) {

@@ -21,6 +21,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands against a cluster of real processes. */
@@ -187,6 +188,27 @@ class ClientCommandsTest {
     assertThat(report.required("file_count").asLong()).isPositive();
     assertThat(runSuccessfully("gc", "--dry-run")).contains("object_count");
     assertThat(runSuccessfully("intents", "--format", "json")).startsWith("[");
+  }
+
+  @Test
+  @Timeout(60)
+  void reportsTableSizesDatasetLoadAndRetainedVersions() throws InterruptedException {
+    runSuccessfully(
+        "sql",
+        "CREATE SCHEMA sized; CREATE TABLE sized.a (id INT); CREATE TABLE sized.b AS FROM range(1000)");
+
+    assertThat(runSuccessfully("tables", "sized", "--format", "csv"))
+        .matches(
+            "table,stored_row_count,stored_bytes,file_count\nsized.a,0,0,0\nsized.b,1000,[1-9]\\d+,1\n");
+    assertThat(runSuccessfully("tables")).contains("sized.b");
+    assertThat(run("tables", "missing").errors()).contains("dataset missing does not exist");
+    assertThat(runSuccessfully("pins", "--format", "csv"))
+        .isEqualTo("first_version,last_version,reason\n0,,period\n");
+    assertThat(runSuccessfully("datasets", "--format", "csv")).contains("sized,0.0,", "node-0");
+    while (runSuccessfully("datasets", "--format", "csv").contains("sized,0.0,")) {
+      assertThat(queryCsv("SELECT sum(range) AS total FROM sized.b")).isEqualTo("total\n499500\n");
+      Thread.sleep(100);
+    }
   }
 
   @Test

@@ -9,15 +9,19 @@ import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Revision;
 import dev.lockstep.catalog.TransactionResult;
+import dev.lockstep.cluster.proto.DatasetLoadsMessage;
 import dev.lockstep.cluster.proto.LoadReportMessage;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.cluster.rpc.RpcServer;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.FormatVersion;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,6 +51,8 @@ public final class Membership implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
   private static final RpcMethod<LoadReportMessage, Empty> REPORT_LOAD =
       new RpcMethod<>("ReportLoad", Codec.forMessage(LoadReportMessage.parser()), Codec.EMPTY);
+  private static final RpcMethod<Empty, DatasetLoadsMessage> READ_LOADS =
+      new RpcMethod<>("ReadLoads", Codec.EMPTY, Codec.forMessage(DatasetLoadsMessage.parser()));
 
   private final Member self;
   private final Catalog catalog;
@@ -87,6 +93,9 @@ public final class Membership implements AutoCloseable {
             catalog.watch(VIEW_PATH, () -> hasViewChanged.set(true)),
             catalog.watchSession(() -> needsRegistration.set(true)));
     rpcServer.registerMethod(REPORT_LOAD, this::receiveLoadReport);
+    rpcServer.registerMethod(
+        READ_LOADS,
+        _ -> DatasetLoadsMessage.newBuilder().putAllCoresByDataset(loads.getLoads()).build());
   }
 
   /** Returns the address of the last known sequencer, for a node that has not joined yet. */
@@ -164,6 +173,17 @@ public final class Membership implements AutoCloseable {
   public void recordJoin(String dataset, String joinedDataset) {
     unreportedJoins.add(
         new DatasetJoin(Ascii.toLowerCase(dataset), Ascii.toLowerCase(joinedDataset)));
+  }
+
+  /** Returns the cores that queries recently used on all nodes, by lower-case dataset name. */
+  public Map<String, Double> readLoads() {
+    String address = view.getCoordinatorAddress();
+    if (address.isEmpty()) {
+      throw new LockstepException(ErrorCode.UNAVAILABLE, "the cluster has no sequencer yet");
+    }
+    return rpcClient
+        .call(address, READ_LOADS, Empty.getDefaultInstance(), REPORT_INTERVAL, REPORT_INTERVAL)
+        .getCoresByDatasetMap();
   }
 
   /** Leaves the cluster, so that other nodes stop routing to this one. */

@@ -16,6 +16,7 @@ public final class HttpApi {
             new IntentApi(services.commits(), services.backends()).getRoutes(),
             new RetentionApi(services).getRoutes(),
             new HistoryApi(services).getRoutes(),
+            new UsageApi(services).getRoutes(),
             new MaintenanceApi(services.maintenance()).getRoutes(),
             new TokenApi(services.tokens()).getRoutes(),
             new OperationsApi(services).getRoutes())

@@ -1,6 +1,7 @@
 package dev.lockstep.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import dev.lockstep.commit.retention.Pin;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.server.NodeServices;
@@ -26,6 +27,7 @@ final class RetentionApi {
     return List.of(
         new Route("GET", "/v1/retention", this::getPeriod),
         new Route("PUT", "/v1/retention", this::setPeriod),
+        new Route("GET", "/v1/pins", this::listRetainedRanges),
         new Route("POST", "/v1/pins", this::createPin),
         new Route("PUT", "/v1/pins/{id}", this::renewPin),
         new Route("GET", "/v1/tags", this::listTags),
@@ -54,6 +56,17 @@ final class RetentionApi {
           fields.put(name, reader.readNonNegativeLong());
         });
     return RetentionPolicy.ofMillis(reader.requireField(fields.get("period_ms"), "period_ms"));
+  }
+
+  private void listRetainedRanges(Exchange exchange) throws IOException {
+    exchange.sendList(
+        "ranges",
+        services.retention().listRetainedRanges(),
+        range ->
+            Json.createObject()
+                .put("first_version", range.firstVersion())
+                .put("last_version", range.lastVersion())
+                .put("reason", Ascii.toLowerCase(range.reason().name())));
   }
 
   private void createPin(Exchange exchange) throws IOException {

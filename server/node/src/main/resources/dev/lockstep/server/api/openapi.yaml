@@ -176,6 +176,30 @@ paths:
         "200": {$ref: "#/components/responses/Retention"}
         default: {$ref: "#/components/responses/Error"}
   /v1/pins:
+    get:
+      operationId: listRetainedRanges
+      summary: List the versions that pins, tags and the retention period keep.
+      responses:
+        "200":
+          description: The ranges of readable versions, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ranges]
+                additionalProperties: false
+                properties:
+                  ranges:
+                    type: array
+                    items:
+                      type: object
+                      required: [first_version, last_version, reason]
+                      additionalProperties: false
+                      properties:
+                        first_version: {type: integer}
+                        last_version: {type: [integer, "null"], description: Null in the range of the latest version.}
+                        reason: {type: string, enum: [pin, tag, period]}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createPin
       summary: Keep a version readable for the retention period.
@@ -300,6 +324,59 @@ paths:
                       added: {type: array, items: {type: array}}
                       removed: {type: array, items: {type: array}}
                       truncated: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets:
+    get:
+      operationId: listDatasets
+      summary: List the readable datasets with their query load.
+      responses:
+        "200":
+          description: The datasets in name order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [datasets]
+                additionalProperties: false
+                properties:
+                  datasets:
+                    type: array
+                    items:
+                      type: object
+                      required: [dataset, query_cores, nodes]
+                      additionalProperties: false
+                      properties:
+                        dataset: {type: string}
+                        query_cores: {type: number, description: The cores that its queries used in about the last 10 s.}
+                        nodes: {type: array, items: {type: string}, description: The nodes that serve it.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: List the readable tables with their sizes.
+      parameters: [{name: dataset, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: The tables of the latest version in name order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, tables]
+                additionalProperties: false
+                properties:
+                  version: {type: integer}
+                  tables:
+                    type: array
+                    items:
+                      type: object
+                      required: [table, stored_row_count, stored_bytes, file_count]
+                      additionalProperties: false
+                      properties:
+                        table: {type: string}
+                        stored_row_count: {type: integer, description: Includes deleted and replaced rows until compaction.}
+                        stored_bytes: {type: integer}
+                        file_count: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{dataset}/{table}:
     get:
