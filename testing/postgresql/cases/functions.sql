@@ -112,3 +112,8 @@ json_build_object('ts', ts, 'speed', speed, id, digest), json_build_array(local_
 '{"0": 1, "*": 2, "$": 3}'::json ->> key, '[5]'::json ->> key FROM unnest(ARRAY['0', '*', '$']) key
 json_array_elements_text('[1.10, null, "a"]')
 row_to_json(e) FROM (SELECT id, ts, local_ts, price FROM events ORDER BY id) e
+
+-- Chains of JSON keys
+'{"a": {"b": {"c": 1.50}}}'::json->'a'->'b'->>'c', '{"a": {"b": 1.50}}'::jsonb#>'{a}'->>'b'
+'{"a": [{"b": 1}]}'::json->'a'->0->>'b', '{"a": 1}'::jsonb->'a'->'b', '{"a": null}'::json->'a'->>'b'
+gps->>'lat' FROM (SELECT payload->'gps' AS gps FROM events) AS t

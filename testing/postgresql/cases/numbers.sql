@@ -198,3 +198,14 @@ nullif(id, 1.5) / 2 FROM events
 round(-99999999999999.999999, 65)
 '1e-300'::float8::float4
 0.000001 ^ 10
+
+-- Overflow that an optimizer could remove, and cancellation
+n + 7 = 12 FROM events
+id FROM events WHERE n * 2 > 12
+n - 7 IN (0, 1), n / 300 * 300 = 0, id + 1 BETWEEN 2 AND 3 FROM events
+v + 7::int2 = 12 FROM (VALUES (32767::int2), (5::int2)) AS t (v)
+avg(v) FROM (VALUES (1e200::float8), (-1e200::float8)) AS t (v)
+regr_sxy(y, x) FROM (VALUES (90::float8, 1::float8), (1772345730.25, 0), (90, -1)) AS t (y, x)
+regr_intercept(y, x) FROM (VALUES (0.3::float8, 0.1::float8), (0.6, 0.2), (2.1, 0.7)) AS t (y, x)
+1.0049 ^ 1.5 - 1.0049
+sqrt(2.0) - 1.414

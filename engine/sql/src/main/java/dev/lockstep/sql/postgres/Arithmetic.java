@@ -18,6 +18,9 @@ final class Arithmetic {
 
   private static final Pattern WHOLE_NUMBER_CALL = Pattern.compile("(floor|ceil|ceiling)\\(");
 
+  private static final Pattern IRRATIONAL_CALL =
+      Pattern.compile("\\b(pow|sqrt|exp|ln|log|log10)\\((?!10,)");
+
   private Arithmetic() {}
 
   static Expression applyOperator(
@@ -128,7 +131,18 @@ final class Arithmetic {
     if (isWhole(right) && (isWhole(left) || operator.equals("/"))) {
       return result;
     }
-    if (!operator.equals("*") && !operator.equals("/")) {
+    boolean canCancel = !operator.equals("*") && !operator.equals("/");
+    if (canCancel && (isIrrational(left) || isIrrational(right))) {
+      result =
+          Templates.expandTemplate(
+              type,
+              Templates.failIf(
+                  "%1$s <> 0 AND abs(%1$s) < abs(%2$s) / 16",
+                  "0A000: this difference needs a numeric power, root or logarithm beyond double precision; round that first, or cast its argument to double precision",
+                  "%1$s"),
+              result,
+              context.cast(left, type));
+    } else if (canCancel) {
       // After cancellation, the significant digits end where those of the operands do.
       result =
           Templates.expandTemplate(
@@ -138,6 +152,10 @@ final class Arithmetic {
               context.cast(left, type));
     }
     return Numbers.roundInexact(result);
+  }
+
+  private static boolean isIrrational(Expression value) {
+    return value.getType().isInexact() && IRRATIONAL_CALL.matcher(value.getSql()).find();
   }
 
   private static boolean isWhole(Expression value) {

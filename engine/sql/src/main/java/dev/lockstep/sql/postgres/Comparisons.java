@@ -6,11 +6,17 @@ import com.google.common.collect.Lists;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Translates comparisons. A column stays bare wherever possible, so that scans can be pruned. */
 final class Comparisons {
+  private static final Pattern ARITHMETIC_OPERATOR = Pattern.compile(" [-+*] ");
+
+  /** Matches the end of {@code x / n * n}, which cannot overflow. */
+  private static final Pattern BUCKET_SUFFIX = Pattern.compile(" // (\\d+)\\) \\* \\1\\)$");
+
   private Comparisons() {}
 
   /** Converts values that are compared with each other. */
@@ -25,8 +31,20 @@ final class Comparisons {
                         && value.getType().isNumber()
                         && value.getKind() != Kind.REAL
                     ? context.cast(value, SqlType.DOUBLE)
-                    : Coercions.coerceOperand(context, value, type))
+                    : Coercions.coerceOperand(context, preserveOverflow(value), type))
         .toList();
+  }
+
+  /** Keeps DuckDB from rewriting {@code x + 7 = 12} to {@code x = 5}, which cannot overflow. */
+  private static Expression preserveOverflow(Expression value) {
+    String sql = value.getSql();
+    boolean canOverflow =
+        sql.startsWith("(")
+            && value.getType().isInteger()
+            && ARITHMETIC_OPERATOR.matcher(sql).find()
+            && !BUCKET_SUFFIX.matcher(sql).find()
+            && !Operators.isConstantExpression(value);
+    return canOverflow ? Expression.of("(" + sql + " | 0)", value.getType()) : value;
   }
 
   static void checkComparable(SqlType type) {

@@ -18,7 +18,7 @@ final class Operators {
   private Operators() {}
 
   /** Returns whether {@code value} reads no column. Every column name is quoted. */
-  private static boolean isConstantExpression(Expression value) {
+  static boolean isConstantExpression(Expression value) {
     return !STRING_LITERAL.matcher(value.getSql()).replaceAll("").contains("\"");
   }
 

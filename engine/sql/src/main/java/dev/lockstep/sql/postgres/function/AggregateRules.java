@@ -137,7 +137,7 @@ final class AggregateRules {
     return switch (type.kind()) {
       case SMALLINT, INTEGER -> castResult(call.render(), BIGINT);
       case REAL -> castResult(call.render(), REAL);
-      case DOUBLE -> checkOverflow(call.render(), "isinf(%1$s)");
+      case DOUBLE -> checkOverflow(call.render(), call.render());
       case INTERVAL -> sumIntervals(call);
       default -> type.equals(INEXACT_NUMERIC) ? sumInexact(call) : call.render();
     };
@@ -177,8 +177,10 @@ final class AggregateRules {
               expandTemplate(BIGINT, "nullif(%s, 0)", call.render("count", call.arguments())));
     }
     if (type.equals(DOUBLE)) {
-      // PostgreSQL also accumulates the squares of the values.
-      return checkOverflow(call.render(), "isinf(%1$s * %1$s)");
+      // PostgreSQL also accumulates the square of each value times the row count.
+      Expression magnitude =
+          call.render("max", expandTemplate(DOUBLE, "abs(%s)", call.getArgument(0)));
+      return checkOverflow(call.render(), expandTemplate(DOUBLE, "(%s * 1e168)", magnitude));
     }
     return type.isNumber()
         ? call.render().withType(type.isFloat() ? DOUBLE : INEXACT_NUMERIC)
@@ -247,14 +249,14 @@ final class AggregateRules {
         : result;
   }
 
-  /** Tests only the result, so that an aggregate of doubles has no cost for each row. */
-  private static Expression checkOverflow(Expression result, String condition) {
+  /** Returns {@code result}, which fails if {@code bound} is infinite. */
+  private static Expression checkOverflow(Expression result, Expression bound) {
     return Expression.of(
         failIf(
-                condition,
+                "isinf(%2$s)",
                 "22003: value out of range: overflow, or an infinite input; filter with isfinite",
                 "%1$s")
-            .formatted(result),
+            .formatted(result, bound),
         DOUBLE);
   }
 }

@@ -19,6 +19,7 @@ import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Operators and functions that read JSON. */
@@ -93,8 +94,17 @@ final class JsonRules {
         template);
   }
 
-  private static Expression extractValue(Call call, Expression path) {
+  private static Expression extractValue(Call call, Expression step) {
     Expression document = getDocument(call);
+    Expression path = step;
+    List<Expression> source = document.getElements();
+    if (step.findConstant().isPresent() && !source.isEmpty()) {
+      // One extraction for a chain of keys, since an intermediate value would respell its numbers.
+      path =
+          ofString(
+              source.getLast().findConstant().orElseThrow() + step.findConstant().orElseThrow());
+      document = source.getFirst().withType(document.getType());
+    }
     boolean isIndex = call.getArgumentType(1).isInteger();
     if (isIndex && document.getKind() == Kind.JSONB) {
       // PostgreSQL stores a jsonb scalar as an array with one element.
@@ -106,11 +116,15 @@ final class JsonRules {
     }
     boolean isText = call.name().endsWith(">>") || call.name().endsWith("_text");
     String template = isText ? createTextTemplate(document, "%2$s") : "json_extract(%1$s, %2$s)";
-    return expandTemplate(
-        isText ? TEXT : document.getType(),
-        isIndex ? template : refuseDuplicateKeys(path, template),
-        document,
-        path);
+    Expression value =
+        expandTemplate(
+            isText ? TEXT : document.getType(),
+            isIndex ? template : refuseDuplicateKeys(path, template),
+            document,
+            path);
+    return isText || path.findConstant().isEmpty()
+        ? value
+        : value.withElements(List.of(document, path));
   }
 
   /** Of duplicate keys, DuckDB reads the first and PostgreSQL the last. */

@@ -10,6 +10,7 @@ import static dev.lockstep.sql.postgres.function.Templates.resolveArguments;
 import com.google.common.collect.Lists;
 import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.Expression;
+import java.util.List;
 
 /** Aggregates that sum squares or products. */
 final class StatisticRules {
@@ -24,19 +25,52 @@ final class StatisticRules {
   private StatisticRules() {}
 
   static void addRules(RuleTable rules) {
-    rules.addRule(
-        "covar_pop covar_samp regr_avgx regr_avgy regr_intercept regr_r2 regr_sxx regr_sxy regr_syy",
-        StatisticRules::renderChecked);
+    rules.addRule("regr_avgx regr_avgy regr_sxx regr_syy", StatisticRules::renderChecked);
+    rules.addRule("covar_pop covar_samp regr_r2 regr_sxy", StatisticRules::translateCovariance);
+    rules.addRule("regr_intercept", StatisticRules::translateIntercept);
     // DuckDB divides by a variance of zero.
     rules.addRule(
         "corr regr_slope",
-        call -> expandTemplate(DOUBLE, "nullif(%s, CAST('NaN' AS DOUBLE))", renderChecked(call)));
+        call ->
+            expandTemplate(DOUBLE, "nullif(%s, CAST('NaN' AS DOUBLE))", translateCovariance(call)));
     rules.addWithResultCast("regr_count", BIGINT, DOUBLE, DOUBLE);
     rules.addRule(
         "stddev stddev_pop stddev_samp var_pop var_samp variance",
         call ->
             renderChecked(call)
                 .withType(call.getArgumentType(0).isFloat() ? DOUBLE : INEXACT_NUMERIC));
+  }
+
+  private static Expression translateCovariance(Call call) {
+    return checkCancellation(call, call.render("corr", resolveArguments(call, DOUBLE, DOUBLE)));
+  }
+
+  private static Expression translateIntercept(Call call) {
+    List<Expression> arguments = resolveArguments(call, DOUBLE, DOUBLE);
+    return checkCancellation(
+        call,
+        expandTemplate(
+            DOUBLE,
+            "(%s / %s)",
+            call.render(call.name(), arguments),
+            call.render("regr_avgy", arguments)));
+  }
+
+  /**
+   * Refuses a result that has lost half of its digits, since the systems round differently.
+   *
+   * @param ratio the result, divided by the magnitude of the terms that it is the sum of
+   */
+  private static Expression checkCancellation(Call call, Expression ratio) {
+    return Expression.of(
+        failIf(
+                "%1$s <> 0 AND abs(%1$s) < 1e-7",
+                "0A000: "
+                    + call.name()
+                    + " is within rounding error of zero; compute it from sums of numeric(p,s)",
+                "%2$s")
+            .formatted(ratio, renderChecked(call)),
+        DOUBLE);
   }
 
   private static Expression renderChecked(Call call) {
