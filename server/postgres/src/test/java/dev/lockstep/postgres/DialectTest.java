@@ -47,6 +47,69 @@ class DialectTest extends EndpointTestBase {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ==> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          split_part(code, '-', 2), regexp_replace(code, '[0-9]', '#', 'g') FROM t ==> 12|a-##
+          payload->>'level', payload->'gps'->>'lat', payload#>>'{gps,lat}' FROM t ==> 3|52.50|52.50
+          to_char(price, 'FM9,990.00'), to_char(speed, 'FM990.0') FROM t ==> 1,234.50|52.1
+          to_char(ts, 'YYYY-MM-DD'), extract(hour FROM ts) FROM t ==> 2026-03-01|6
+          count(*), count(ts) FROM generate_series('2026-03-01'::timestamptz, '2026-03-03', '1 day') AS g (day) LEFT JOIN t ON date_trunc('day', ts) = day ==> 3|1
+          """)
+  void runsCommonFunctionsOnJavaExecutor(String sql, String expectedRow) throws SQLException {
+    execute(
+        """
+        SET TimeZone = 'UTC';
+        CREATE TABLE t (code text, payload json, price numeric(9,2), speed float8, ts timestamptz);
+        INSERT INTO t VALUES ('a-12', '{"level": 3, "gps": {"lat": 52.50}}', 1234.5, 52.12, '2026-03-01 06:15Z')
+        """);
+
+    assertThat(query("SELECT " + sql)).containsExactly(expectedRow);
+    assertThat(query("EXPLAIN ANALYZE SELECT " + sql)).endsWith("executor java");
+  }
+
+  @Test
+  void checksRepeatedJsonKeysOnlyWithinOneObject() throws SQLException {
+    execute("CREATE TABLE t AS SELECT '{\"a\": {\"k\": 1}, \"k\": 2}'::json AS payload");
+    assertThat(query("SELECT payload->>'k' FROM t")).containsExactly("2");
+
+    execute("INSERT INTO t VALUES ('{\"k\": 1, \"k\": 2}')");
+    assertSqlState("0A000", () -> query("SELECT payload->>'k' FROM t"));
+  }
+
+  @Test
+  void reusesTranslationOnlyWithEqualInputs() throws SQLException {
+    String sql = "SELECT n / ?, ts::date FROM t";
+    String definition =
+        "CREATE OR REPLACE TABLE t AS SELECT %s AS n, '2026-07-01 23:00Z'::timestamptz AS ts";
+    execute("SET TimeZone = 'UTC'; " + definition.formatted("7"));
+    assertRepeatedResult("3|2026-07-01", sql, 2);
+    assertRepeatedResult("2|2026-07-01", sql, 3);
+    assertRepeatedResult("3.5|2026-07-01", sql, 2.0);
+
+    execute("SET TimeZone = 'Europe/Berlin'");
+    assertRepeatedResult("3|2026-07-02", sql, 2);
+
+    execute(definition.formatted("7::float8"));
+    assertRepeatedResult("3.5|2026-07-02", sql, 2);
+
+    execute("CREATE SCHEMA shadowing; SET search_path = shadowing, " + dataset);
+    assertRepeatedResult("3.5|2026-07-02", sql, 2);
+    execute(definition.formatted("9"));
+    assertRepeatedResult("4|2026-07-02", sql, 2);
+  }
+
+  /** The first execution loads schemas, the second fills the cache, and the third reads it. */
+  private void assertRepeatedResult(String expectedRow, String sql, Object parameter)
+      throws SQLException {
+    for (int i = 0; i < 3; i++) {
+      assertThat(query(sql, parameter)).containsExactly(expectedRow);
+    }
+  }
+
   @Test
   void translatesCatalogQueries() throws SQLException {
     assertThat(query("SELECT current_user, pg_catalog.length('abc') / 2, 7 / 2"))

@@ -13,6 +13,7 @@ import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Reads the bound expressions of DuckDB's serialized plan. */
 public final class ExpressionReader {
@@ -44,21 +45,7 @@ public final class ExpressionReader {
       case "VALUE_CONSTANT" -> readConstant(node.path("value"));
       case "VALUE_PARAMETER" ->
           new Parameter(Integer.parseInt(node.path("identifier").asText()) - 1, readType(node));
-      case "BOUND_FUNCTION" -> {
-        JsonNode path = node.path("qname").path("path");
-        JsonNode list = node.path("children").path(0);
-        // The macro split_part expands to this, which needs no list.
-        if (path.path(2).asText().equals("array_extract")
-            && list.at("/qname/path/2").asText().equals("string_split")) {
-          List<Expression> arguments = new ArrayList<>(readChildren(list));
-          arguments.add(read(node.path("children").path(1)));
-          yield createCall("string_split_element", arguments, readType(node));
-        }
-        yield createCall(
-            Ascii.toLowerCase(path.path(path.size() - 1).asText()),
-            readChildren(node),
-            readType(node));
-      }
+      case "BOUND_FUNCTION" -> readFunction(node);
       case "OPERATOR_CAST" ->
           createCall(
               node.path("function_data").path("try_cast").asBoolean() ? "try_cast" : "cast",
@@ -73,20 +60,62 @@ public final class ExpressionReader {
               ValueType.BOOLEAN);
       case "CONJUNCTION_AND", "CONJUNCTION_OR" ->
           createCall(getOperatorName(type), readChildren(node), ValueType.BOOLEAN);
-      case "CASE_EXPR" -> {
-        List<Expression> arguments = new ArrayList<>();
-        for (JsonNode check : node.path("case_checks")) {
-          Expression condition = read(check.path("when_expr"));
-          if (!condition.equals(new Constant(0L, ValueType.BOOLEAN))) {
-            arguments.add(condition);
-            arguments.add(read(check.path("then_expr")));
-          }
-        }
-        arguments.add(read(node.path("else_expr")));
-        yield createCall(arguments.size() == 1 ? "cast" : "case", arguments, readType(node));
-      }
+      case "CASE_EXPR" -> readCase(node, ExpressionReader::read);
       default -> createCall(getOperatorName(type), readChildren(node), readType(node));
     };
+  }
+
+  public static String getFunctionName(JsonNode node) {
+    JsonNode path = node.path("qname").path("path");
+    return Ascii.toLowerCase(path.path(path.size() - 1).asText());
+  }
+
+  private static Expression readFunction(JsonNode node) {
+    String name = getFunctionName(node);
+    JsonNode children = node.path("children");
+    if (name.equals("array_extract") && getFunctionName(children.path(0)).equals("string_split")) {
+      List<Expression> arguments = new ArrayList<>(readChildren(children.path(0)));
+      arguments.add(read(children.path(1)));
+      return createCall(TextFunctions.SPLIT_ELEMENT, arguments, readType(node));
+    }
+    return createCall(name, readChildren(node), readType(node));
+  }
+
+  private static Expression readCase(JsonNode node, Function<JsonNode, Expression> branchReader) {
+    List<Expression> arguments = new ArrayList<>();
+    for (JsonNode check : node.path("case_checks")) {
+      JsonNode test = check.path("when_expr");
+      JsonNode branch = check.path("then_expr");
+      Expression condition =
+          isError(branch) && test.has("case_checks")
+              ? readCase(test, ExpressionReader::readGuardBranch)
+              : read(test);
+      if (!condition.equals(new Constant(0L, ValueType.BOOLEAN))) {
+        arguments.add(condition);
+        arguments.add(branchReader.apply(branch));
+      }
+    }
+    arguments.add(read(node.path("else_expr")));
+    return createCall(arguments.size() == 1 ? "cast" : "case", arguments, readType(node));
+  }
+
+  private static boolean isError(JsonNode node) {
+    return node.path("type").asText().equals("OPERATOR_CAST")
+        ? isError(node.path("children").path(0))
+        : getFunctionName(node).equals("error");
+  }
+
+  /**
+   * Reads {@code y} of {@code CASE WHEN (CASE WHEN x THEN y END) THEN error(...)}. Few rows satisfy
+   * such an {@code x}, so an unsupported {@code y} causes a fallback only once it is evaluated.
+   */
+  private static Expression readGuardBranch(JsonNode node) {
+    try {
+      return read(node);
+    } catch (UnsupportedPlanException e) {
+      return new Call(
+          "error", List.of(new Constant(e.getMessage(), ValueType.VARCHAR)), readType(node));
+    }
   }
 
   /** Returns the name of the {@link Call} for an expression type such as {@code COMPARE_EQUAL}. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import dev.lockstep.executor.expression.Expression.Call;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,10 +16,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Extracts values from JSON by a key, an index or a plain path such as {@code $.a[0].b}. */
+/**
+ * Extracts values from JSON by a key, an index, a pointer or a plain path such as {@code $.a[0].b}.
+ */
 final class JsonFunctions {
   private static final JsonFactory FACTORY = new JsonFactory();
   private static final Pattern KEY = Pattern.compile("[A-Za-z_][\\w -]*");
+  private static final Pattern POINTER = Pattern.compile("(?:/" + KEY + ")++");
   private static final Pattern STEP =
       Pattern.compile("\\G(?:\\.(\\w+)|\\.\"([\\w -]+)\"|\\[(\\d{1,9})])");
   private static final CharMatcher ESCAPED =
@@ -30,6 +34,7 @@ final class JsonFunctions {
     functions.add(
         "->> json_extract_string", call -> createExtraction(call, JsonFunctions::readText));
     functions.add("json_extract", call -> createExtraction(call, JsonFunctions::readJson));
+    functions.add("json_type", call -> createExtraction(call, JsonFunctions::readType));
   }
 
   @FunctionalInterface
@@ -52,7 +57,8 @@ final class JsonFunctions {
 
   private static Kernel createExtraction(Call call, ValueReader reader) {
     call.checkSignature(call.getArgumentType(0).isText());
-    List<Object> path = parsePath(call.getConstant(1, Object.class));
+    List<Object> path =
+        call.arguments().size() == 1 ? List.of() : parsePath(call.getConstant(1, Object.class));
     return MemoizingKernel.create(
         call,
         values -> {
@@ -77,6 +83,9 @@ final class JsonFunctions {
       return List.of(path);
     }
     String text = path.toString();
+    if (POINTER.matcher(text).matches()) {
+      return List.copyOf(Splitter.on('/').splitToList(text.substring(1)));
+    }
     checkSupported(text.startsWith("$"), "JSON path");
     List<Object> steps = new ArrayList<>();
     Matcher step = STEP.matcher(text.substring(1));
@@ -108,6 +117,18 @@ final class JsonFunctions {
       parser.skipChildren();
     }
     return false;
+  }
+
+  private static String readType(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> "OBJECT";
+      case START_ARRAY -> "ARRAY";
+      case VALUE_STRING -> "VARCHAR";
+      case VALUE_NUMBER_FLOAT -> "DOUBLE";
+      case VALUE_NUMBER_INT -> readJson(parser).startsWith("-") ? "BIGINT" : "UBIGINT";
+      case VALUE_NULL -> "NULL";
+      default -> "BOOLEAN";
+    };
   }
 
   private static @Nullable String readText(JsonParser parser) throws IOException {

@@ -3,11 +3,13 @@ package dev.lockstep.executor.expression;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.lockstep.executor.expression.Expression.Call;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -33,6 +35,7 @@ final class PatternFunctions {
     functions.add(
         "regexp_full_match", call -> createRegex(call, 2, matcher -> matcher.matches() ? 1L : 0L));
     functions.add("regexp_extract", PatternFunctions::createExtraction);
+    functions.add("regexp_replace", PatternFunctions::createReplacement);
   }
 
   private static Kernel createLike(Call call) {
@@ -112,11 +115,60 @@ final class PatternFunctions {
         });
   }
 
+  private static Kernel createReplacement(Call call) {
+    String options = getOptions(call, 3);
+    Pattern pattern = compileRegex(call, options.replace("g", ""));
+    // Each part after the first starts with a group number.
+    List<String> parts = Splitter.on('\\').splitToList(call.getConstant(2, String.class));
+    List<String> references = parts.subList(1, parts.size());
+    CharMatcher groupDigits =
+        CharMatcher.inRange('0', (char) ('0' + Math.min(9, pattern.groupCount())));
+    checkSupported(
+        references.stream().allMatch(part -> groupDigits.indexIn(part) == 0),
+        "replacement of regexp_replace");
+    boolean isGlobal = options.contains("g");
+    return MemoizingKernel.create(
+        call,
+        values -> {
+          String text = (String) values[0];
+          Matcher matcher = createMatcher(pattern, text);
+          StringBuilder output = new StringBuilder();
+          int endIndex = 0;
+          while ((isGlobal || endIndex == 0) && matcher.find()) {
+            checkSupported(matcher.end() > matcher.start(), "replacement of an empty match");
+            output.append(text, endIndex, matcher.start()).append(parts.getFirst());
+            for (String part : references) {
+              output
+                  .append(Objects.requireNonNullElse(matcher.group(part.charAt(0) - '0'), ""))
+                  .append(part, 1, part.length());
+              TextFunctions.checkLength(output);
+            }
+            TextFunctions.checkLength(output);
+            endIndex = matcher.end();
+          }
+          return output.append(text, endIndex, text.length()).toString();
+        });
+  }
+
   private static Kernel createRegex(
       Call call, int optionsIndex, Function<Matcher, Object> function) {
+    Pattern pattern = compileRegex(call, getOptions(call, optionsIndex));
+    return MemoizingKernel.create(
+        call, values -> function.apply(createMatcher(pattern, (String) values[0])));
+  }
+
+  private static Matcher createMatcher(Pattern pattern, String text) {
+    checkSupported(
+        (long) text.length() * pattern.programSize() <= MAX_REGEX_STEP_COUNT, "long string");
+    return pattern.matcher(text);
+  }
+
+  private static String getOptions(Call call, int index) {
+    return call.arguments().size() > index ? call.getConstant(index, String.class) : "";
+  }
+
+  private static Pattern compileRegex(Call call, String options) {
     String regex = call.getConstant(1, String.class);
-    String options =
-        call.arguments().size() > optionsIndex ? call.getConstant(optionsIndex, String.class) : "";
     // Nested counted repetitions compile to huge programs, and \B can match inside a character.
     checkSupported(
         regex.length() <= MAX_REGEX_LENGTH
@@ -125,16 +177,7 @@ final class PatternFunctions {
             && CharMatcher.ascii().matchesAllOf(regex),
         "regular expression");
     try {
-      Pattern pattern = Pattern.compile(options.isEmpty() ? regex : "(?" + options + ")" + regex);
-      return MemoizingKernel.create(
-          call,
-          values -> {
-            String text = (String) values[0];
-            checkSupported(
-                (long) text.length() * pattern.programSize() <= MAX_REGEX_STEP_COUNT,
-                "long string");
-            return function.apply(pattern.matcher(text));
-          });
+      return Pattern.compile(options.isEmpty() ? regex : "(?" + options + ")" + regex);
     } catch (PatternSyntaxException _) {
       throw new UnsupportedPlanException("regular expression");
     }

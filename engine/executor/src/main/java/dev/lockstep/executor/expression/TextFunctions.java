@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.executor.expression.Expression.Call;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** String functions. Positions and lengths count code points. */
 final class TextFunctions {
+  /** Names {@code string_split(text, separator)[position]}, the expansion of {@code split_part}. */
+  static final String SPLIT_ELEMENT = "string_split[]";
+
   /** Longer results are built by DuckDB, whose process has a memory limit. */
   private static final int MAX_RESULT_LENGTH = 8_192;
 
@@ -90,8 +95,8 @@ final class TextFunctions {
         "rpad",
         3,
         (text, values) -> sliceText(text, 0, getInt(values[1])) + createPadding(text, values));
-    addFunction(functions, "string_split_element", 3, TextFunctions::getPart);
-    addFunction(functions, "printf", 2, TextFunctions::formatSignificantDigits);
+    functions.add(SPLIT_ELEMENT, TextFunctions::createSplitElement);
+    functions.add("printf", TextFunctions::createPrintf);
     functions.add("concat", call -> createConcatenation(call, 0));
     functions.add("concat_ws", call -> createConcatenation(call, 1));
   }
@@ -115,7 +120,8 @@ final class TextFunctions {
     return mapCase(text, Character::toLowerCase);
   }
 
-  static String checkLength(String text) {
+  @CanIgnoreReturnValue
+  static <T extends CharSequence> T checkLength(T text) {
     checkSupported(text.length() <= MAX_RESULT_LENGTH, "long string");
     return text;
   }
@@ -197,22 +203,53 @@ final class TextFunctions {
     return sliceText(filler.repeat((int) count), 0, count);
   }
 
-  private static @Nullable String getPart(String text, Object[] values) {
-    checkSupported(!values[1].equals(""), "empty separator");
-    Iterable<String> parts = Splitter.on((String) values[1]).split(text);
-    long position = getInt(values[2]);
-    long index = position < 0 ? Iterables.size(parts) + position : position - 1;
-    return index >= 0 ? Iterables.get(parts, (int) index, null) : null;
+  private static Kernel createSplitElement(Call call) {
+    String separator = call.getConstant(1, String.class);
+    checkSupported(!separator.isEmpty(), "empty separator");
+    Splitter splitter = Splitter.on(separator);
+    return MemoizingKernel.create(
+        call,
+        values -> {
+          Iterable<String> parts = splitter.split((String) values[0]);
+          long position = getInt(values[2]);
+          long index = position < 0 ? Iterables.size(parts) + position : position - 1;
+          return index >= 0 ? Iterables.get(parts, (int) index, null) : null;
+        });
   }
 
-  /** The one format that the PostgreSQL dialect uses, to round a quotient. */
-  private static String formatSignificantDigits(String format, Object[] values) {
+  /** Supports the formats of the PostgreSQL dialect, for quotients and for to_char. */
+  private static Kernel createPrintf(Call call) {
+    call.checkSignature(call.arguments().size() == 2);
+    String format = call.getConstant(0, String.class);
+    ValueType.Kind kind = call.getArgumentType(1).kind();
+    if (kind == ValueType.Kind.BIGINT && format.matches("%(0[1-9])?d")) {
+      int width = format.equals("%d") ? 1 : format.charAt(2) - '0';
+      return Kernel.mapRows(values -> formatInteger((Long) values[1], width));
+    }
     checkSupported(
-        format.equals("%.15g") && values.length == 2 && values[1] instanceof Double,
-        "printf format");
-    double value = (Double) values[1];
+        kind == ValueType.Kind.DOUBLE && format.matches("%\\.(15g|\\df)"), "printf format");
+    return Kernel.mapRows(
+        format.endsWith("g")
+            ? values -> formatSignificantDigits((Double) values[1])
+            : values -> formatFixedPoint((Double) values[1], format.charAt(2) - '0'));
+  }
+
+  private static String formatInteger(long value, int width) {
+    String text = Long.toString(value);
+    return value < 0
+        ? "-" + Strings.padStart(text.substring(1), width - 1, '0')
+        : Strings.padStart(text, width, '0');
+  }
+
+  private static String formatFixedPoint(double value, int scale) {
+    checkSupported(Math.abs(value) < Math.pow(10, 15 - scale), "printf of more than 15 digits");
+    return (Math.copySign(1, value) < 0 ? "-" : "")
+        + new BigDecimal(Math.abs(value)).setScale(scale, RoundingMode.HALF_EVEN).toPlainString();
+  }
+
+  private static String formatSignificantDigits(double value) {
     checkSupported(
-        values[1].equals(0.0) || (Math.abs(value) >= 1e-4 && Math.abs(value) < 1e14),
+        Double.compare(value, 0) == 0 || (Math.abs(value) >= 1e-4 && Math.abs(value) < 1e14),
         "printf with an exponent");
     return new BigDecimal(value)
         .round(new MathContext(15, RoundingMode.HALF_EVEN))

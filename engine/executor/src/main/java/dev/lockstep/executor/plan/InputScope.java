@@ -77,7 +77,7 @@ record InputScope(List<ValueType> types) {
 
   private AggregateCall readCall(
       JsonNode node, boolean distinct, JsonNode filter, JsonNode orders) {
-    String name = getFunctionName(node).replace("count_star", "count");
+    String name = ExpressionReader.getFunctionName(node).replace("count_star", "count");
     List<Expression> arguments = readExpressions(node.path("children"));
     JsonNode data = node.path("function_data");
     Constant option = null;
@@ -132,10 +132,5 @@ record InputScope(List<ValueType> types) {
             .toJavaUtil()
             .orElseThrow(() -> new UnsupportedPlanException("window frame " + kind)),
         value.isObject() ? readExpression(value) : new Constant(0L, ValueType.BIGINT));
-  }
-
-  static String getFunctionName(JsonNode node) {
-    JsonNode path = node.path("qname").path("path");
-    return Ascii.toLowerCase(path.path(path.size() - 1).asText());
   }
 }

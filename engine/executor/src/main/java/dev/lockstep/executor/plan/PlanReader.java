@@ -96,7 +96,7 @@ final class PlanReader {
       case "UNNEST" -> {
         checkSupported(expressions.size() == 1, "operator UNNEST");
         JsonNode list = expressions.path(0).path("child");
-        if (InputScope.getFunctionName(list).equals("list_value")
+        if (ExpressionReader.getFunctionName(list).equals("list_value")
             && !list.path("children").isEmpty()
             && hasOneRow(node)) {
           // The right side of "= ANY (ARRAY[...])".
@@ -107,7 +107,9 @@ final class PlanReader {
                   .toList());
         }
         yield createSeries(
-            input, InputScope.getFunctionName(list), scope.readExpressions(list.path("children")));
+            input,
+            ExpressionReader.getFunctionName(list),
+            scope.readExpressions(list.path("children")));
       }
       case "EXPRESSION_GET" -> {
         checkSupported(hasOneRow(node), "subquery in VALUES");
@@ -136,7 +138,7 @@ final class PlanReader {
     checkAbsent(node, "children", "projection_ids", "named_parameters");
     checkAbsent(node.path("table_filters"), "filters", "multi_column_filters");
     checkAbsent(node.path("extra_info"), "sample_options");
-    String function = InputScope.getFunctionName(node);
+    String function = ExpressionReader.getFunctionName(node);
     PlanNode source;
     if (function.equals("seq_scan")) {
       int tableIndex =

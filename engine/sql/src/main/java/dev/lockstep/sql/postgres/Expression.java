@@ -206,7 +206,10 @@ public final class Expression {
     return form == Form.NAMED_ARGUMENT;
   }
 
-  /** Returns the operands of a row or an array constructor, and none for another expression. */
+  /**
+   * Returns the operands of a row, an array constructor or a JSON extraction by constant keys, and
+   * none for another expression.
+   */
   public List<Expression> getElements() {
     return elements;
   }

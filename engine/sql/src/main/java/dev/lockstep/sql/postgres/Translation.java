@@ -11,4 +11,14 @@ import java.util.Map;
  *     statement has none or only DuckDB can list them
  */
 public record Translation(
-    String sql, Map<Integer, SqlType> parameterTypes, List<Expression> outputs) {}
+    String sql, Map<Integer, SqlType> parameterTypes, List<Expression> outputs) {
+  /** Computes the type of each output, and returns a copy that does not refer to the session. */
+  public Translation resolveOutputs() {
+    return new Translation(
+        sql,
+        Map.copyOf(parameterTypes),
+        outputs.stream()
+            .map(output -> Expression.NULL.withType(output.getType()).withLabel(output.getLabel()))
+            .toList());
+  }
+}

@@ -13,6 +13,7 @@ import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryResult;
+import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.ExpectedSchemas;
 import dev.lockstep.sql.ResultColumn;
@@ -26,14 +27,21 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Translates the statements of all sessions of a node. Thread-safe. */
 public final class Dialect {
   private static final long MAX_CACHED_COLUMN_COUNT = 200_000;
+  private static final long MAX_CACHED_CHARACTERS = 8 << 20;
+
+  /** Approximates the objects of a cached query, and of each of its columns, in characters. */
+  private static final int OBJECT_WEIGHT = 200;
 
   /** A statement in PostgreSQL's dialect, with the session state that determines its meaning. */
   public record Statement(
@@ -60,12 +68,40 @@ public final class Dialect {
     }
   }
 
+  /** Everything but schemas that determines a translation which reads no snapshot. */
+  private record QueryKey(
+      String sql, List<String> parameters, ZoneId zone, List<String> searchPath, Grants grants) {
+    static QueryKey of(Statement statement) {
+      return new QueryKey(
+          statement.sql(),
+          statement.parameters().stream()
+              .flatMap(
+                  value ->
+                      Stream.of(
+                          value.getSql(),
+                          value.getType().toString(),
+                          value.findConstant().toString()))
+              .toList(),
+          statement.zone(),
+          statement.searchPath(),
+          statement.principal().grants());
+    }
+  }
+
+  private record TranslatedQuery(Translation translation, ExpectedSchemas schemas) {}
+
   private final QueryEngine engine;
   private final Translator translator = new Translator();
   private final Cache<TableName, List<ResultColumn>> recentSchemas =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_COLUMN_COUNT)
           .weigher((TableName _, List<ResultColumn> columns) -> columns.size())
+          .build();
+  private final Cache<QueryKey, TranslatedQuery> recentQueries =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .weigher(Dialect::computeWeight)
           .build();
 
   public Dialect(QueryEngine engine) {
@@ -148,31 +184,72 @@ public final class Dialect {
       Statement statement,
       Supplier<QueryContext> context,
       BiConsumer<Translation, ExpectedSchemas> executor) {
+    QueryKey key = QueryKey.of(statement);
     for (boolean usesCache : List.of(true, false)) {
-      Map<TableName, List<ResultColumn>> schemas = new HashMap<>();
-      Translation translation;
-      try {
-        translation =
-            translate(
-                statement,
-                context,
-                table ->
-                    schemas.computeIfAbsent(table, name -> loadSchema(name, context, usesCache)));
-      } catch (DialectException | PostgresException | LockstepException e) {
-        if (usesCache && !schemas.isEmpty()) {
-          continue;
-        }
-        throw e;
+      TranslatedQuery query = usesCache ? recentQueries.getIfPresent(key) : null;
+      if (query == null) {
+        query = translateQuery(key, statement, context, usesCache);
       }
       try {
-        executor.accept(translation, ExpectedSchemas.of(schemas));
+        executor.accept(query.translation(), query.schemas());
         return;
       } catch (LockstepException e) {
         if (e.getCode() != ErrorCode.CONFLICT || !usesCache) {
           throw e;
         }
+        recentQueries.invalidate(key);
       }
     }
+  }
+
+  private TranslatedQuery translateQuery(
+      QueryKey key, Statement statement, Supplier<QueryContext> context, boolean usesCache) {
+    AtomicBoolean hasReadSnapshot = new AtomicBoolean();
+    Supplier<QueryContext> trackedContext =
+        () -> {
+          hasReadSnapshot.set(true);
+          return context.get();
+        };
+    Map<TableName, List<ResultColumn>> schemas = new HashMap<>();
+    Translation translation;
+    try {
+      translation =
+          translate(
+              statement,
+              trackedContext,
+              table ->
+                  schemas.computeIfAbsent(
+                      table, name -> loadSchema(name, trackedContext, usesCache)));
+    } catch (DialectException | PostgresException | LockstepException e) {
+      if (usesCache && !schemas.isEmpty()) {
+        return translateQuery(key, statement, context, /* usesCache= */ false);
+      }
+      throw e;
+    }
+    Optional<Translation> resolved = resolveOutputs(translation);
+    TranslatedQuery query =
+        new TranslatedQuery(resolved.orElse(translation), ExpectedSchemas.of(schemas));
+    // The executing node checks only schemas, and not, for example, which dataset has a name.
+    if (resolved.isPresent() && !hasReadSnapshot.get()) {
+      recentQueries.put(key, query);
+    }
+    return query;
+  }
+
+  /** Returns empty if an output's type is unknown, which is an error only if it is needed. */
+  private static Optional<Translation> resolveOutputs(Translation translation) {
+    try {
+      return Optional.of(translation.resolveOutputs());
+    } catch (DialectException | PostgresException | LockstepException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static int computeWeight(QueryKey key, TranslatedQuery query) {
+    return key.sql().length()
+        + key.parameters().stream().mapToInt(String::length).sum()
+        + query.translation().sql().length()
+        + OBJECT_WEIGHT * (1 + query.translation().outputs().size());
   }
 
   private List<ResultColumn> loadSchema(

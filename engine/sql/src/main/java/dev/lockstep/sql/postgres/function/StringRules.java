@@ -97,7 +97,7 @@ final class StringRules {
         failIf(
             "%3$s = 0 AND %1$s || %2$s IS NOT NULL",
             "22023: field position must not be zero",
-            "CASE WHEN %2$s = '' THEN repeat(%1$s, CAST(%3$s IN (1, -1) AS INTEGER)) ELSE split_part(%1$s, %2$s, %3$s) END"),
+            "CASE WHEN %2$s = '' THEN left(%1$s, length(%1$s) * CAST(%3$s IN (1, -1) AS INTEGER)) ELSE split_part(%1$s, %2$s, %3$s) END"),
         TEXT,
         TEXT,
         INTEGER);
