@@ -31,7 +31,7 @@ public record RetainedRange(long firstVersion, @Nullable Long lastVersion, Reaso
 
   private static RetainedRange describeOldRange(Range<Long> range, Set<Long> taggedVersions) {
     boolean isTagged =
-        taggedVersions.stream().filter(range::contains).count()
+        taggedVersions.stream().filter(range).count()
             == range.upperEndpoint() - range.lowerEndpoint();
     return new RetainedRange(
         range.lowerEndpoint(), range.upperEndpoint() - 1, isTagged ? Reason.TAG : Reason.PIN);

@@ -46,11 +46,11 @@ final class UsageApi {
     Grants grants = exchange.getPrincipal().grants();
     try (SnapshotLease lease = services.resolver().openSnapshot(new VersionSelector.Latest())) {
       Snapshot snapshot = lease.getSnapshot();
+      Optional<String> name = exchange.findQueryParameter("dataset");
       List<Dataset> datasets =
-          exchange
-              .findQueryParameter("dataset")
-              .map(name -> List.of(getDataset(snapshot, grants, name)))
-              .orElseGet(() -> listReadableDatasets(snapshot, grants));
+          name.isPresent()
+              ? List.of(getDataset(snapshot, grants, name.get()))
+              : listReadableDatasets(snapshot, grants);
       List<Table> tables =
           mapInBatches(datasets, snapshot::listTables).stream().flatMap(List::stream).toList();
       ObjectNode body = Json.createObject().put("version", snapshot.getVersion());

@@ -64,7 +64,7 @@ final class StatisticRules {
   private static Expression checkCancellation(Call call, Expression ratio) {
     return Expression.of(
         failIf(
-                "%1$s <> 0 AND abs(%1$s) < 1e-7",
+                "abs(%1$s) < 1e-7",
                 "0A000: "
                     + call.name()
                     + " is within rounding error of zero; compute it from sums of numeric(p,s)",
