@@ -26,7 +26,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -197,7 +199,8 @@ public final class LiveRowScan implements Scan {
     RowGroupWriter writer = new RowGroupWriter(context, queue.listUsedColumns());
     List<ParquetSplit> extracted = new ArrayList<>();
     List<SegmentSplit> polled = new ArrayList<>();
-    List<SegmentSplit> group = new ArrayList<>();
+    // Read-ahead interleaves the row groups of different files.
+    Map<Long, List<SegmentSplit>> splitsByEntryId = new LinkedHashMap<>();
     long totalBytes = 0;
     for (SegmentSplit split = queue.pollSegment(true);
         split != null;
@@ -209,17 +212,19 @@ public final class LiveRowScan implements Scan {
       if (totalBytes > maxBytes) {
         break;
       }
-      if (!group.isEmpty()
-          && (group.size() == MAX_ROW_GROUPS_PER_SPLIT
-              || RowGroupKey.of(group.getFirst()).entryId() != RowGroupKey.of(split).entryId())) {
-        extractGroup(writer, group, paths.get()).ifPresent(extracted::add);
-        group.clear();
-      }
       if (byteCount > 0) {
+        long entryId = RowGroupKey.of(split).entryId();
+        List<SegmentSplit> group = splitsByEntryId.computeIfAbsent(entryId, _ -> new ArrayList<>());
         group.add(split);
+        if (group.size() == MAX_ROW_GROUPS_PER_SPLIT
+            || group.stream().mapToLong(Split::getRowCount).sum() == split.entry().getRowCount()) {
+          extractGroup(writer, group, paths.get()).ifPresent(extracted::add);
+          splitsByEntryId.remove(entryId);
+        }
       }
     }
-    if (!group.isEmpty()) {
+    for (List<SegmentSplit> group : splitsByEntryId.values()) {
+      context.checkActive();
       extractGroup(writer, group, paths.get()).ifPresent(extracted::add);
     }
     polled.removeIf(split -> extractedRowGroups.contains(RowGroupKey.of(split)));
