@@ -22,7 +22,8 @@ The rejected options were judged by reasoning, and were not built.
 - **The cache key had no table names, but the template in it did.** A test that counts plans showed one for each table.
   Datasets and tables are now renamed before the lookup, and comments are dropped.
 - **`avg` divides in `long double`.** I reproduced that rounding, and TPC-H query 1 then differed in the last digit:
-  DuckDB's optimizer rewrites a plain `avg` to `sum / count`. The differential test rounds averages.
+  DuckDB's optimizer sometimes rewrites `avg` to `sum / count`. Always using that quotient was wrong too; `a2e3ba0` follows its rule.
+  The differential test rounds averages.
 - **DuckDB's scan of one row has no column.** It has one, which shifts the references after it. The reader checks each reference's
   index and type, which exposed this as a fallback. The generator had no `SELECT` without `FROM`, and now has.
 - **`approx_count_distinct` has 64 registers.** It has 1,024. The first differential run found this.

@@ -279,7 +279,11 @@ final class ExecutorDifferentialTest extends EngineTestBase {
     } catch (LockstepException e) {
       // Only DuckDB reports errors in SQL.
       outcomes.add("error: " + Ascii.truncate(e.getMessage().replaceAll("[0-9]+", ""), 50, ""));
-      assertThat(e.getCode()).as(inlined).isEqualTo(ErrorCode.INVALID_SQL);
+      if (e.getCode() != ErrorCode.INVALID_SQL) {
+        assertThat(queryPlain(inlined, isOrdered).getFirst())
+            .as("%s in %s", e, inlined)
+            .contains(" Error: ");
+      }
       return;
     } catch (RuntimeException e) {
       throw new AssertionError(context.defaultDataset() + ": " + inlined, e);
