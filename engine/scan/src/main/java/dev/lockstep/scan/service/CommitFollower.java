@@ -56,6 +56,8 @@ final class CommitFollower {
   private record Update(
       TableName name, TableWatch watch, TableWatch.Prepared target, List<ScanEntry> newEntries) {}
 
+  private record SlowUpdate(Update update, List<FileRange> packedRanges) {}
+
   CommitFollower(
       FileStore store, IndexCache index, Supplier<ScanContext> contexts, Executor executor) {
     this.store = store;
@@ -142,7 +144,7 @@ final class CommitFollower {
   private void applyUpdates(Snapshot snapshot, List<Update> updates) {
     ScanContext context = contexts.get();
     List<FileRange> packedRanges = new ArrayList<>();
-    List<Update> slowUpdates = new ArrayList<>();
+    List<SlowUpdate> slowUpdates = new ArrayList<>();
     for (Update update : updates) {
       List<FileRange> ranges = new ArrayList<>();
       long rowCount = 0;
@@ -151,21 +153,22 @@ final class CommitFollower {
         rowCount += entry.getRowCount();
       }
       if (ranges.isEmpty() && rowCount <= MAX_INLINE_ROWS) {
-        applyUpdate(context, update);
+        applyUpdate(context, update, List.of());
       } else {
-        Iterables.addAll(
-            packedRanges, Iterables.filter(ranges, range -> range.location().isPacked()));
-        slowUpdates.add(update);
+        ranges.removeIf(range -> !range.location().isPacked());
+        packedRanges.addAll(ranges);
+        slowUpdates.add(new SlowUpdate(update, ranges));
       }
     }
     if (!packedRanges.isEmpty()) {
       var _ = store.prefetchRanges(context, packedRanges, /* isBulk= */ false);
     }
-    for (Update update : slowUpdates) {
+    for (SlowUpdate slowUpdate : slowUpdates) {
+      Update update = slowUpdate.update();
       update.watch().isBusy.set(true);
       executor.execute(
           () -> {
-            applyUpdate(contexts.get(), update);
+            applyUpdate(contexts.get(), update, slowUpdate.packedRanges());
             update.watch().isBusy.set(false);
             followTables(snapshot, List.of(update.name()));
           });
@@ -173,9 +176,11 @@ final class CommitFollower {
   }
 
   /** After a failure, the next scan does the work itself. */
-  private void applyUpdate(ScanContext context, Update update) {
+  private void applyUpdate(ScanContext context, Update update, List<FileRange> packedRanges) {
     TableView view = update.target().view();
     try {
+      // Joins the shared requests, because the preparer waits only for the files that it decodes.
+      store.loadRanges(context, packedRanges);
       new TablePreparer(context, store, update.watch(), view).prepareEntries(update.newEntries());
       if (Iterables.any(
           update.newEntries(), entry -> entry.getEntry().id() != entry.getEntry().sequence())) {
