@@ -50,7 +50,7 @@
     <grpc.version>1.85.1</grpc.version>
     <iceberg.version>1.12.0</iceberg.version>
     <test.heap>3g</test.heap>
-    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
+    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/(lint/)?generated-.*</errorprone.options>
   </properties>
 
   <dependencyManagement>
@@ -251,6 +251,13 @@
             </configuration>
           </plugin>
         </plugins>
+      </build>
+    </profile>
+    <!-- Lets the linters, which run in the compiler, work while tests use the classes in target. -->
+    <profile>
+      <id>separate-output</id>
+      <build>
+        <directory>${project.basedir}/target/lint</directory>
       </build>
     </profile>
     <!-- Linters and the nullness checker. -Dquick turns them off. -->
