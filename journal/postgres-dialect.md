@@ -22,7 +22,8 @@ Only the last one was built. The others were rejected by reasoning, and nothing 
 Most rules need operand types. Columns get theirs from a scope in Java, which never replaces a table or
 column name with another. For other operations, DuckDB binds a query without tables, once for each
 operation and operand types. That cache has no literals, schemas or zones in its key, so nothing invalidates
-it, and no cache of whole statements is needed to avoid DuckDB calls.
+it. A translation still allocated 81 KB, so a node also caches the queries whose translation read no snapshot,
+by text, parameters, zone, search path and grants.
 
 ## Which schemas
 

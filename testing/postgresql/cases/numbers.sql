@@ -209,3 +209,5 @@ regr_sxy(y, x) FROM (VALUES (90::float8, 1::float8), (1772345730.25, 0), (90, -1
 regr_intercept(y, x) FROM (VALUES (0.3::float8, 0.1::float8), (0.6, 0.2), (2.1, 0.7)) AS t (y, x)
 1.0049 ^ 1.5 - 1.0049
 sqrt(2.0) - 1.414
+avg(v) FROM (VALUES (1e308::float8), (-1.5), ('NaN')) AS t (v)
+v FROM (VALUES (NULL::numeric), (99999999999999.999999)) AS t (v)

@@ -113,6 +113,15 @@ final class Numbers {
    */
   static Expression checkDoublePrecision(Expression value) {
     SqlType type = value.getType();
+    if (!type.isInexact()
+        && value
+            .findNumber()
+            .filter(number -> BigDecimal.valueOf(number.doubleValue()).compareTo(number) != 0)
+            .isPresent()) {
+      throw DialectException.createUnsupported(
+          "a number of more than 15 digits beside a numeric without a fixed scale",
+          "cast that to numeric(p,s)");
+    }
     if (!type.isNumber()
         || type.isInexact()
         || value

@@ -178,8 +178,9 @@ final class AggregateRules {
     }
     if (type.equals(DOUBLE)) {
       // PostgreSQL also accumulates the square of each value times the row count.
+      // Unlike max, min skips NaN.
       Expression magnitude =
-          call.render("max", expandTemplate(DOUBLE, "abs(%s)", call.getArgument(0)));
+          call.render("min", expandTemplate(DOUBLE, "(- abs(%s))", call.getArgument(0)));
       return checkOverflow(call.render(), expandTemplate(DOUBLE, "(%s * 1e168)", magnitude));
     }
     return type.isNumber()
