@@ -69,6 +69,7 @@ public final class Execution implements AutoCloseable {
   private @Nullable RemoteSession session;
   private @Nullable Integer shapeHash;
   private long cpuNanos;
+private volatile boolean isHeapLimited;
 
   Execution(Database database, long id, Duration timeout) {
     this.database = database;
@@ -227,11 +228,10 @@ public final class Execution implements AutoCloseable {
 
   /**
    * Reserves heap until this execution ends, or ends it with {@code OVERLOADED}. Writes and
-   * maintenance reserve none, so that queries cannot stop them.
+   * maintenance reserve none before {@link #limitHeap}, so that queries cannot stop them.
    */
   public void reserveHeap(long byteCount) {
-    if (workload != Workload.WRITES) {
-      try {
+    if (isHeapLimited || workload != Workload.WRITES) { try {
         heap.addBytes(byteCount);
       } catch (LockstepException e) {
         abort(e);
@@ -240,7 +240,12 @@ public final class Execution implements AutoCloseable {
     }
   }
 
-  /** Reserves the heap of the largest result message so far, once decoded. */
+  /** Subjects a write to the heap limit of queries, because it runs a user's query. */
+public void limitHeap() {
+isHeapLimited = true;
+}
+
+/** Reserves the heap of the largest result message so far, once decoded. */
   void reserveResultHeap(long byteCount) {
     long previousBytes = maxResultBytes.getAndAccumulate(byteCount, Math::max);
     if (byteCount > previousBytes) {

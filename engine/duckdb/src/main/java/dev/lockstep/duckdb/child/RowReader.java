@@ -39,6 +39,7 @@ public final class RowReader implements AutoCloseable {
   private final List<TypeTree> types;
   private final long maxRowBytes;
   private long rowBytes;
+private String sizeErrorFormat = "a row of the result needs more than %d MiB of memory; return fewer or shorter values in each row";
 
   /**
    * Starts the query {@code sql}. A row that needs more heap than {@code maxRowBytes} is refused.
@@ -92,9 +93,10 @@ public final class RowReader implements AutoCloseable {
     return new RowBatch(columns, rows, false);
   }
 
-  /** Returns all rows, which together must fit the limit of one row. */
+  /** Returns all rows of a planning query, which together must fit the limit of one row. */
   public RowBatch readAllRows() throws SQLException {
-    RowBatch batch = readBatch(maxRowBytes);
+    sizeErrorFormat = "planning the statement needs more than %d MiB of memory; shorten it, or join its lists as tables";
+RowBatch batch = readBatch(maxRowBytes);
     if (!batch.last()) {
       throw createSizeError();
     }
@@ -109,7 +111,7 @@ public final class RowReader implements AutoCloseable {
   private LockstepException createSizeError() {
     return new LockstepException(
         ErrorCode.LIMIT_EXCEEDED,
-        "a row of the result needs more than %d MiB of memory; return fewer or shorter values in each row"
+        sizeErrorFormat
             .formatted(maxRowBytes >> 20));
   }
 

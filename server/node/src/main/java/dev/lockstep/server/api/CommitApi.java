@@ -61,10 +61,10 @@ final class CommitApi {
       Supplier<CommitResult> commit =
           () -> services.transactions().commit(request, caller.connection(), cancellation);
       List<String> statements = listStatements(request);
-      result =
-          statements.isEmpty()
-              ? commit.get()
-              : services.statements().runWrite(caller, statements, null, commit);
+      long sqlLength = statements.stream().mapToLong(String::length).sum();
+try (var _ = services.admission().getMemoryBudget().openSqlLease(sqlLength)) {
+result = statements.isEmpty() ? commit.get() : services.statements().runWrite(caller, statements, null, commit);
+}
     } catch (KeyReusedException e) {
       throw new ApiException(
           e,

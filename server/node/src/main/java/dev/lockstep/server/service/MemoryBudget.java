@@ -32,7 +32,9 @@ public final class MemoryBudget {
     Lease lease = new Lease();
     if (sqlLength > FREE_SQL_LENGTH) {
       long tokenCount = Math.min(sqlLength / CHARACTERS_PER_TOKEN, Lexer.MAX_TOKEN_COUNT);
-      lease.reserveBytes(HEAP_BYTES_PER_CHARACTER * sqlLength + HEAP_BYTES_PER_TOKEN * tokenCount);
+      long byteCount = HEAP_BYTES_PER_CHARACTER * sqlLength + HEAP_BYTES_PER_TOKEN * tokenCount;
+// A statement that is alone must fit, with the leases of its protocol and of its execution.
+lease.reserveBytes(Math.min(byteCount, maxBytes / 5 * 2));
     }
     return lease;
   }

@@ -1,5 +1,10 @@
 package dev.lockstep.postgres.wire;
 
+import dev.lockstep.common.LockstepException;
+import com.google.common.primitives.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import dev.lockstep.server.service.MemoryBudget;
 import dev.lockstep.commit.ClientConnection;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -14,18 +19,20 @@ public final class MessageReader {
 
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
+private static final int CHUNK_BYTES = 1 << 20;
+
   private final DataInputStream input;
   private final ClientConnection connection;
+private final MemoryBudget memoryBudget;
   private @Nullable Message nextMessage;
 
   /** Creates a reader that takes no byte from {@code input} beyond the messages asked for. */
   public MessageReader(InputStream input) {
-    this(input, ClientConnection.ALWAYS_OPEN);
+    this(input, ClientConnection.ALWAYS_OPEN, new MemoryBudget(Long.MAX_VALUE));
   }
 
   /** Creates the reader of a session. {@code connection} tells whether more input can arrive. */
-  public MessageReader(InputStream input, ClientConnection connection) {
-    this.connection = connection;
+  public MessageReader(InputStream input, ClientConnection connection, MemoryBudget memoryBudget) { this.memoryBudget = memoryBudget; this.connection = connection;
     this.input = new DataInputStream(input);
   }
 
@@ -57,7 +64,21 @@ public final class MessageReader {
     return nextMessage.duplicate();
   }
 
-  private char readType() {
+  /** A refusal closes the connection, because the rest of the message is unread. */
+private byte[] readLargeBody(int length) throws IOException {
+try (MemoryBudget.Lease memory = memoryBudget.openLease()) {
+List<byte[]> chunks = new ArrayList<>();
+for (int offset = 0; offset < length; offset += CHUNK_BYTES) {
+chunks.add(input.readNBytes(Math.min(CHUNK_BYTES, length - offset)));
+memory.reserveBytes(2L * chunks.getLast().length);
+}
+return Bytes.concat(chunks.toArray(byte[][]::new));
+} catch (LockstepException e) {
+throw new ConnectionFailure(Errors.translate(e));
+}
+}
+
+private char readType() {
     try {
       return (char) input.readUnsignedByte();
     } catch (IOException e) {
@@ -74,8 +95,9 @@ public final class MessageReader {
                 "message length=%d is not between 4 and the limit of %d bytes", length, maxLength));
       }
       // readNBytes allocates as bytes arrive, so a false length costs no memory.
-      byte[] body = input.readNBytes(length - Integer.BYTES);
-      if (body.length < length - Integer.BYTES) {
+      int bodyLength = length - Integer.BYTES;
+byte[] body = bodyLength <= CHUNK_BYTES ? input.readNBytes(bodyLength) : readLargeBody(bodyLength);
+      if (body.length < bodyLength) {
         throw new EOFException("the connection ended inside a message");
       }
       return new Message(type, body);
