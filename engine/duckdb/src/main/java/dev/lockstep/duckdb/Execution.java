@@ -69,7 +69,7 @@ public final class Execution implements AutoCloseable {
   private @Nullable RemoteSession session;
   private @Nullable Integer shapeHash;
   private long cpuNanos;
-private volatile boolean isHeapLimited;
+  private volatile boolean isHeapLimited;
 
   Execution(Database database, long id, Duration timeout) {
     this.database = database;
@@ -231,7 +231,8 @@ private volatile boolean isHeapLimited;
    * maintenance reserve none before {@link #limitHeap}, so that queries cannot stop them.
    */
   public void reserveHeap(long byteCount) {
-    if (isHeapLimited || workload != Workload.WRITES) { try {
+    if (isHeapLimited || workload != Workload.WRITES) {
+      try {
         heap.addBytes(byteCount);
       } catch (LockstepException e) {
         abort(e);
@@ -241,11 +242,11 @@ private volatile boolean isHeapLimited;
   }
 
   /** Subjects a write to the heap limit of queries, because it runs a user's query. */
-public void limitHeap() {
-isHeapLimited = true;
-}
+  public void limitHeap() {
+    isHeapLimited = true;
+  }
 
-/** Reserves the heap of the largest result message so far, once decoded. */
+  /** Reserves the heap of the largest result message so far, once decoded. */
   void reserveResultHeap(long byteCount) {
     long previousBytes = maxResultBytes.getAndAccumulate(byteCount, Math::max);
     if (byteCount > previousBytes) {

@@ -132,7 +132,8 @@ final class ClientConnection {
           "this node requires TLS; connect with sslmode=verify-full");
     }
     ClientInput input = new ClientInput(transport, () -> isDraining);
-    MessageReader reader = new MessageReader(input, input::isOpen, services.admission().getMemoryBudget());
+    MessageReader reader =
+        new MessageReader(input, input::isOpen, services.admission().getMemoryBudget());
     MessageWriter writer = new MessageWriter(transport.getOutputStream());
     request.negotiateVersion(writer);
     Principal principal = new ScramExchange(reader, writer, random).authenticate(services.tokens());

@@ -39,7 +39,8 @@ public final class RowReader implements AutoCloseable {
   private final List<TypeTree> types;
   private final long maxRowBytes;
   private long rowBytes;
-private String sizeErrorFormat = "a row of the result needs more than %d MiB of memory; return fewer or shorter values in each row";
+  private String sizeErrorFormat =
+      "a row of the result needs more than %d MiB of memory; return fewer or shorter values in each row";
 
   /**
    * Starts the query {@code sql}. A row that needs more heap than {@code maxRowBytes} is refused.
@@ -95,8 +96,9 @@ private String sizeErrorFormat = "a row of the result needs more than %d MiB of 
 
   /** Returns all rows of a planning query, which together must fit the limit of one row. */
   public RowBatch readAllRows() throws SQLException {
-    sizeErrorFormat = "planning the statement needs more than %d MiB of memory; shorten it, or join its lists as tables";
-RowBatch batch = readBatch(maxRowBytes);
+    sizeErrorFormat =
+        "planning the statement needs more than %d MiB of memory; shorten it, or join its lists as tables";
+    RowBatch batch = readBatch(maxRowBytes);
     if (!batch.last()) {
       throw createSizeError();
     }
@@ -110,9 +112,7 @@ RowBatch batch = readBatch(maxRowBytes);
 
   private LockstepException createSizeError() {
     return new LockstepException(
-        ErrorCode.LIMIT_EXCEEDED,
-        sizeErrorFormat
-            .formatted(maxRowBytes >> 20));
+        ErrorCode.LIMIT_EXCEEDED, sizeErrorFormat.formatted(maxRowBytes >> 20));
   }
 
   /** Refuses a list or map by its length alone, before any element is converted. */

@@ -85,8 +85,8 @@ final class Session implements InternalSession {
 
   @Override
   public String bindSelect(String sql, List<? extends @Nullable Object> parameters) {
-execution.limitHeap();
- BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
+    execution.limitHeap();
+    BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());
     deterministic &= statement.deterministic();
     return "(" + sources.renderStatement(statement) + ")";

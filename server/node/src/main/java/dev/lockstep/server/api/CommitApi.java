@@ -62,9 +62,12 @@ final class CommitApi {
           () -> services.transactions().commit(request, caller.connection(), cancellation);
       List<String> statements = listStatements(request);
       long sqlLength = statements.stream().mapToLong(String::length).sum();
-try (var _ = services.admission().getMemoryBudget().openSqlLease(sqlLength)) {
-result = statements.isEmpty() ? commit.get() : services.statements().runWrite(caller, statements, null, commit);
-}
+      try (var _ = services.admission().getMemoryBudget().openSqlLease(sqlLength)) {
+        result =
+            statements.isEmpty()
+                ? commit.get()
+                : services.statements().runWrite(caller, statements, null, commit);
+      }
     } catch (KeyReusedException e) {
       throw new ApiException(
           e,

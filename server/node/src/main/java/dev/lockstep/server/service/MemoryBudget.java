@@ -12,7 +12,6 @@ public final class MemoryBudget {
 
   private static final int HEAP_BYTES_PER_CHARACTER = 6;
   private static final int HEAP_BYTES_PER_TOKEN = 160;
-  private static final int CHARACTERS_PER_TOKEN = 4;
 
   private final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -31,10 +30,10 @@ public final class MemoryBudget {
   public Lease openSqlLease(long sqlLength) {
     Lease lease = new Lease();
     if (sqlLength > FREE_SQL_LENGTH) {
-      long tokenCount = Math.min(sqlLength / CHARACTERS_PER_TOKEN, Lexer.MAX_TOKEN_COUNT);
+      long tokenCount = Math.min(sqlLength, Lexer.MAX_TOKEN_COUNT);
       long byteCount = HEAP_BYTES_PER_CHARACTER * sqlLength + HEAP_BYTES_PER_TOKEN * tokenCount;
-// A statement that is alone must fit, with the leases of its protocol and of its execution.
-lease.reserveBytes(Math.min(byteCount, maxBytes / 5 * 2));
+      // A statement that is alone must fit, with the leases of its protocol and of its execution.
+      lease.reserveBytes(Math.min(byteCount, maxBytes / 5 * 2));
     }
     return lease;
   }

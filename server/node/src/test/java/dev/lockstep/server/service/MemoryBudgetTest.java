@@ -9,13 +9,14 @@ class MemoryBudgetTest {
   @Test
   void refusesConcurrentLongSqlButNeverShortSql() {
     MemoryBudget budget = new MemoryBudget(64 << 20);
-    try (var _ = budget.openSqlLease(1 << 20); var _ = budget.openSqlLease(1 << 20)) {
+    try (var _ = budget.openSqlLease(1 << 20);
+        var _ = budget.openSqlLease(1 << 20)) {
       assertThatThrownBy(() -> budget.openSqlLease(1 << 20))
           .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
     }
     budget.openSqlLease(1 << 20).close();
     budget.openLease().reserveBytes(64 << 20);
-budget.openSqlLease(64 << 10).close();
+    budget.openSqlLease(64 << 10).close();
   }
 
   @Test

@@ -1,15 +1,15 @@
 package dev.lockstep.postgres.wire;
 
-import dev.lockstep.common.LockstepException;
 import com.google.common.primitives.Bytes;
-import java.util.ArrayList;
-import java.util.List;
-import dev.lockstep.server.service.MemoryBudget;
 import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.service.MemoryBudget;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads frontend messages. Every failure is a {@link ConnectionFailure}. Not thread-safe. */
@@ -19,11 +19,11 @@ public final class MessageReader {
 
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
-private static final int CHUNK_BYTES = 1 << 20;
+  private static final int CHUNK_BYTES = 1 << 20;
 
   private final DataInputStream input;
   private final ClientConnection connection;
-private final MemoryBudget memoryBudget;
+  private final MemoryBudget memoryBudget;
   private @Nullable Message nextMessage;
 
   /** Creates a reader that takes no byte from {@code input} beyond the messages asked for. */
@@ -32,7 +32,9 @@ private final MemoryBudget memoryBudget;
   }
 
   /** Creates the reader of a session. {@code connection} tells whether more input can arrive. */
-  public MessageReader(InputStream input, ClientConnection connection, MemoryBudget memoryBudget) { this.memoryBudget = memoryBudget; this.connection = connection;
+  public MessageReader(InputStream input, ClientConnection connection, MemoryBudget memoryBudget) {
+    this.memoryBudget = memoryBudget;
+    this.connection = connection;
     this.input = new DataInputStream(input);
   }
 
@@ -65,20 +67,20 @@ private final MemoryBudget memoryBudget;
   }
 
   /** A refusal closes the connection, because the rest of the message is unread. */
-private byte[] readLargeBody(int length) throws IOException {
-try (MemoryBudget.Lease memory = memoryBudget.openLease()) {
-List<byte[]> chunks = new ArrayList<>();
-for (int offset = 0; offset < length; offset += CHUNK_BYTES) {
-chunks.add(input.readNBytes(Math.min(CHUNK_BYTES, length - offset)));
-memory.reserveBytes(2L * chunks.getLast().length);
-}
-return Bytes.concat(chunks.toArray(byte[][]::new));
-} catch (LockstepException e) {
-throw new ConnectionFailure(Errors.translate(e));
-}
-}
+  private byte[] readLargeBody(int length) throws IOException {
+    try (MemoryBudget.Lease memory = memoryBudget.openLease()) {
+      List<byte[]> chunks = new ArrayList<>();
+      for (int offset = 0; offset < length; offset += CHUNK_BYTES) {
+        chunks.add(input.readNBytes(Math.min(CHUNK_BYTES, length - offset)));
+        memory.reserveBytes(2L * chunks.getLast().length);
+      }
+      return Bytes.concat(chunks.toArray(byte[][]::new));
+    } catch (LockstepException e) {
+      throw new ConnectionFailure(Errors.translate(e));
+    }
+  }
 
-private char readType() {
+  private char readType() {
     try {
       return (char) input.readUnsignedByte();
     } catch (IOException e) {
@@ -96,7 +98,8 @@ private char readType() {
       }
       // readNBytes allocates as bytes arrive, so a false length costs no memory.
       int bodyLength = length - Integer.BYTES;
-byte[] body = bodyLength <= CHUNK_BYTES ? input.readNBytes(bodyLength) : readLargeBody(bodyLength);
+      byte[] body =
+          bodyLength <= CHUNK_BYTES ? input.readNBytes(bodyLength) : readLargeBody(bodyLength);
       if (body.length < bodyLength) {
         throw new EOFException("the connection ended inside a message");
       }
