@@ -33,6 +33,8 @@ final class WarmUp implements AutoCloseable {
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
   private static final int MAX_SYNTHETIC_ROUNDS = 200;
+
+  /** Applies once the cluster answers queries. One core needs minutes for all rounds. */
   private static final Duration MAX_SYNTHETIC_TIME = Duration.ofSeconds(25);
 
   /** More real statements in one round show that the node has load of its own. */
@@ -97,7 +99,7 @@ final class WarmUp implements AutoCloseable {
       load.createTables();
       long statementCount = getRealStatementCount();
       while (roundCount < MAX_SYNTHETIC_ROUNDS
-          && !CLOCK.hasElapsed(startNanos, MAX_SYNTHETIC_TIME)
+          && !(CLOCK.hasElapsed(startNanos, MAX_SYNTHETIC_TIME) && services.membership().getView().hasRoutes())
           && stopSignal.getCount() > 0
           && getRealStatementCount() - statementCount <= MAX_REAL_STATEMENTS_PER_ROUND) {
         statementCount = getRealStatementCount();

@@ -1,5 +1,8 @@
 package dev.lockstep.server;
 
+import dev.lockstep.cluster.membership.ClusterView;
+import dev.lockstep.cluster.membership.Membership;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -102,6 +105,21 @@ class MultiNodeTest {
     assertThat(cluster.getStoreCounter(1).getRequestCount(RequestType.GET, "data")).isZero();
     assertThat(cluster.getStoreCounter(1).getRequestCount(RequestType.GET, "metadata")).isZero();
     assertThat(gateway.readMetric("lockstep_received_files_total")).isZero();
+  }
+
+  @Test
+  void makesTheOwnersOfADatasetFollowTheOneThatItsQueriesJoin() {
+    TestCluster.waitForMembers(5, writer, owner, gateway, cluster.startNode(Duty.QUERY), cluster.startNode(Duty.QUERY));
+    Membership membership = cluster.getNode(0).getServices().membership();
+    ClusterView view = membership.getView();
+    String joined = IntStream.range(0, 100).mapToObj(index -> "d" + index)
+        .filter(name -> !view.getOwners(name).containsAll(view.getOwners("fleet"))).findFirst().orElseThrow();
+    writer.commitSql("CREATE SCHEMA " + joined, "CREATE TABLE " + joined + ".t (id BIGINT)").expectOk();
+
+    gateway.query(COUNT_SQL + " JOIN " + joined + ".t USING (id)").expectOk();
+
+    TestCluster.waitUntil(() -> membership.getView().getFollowers(joined).size() == 3);
+    assertThat(membership.getView().getFollowers("fleet")).hasSize(2);
   }
 
   @Test

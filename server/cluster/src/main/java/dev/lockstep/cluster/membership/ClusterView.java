@@ -117,11 +117,12 @@ public final class ClusterView {
   }
 
   /**
-   * Returns the nodes that receive the changes of {@code dataset}: its owners, and those of the
+   * Returns the nodes that receive the changes of {@code dataset}: its owners, its compactor, and the owners of the
    * datasets whose queries join it.
    */
   public Collection<Member> getFollowers(String dataset) {
     Set<Member> followers = new LinkedHashSet<>(getOwners(dataset));
+    findCompactor(dataset).ifPresent(followers::add);
     for (DatasetJoin join : joinsByJoinedDataset.get(Ascii.toLowerCase(dataset))) {
       for (Member owner : getOwners(join.dataset())) {
         if (followers.size() >= MAX_FOLLOWER_COUNT) {

@@ -38,9 +38,11 @@ final class RoutePlanner {
   private final Rendezvous rendezvous;
   private final double utilizationBound;
   private final double meanCoreCount;
+  private final double growthFactor;
   private final Map<Member, Double> loadsByMember = new LinkedHashMap<>();
 
-  private RoutePlanner(List<Member> members, double totalLoad, ClusterView previousView) {
+  private RoutePlanner(List<Member> members, double totalLoad, ClusterView previousView, double growthFactor) {
+    this.growthFactor = growthFactor;
     this.routedMembers =
         previousView.getRoutes().values().stream().flatMap(List::stream).collect(toSet());
     this.members = members;
@@ -52,12 +54,17 @@ final class RoutePlanner {
     members.forEach(member -> loadsByMember.put(member, 0.0));
   }
 
-  /** Returns the owners of the busiest datasets. */
+  /**
+   * Returns the owners of the busiest datasets.
+   *
+   * @param growthFactor bounds a dataset's owner count to this multiple of its previous one, rounded up
+   */
   static Map<String, List<Member>> planRoutes(
       List<Member> members,
       Set<Member> standbyMembers,
       Map<String, Double> loadsByDataset,
-      ClusterView previousView) {
+      ClusterView previousView,
+      double growthFactor) {
     Predicate<Member> isActive = not(standbyMembers::contains);
     List<Member> queryMembers =
         ClusterView.filterQueryMembers(members).stream().filter(isActive).toList();
@@ -65,7 +72,7 @@ final class RoutePlanner {
       return Map.of();
     }
     double totalLoad = loadsByDataset.values().stream().mapToDouble(Double::doubleValue).sum();
-    RoutePlanner planner = new RoutePlanner(queryMembers, totalLoad, previousView);
+    RoutePlanner planner = new RoutePlanner(queryMembers, totalLoad, previousView, growthFactor);
     Map<String, List<Member>> routes = new HashMap<>();
     loadsByDataset.entrySet().stream()
         .sorted(
@@ -137,7 +144,7 @@ final class RoutePlanner {
     long count =
         keepsPreviousCount ? previousCount : (long) Math.ceil(neededCount * HYSTERESIS_FACTOR);
     return Math.clamp(
-        count,
+        Math.min(count, (long) Math.ceil(Math.max(previousCount, 1) * growthFactor)),
         ClusterView.getMinOwnerCount(members.size()),
         Math.min(ClusterView.MAX_FOLLOWER_COUNT, members.size()));
   }

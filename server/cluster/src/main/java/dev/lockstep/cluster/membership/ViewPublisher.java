@@ -27,6 +27,12 @@ final class ViewPublisher implements AutoCloseable {
   private static final Duration PUBLISH_INTERVAL_PER_MEMBER = Duration.ofMillis(2);
   private static final Duration REBALANCE_INTERVAL = Duration.ofSeconds(2);
 
+  /** A new owner's first queries are slow, so its load would otherwise ask for still more owners. */
+  static final double GROWTH_FACTOR = 1.25;
+
+  /** Lets new owners fill their caches before a dataset gets more. */
+  private static final Duration GROWTH_INTERVAL = Duration.ofSeconds(10);
+
   /** A new coordinator keeps the routes that it found until its load estimate has converged. */
   private static final Duration WARM_UP_DURATION = Duration.ofSeconds(10);
 
@@ -41,6 +47,7 @@ final class ViewPublisher implements AutoCloseable {
   private List<Member> members = List.of();
   private Set<Member> standbyMembers = Set.of();
   private long lastPublishNanos;
+  private long lastGrowthNanos;
 
   ViewPublisher(Catalog catalog, String address, LoadEstimator loads, MonotonicClock clock) {
     this.catalog = catalog;
@@ -51,6 +58,7 @@ final class ViewPublisher implements AutoCloseable {
         catalog.watch(Membership.MEMBERS_DIRECTORY, () -> haveMembersChanged.set(true));
     this.startNanos = clock.getNanos();
     this.lastPublishNanos = startNanos;
+    this.lastGrowthNanos = startNanos;
   }
 
   /** Publishes a new view if one is due and differs from the current one. */
@@ -98,7 +106,11 @@ final class ViewPublisher implements AutoCloseable {
   private Map<String, List<Member>> planRoutes(ClusterView previous) {
     Map<String, Double> currentLoads = loads.getLoads();
     if (clock.hasElapsed(startNanos, WARM_UP_DURATION)) {
-      return RoutePlanner.planRoutes(members, standbyMembers, currentLoads, previous);
+      boolean allowsGrowth = clock.hasElapsed(lastGrowthNanos, GROWTH_INTERVAL);
+      if (allowsGrowth) {
+        lastGrowthNanos = clock.getNanos();
+      }
+      return RoutePlanner.planRoutes(members, standbyMembers, currentLoads, previous, allowsGrowth ? GROWTH_FACTOR : 1);
     }
     Set<Member> liveMembers = Set.copyOf(members);
     Map<String, List<Member>> routes = new HashMap<>(previous.getRoutes());
