@@ -28,10 +28,11 @@ final class RangeFetcher {
   /** A request takes one permit for each started unit of this size. */
   private static final int BYTES_PER_PERMIT = 1 << 20;
 
-  private static final int PERMIT_COUNT = 96;
+  /** Hundreds of small nodes that start cold must leave the store capacity for commits. */
+  private static final int PERMIT_COUNT = Math.min(96, 12 * Runtime.getRuntime().availableProcessors());
 
   /** Long scans leave the other permits to the statements that need only a few requests. */
-  private static final int BULK_PERMIT_COUNT = 64;
+  private static final int BULK_PERMIT_COUNT = PERMIT_COUNT * 2 / 3;
 
   private record PendingRange(FileRange range, String name, CompletableFuture<byte[]> content) {}
 

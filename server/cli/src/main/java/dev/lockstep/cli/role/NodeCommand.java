@@ -47,7 +47,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli sets the required options.
 public final class NodeCommand implements Callable<Integer> {
-  private static final int MIN_CARRIER_THREADS = 8;
+  private static final int MIN_CARRIER_THREADS = 3;
 
   @Mixin final ConfigFileOption config = new ConfigFileOption();
 
@@ -172,7 +172,8 @@ public final class NodeCommand implements Callable<Integer> {
 
   /**
    * Virtual threads are not preempted. With one carrier, parsing a large request would stall
-   * heartbeats; with several, the kernel shares the core among them.
+   * heartbeats; with several, the kernel shares the core among them. Many would starve the event loop, which
+   * gets the same share as each.
    */
   private static void raiseCarrierThreadCount() {
     VirtualThreadSchedulerMXBean scheduler =

@@ -47,7 +47,9 @@ public final class ClusterView {
   /** Every follower receives every commit, so this bounds the fan-out of the feed. */
   static final int MAX_FOLLOWER_COUNT = 32;
 
-  private static final int RANKING_LENGTH = 4;
+  /** The number of a dataset's substitutes, if the cluster has that many query nodes. */
+  public static final int RANKING_LENGTH = 4;
+
   private static final int MAX_CACHED_RANKINGS = 10_000;
 
   private final List<Member> members;

@@ -21,7 +21,6 @@ import java.util.random.RandomGenerator;
 
 /** Chooses the node that runs a query. Thread-safe. */
 public final class QueryRouter {
-  private static final int MAX_REPLICA_ATTEMPTS = 3;
 
   /** Pings bypass all queues, so overload does not explain a silence of this length. */
   public static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(1);
@@ -63,19 +62,28 @@ public final class QueryRouter {
     }
     replicas.removeIf(member -> !isAlive(member));
     replicas.sort(Comparator.comparing(member -> requireNonNull(loads.get(member.name()))));
-    return replicas.subList(0, Math.min(replicas.size(), MAX_REPLICA_ATTEMPTS));
+    return replicas;
   }
 
-  /** Returns the nodes to try when every replica has failed. This node is the last one. */
+  /**
+   * Returns the nodes to try when every replica has failed. This node is the last one, unless the
+   * view has enough other substitutes: an overloaded node, to which all peers seem silent, must not
+   * start to load every dataset.
+   */
   public List<Member> rankSubstitutes(String dataset) {
     ClusterView currentView = view.get();
     List<Member> replicas = currentView.getActiveOwners(dataset);
-    return currentView.getSubstitutes(dataset).stream()
+    List<Member> substitutes = currentView.getSubstitutes(dataset);
+    List<Member> targets = new ArrayList<>(2);
+    substitutes.stream()
         .filter(member -> !replicas.contains(member) && isAlive(member))
         .findFirst()
         .filter(member -> !isSelf(member))
-        .map(member -> List.of(member, self))
-        .orElse(List.of(self));
+        .ifPresent(targets::add);
+    if (substitutes.size() < ClusterView.RANKING_LENGTH || substitutes.stream().anyMatch(this::isSelf)) {
+      targets.add(self);
+    }
+    return targets;
   }
 
   public boolean isSelf(Member member) {

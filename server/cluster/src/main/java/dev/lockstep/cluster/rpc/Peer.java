@@ -34,6 +34,9 @@ final class Peer {
    */
   private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(3);
 
+  /** A peer that accepts connections and stays silent is overloaded, and each one adds to that. */
+  private static final int MAX_RECONNECT_DOUBLINGS = 3;
+
   private final String address;
   private final ManagedChannel channel;
   private final byte[] credential;
@@ -45,6 +48,7 @@ final class Peer {
   private boolean isPinging;
   private long lastPingNanos;
   private long lastReconnectNanos;
+  private int reconnectCount;
 
   Peer(String address, ManagedChannel channel, byte[] credential, MonotonicClock clock) {
     this.address = address;
@@ -152,9 +156,11 @@ final class Peer {
   }
 
   private synchronized boolean startReconnect() {
+    Duration interval = RECONNECT_TIMEOUT.multipliedBy(1L << Math.min(reconnectCount, MAX_RECONNECT_DOUBLINGS));
     boolean isDue =
-        isSilentFor(RECONNECT_TIMEOUT) && clock.hasElapsed(lastReconnectNanos, RECONNECT_TIMEOUT);
+        isSilentFor(RECONNECT_TIMEOUT) && clock.hasElapsed(lastReconnectNanos, interval);
     if (isDue) {
+      reconnectCount++;
       lastReconnectNanos = clock.getNanos();
     }
     return isDue;
@@ -174,6 +180,7 @@ final class Peer {
   synchronized void recordCompletion(boolean isFailure) {
     isAwaitingResponse = false;
     hasFailed = isFailure;
+    reconnectCount = 0;
   }
 
   private final class ResponseListener extends ClientCall.Listener<byte[]> {

@@ -84,12 +84,13 @@ class QueryRouterTest {
   }
 
   @Test
-  void executesLocallyWhenNoOtherNodeResponds() {
+  void executesLocallyOnlyOnASubstituteWhenNoOtherNodeResponds() {
     deadMembers.addAll(members);
 
-    QueryRouter router = createRouter(members.get(5));
-    assertThat(router.rankReplicas("fleet", false)).isEmpty();
-    assertThat(router.rankSubstitutes("fleet")).containsExactly(members.get(5));
+    assertThat(createRouter(members.get(5)).rankReplicas("fleet", false)).isEmpty();
+    assertThat(members.stream().flatMap(self -> createRouter(self).rankSubstitutes("fleet").stream()))
+        .hasSize(ClusterView.RANKING_LENGTH)
+        .containsExactlyInAnyOrderElementsOf(view.getSubstitutes("fleet"));
   }
 
   @Test

@@ -131,7 +131,7 @@ public final class QueryService {
             page = page.isEmpty() && refusal == null ? tryTargets(List.of(substitute)) : page;
           }
         }
-        return page.orElseThrow(() -> requireNonNull(refusal));
+        return page.orElseThrow(() -> refusal != null ? refusal : new LockstepException(ErrorCode.UNAVAILABLE, "this node cannot reach a replica of dataset %s; retry on another node".formatted(dataset)));
       } finally {
         calls.forEach(RemotePage::close);
       }
