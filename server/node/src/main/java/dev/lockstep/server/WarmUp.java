@@ -99,7 +99,8 @@ final class WarmUp implements AutoCloseable {
       load.createTables();
       long statementCount = getRealStatementCount();
       while (roundCount < MAX_SYNTHETIC_ROUNDS
-          && !(CLOCK.hasElapsed(startNanos, MAX_SYNTHETIC_TIME) && services.membership().getView().hasRoutes())
+          && !(CLOCK.hasElapsed(startNanos, MAX_SYNTHETIC_TIME)
+              && services.membership().getView().hasRoutes())
           && stopSignal.getCount() > 0
           && getRealStatementCount() - statementCount <= MAX_REAL_STATEMENTS_PER_ROUND) {
         statementCount = getRealStatementCount();

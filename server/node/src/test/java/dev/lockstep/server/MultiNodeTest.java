@@ -1,15 +1,15 @@
 package dev.lockstep.server;
 
-import dev.lockstep.cluster.membership.ClusterView;
-import dev.lockstep.cluster.membership.Membership;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.storage.RequestType;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,12 +109,19 @@ class MultiNodeTest {
 
   @Test
   void makesTheOwnersOfADatasetFollowTheOneThatItsQueriesJoin() {
-    TestCluster.waitForMembers(5, writer, owner, gateway, cluster.startNode(Duty.QUERY), cluster.startNode(Duty.QUERY));
+    TestCluster.waitForMembers(
+        5, writer, owner, gateway, cluster.startNode(Duty.QUERY), cluster.startNode(Duty.QUERY));
     Membership membership = cluster.getNode(0).getServices().membership();
     ClusterView view = membership.getView();
-    String joined = IntStream.range(0, 100).mapToObj(index -> "d" + index)
-        .filter(name -> !view.getOwners(name).containsAll(view.getOwners("fleet"))).findFirst().orElseThrow();
-    writer.commitSql("CREATE SCHEMA " + joined, "CREATE TABLE " + joined + ".t (id BIGINT)").expectOk();
+    String joined =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "d" + index)
+            .filter(name -> !view.getOwners(name).containsAll(view.getOwners("fleet")))
+            .findFirst()
+            .orElseThrow();
+    writer
+        .commitSql("CREATE SCHEMA " + joined, "CREATE TABLE " + joined + ".t (id BIGINT)")
+        .expectOk();
 
     gateway.query(COUNT_SQL + " JOIN " + joined + ".t USING (id)").expectOk();
 

@@ -29,7 +29,8 @@ final class RangeFetcher {
   private static final int BYTES_PER_PERMIT = 1 << 20;
 
   /** Hundreds of small nodes that start cold must leave the store capacity for commits. */
-  private static final int PERMIT_COUNT = Math.min(96, 12 * Runtime.getRuntime().availableProcessors());
+  private static final int PERMIT_COUNT =
+      Math.min(96, 12 * Runtime.getRuntime().availableProcessors());
 
   /** Long scans leave the other permits to the statements that need only a few requests. */
   private static final int BULK_PERMIT_COUNT = PERMIT_COUNT * 2 / 3;

@@ -172,8 +172,8 @@ public final class NodeCommand implements Callable<Integer> {
 
   /**
    * Virtual threads are not preempted. With one carrier, parsing a large request would stall
-   * heartbeats; with several, the kernel shares the core among them. Many would starve the event loop, which
-   * gets the same share as each.
+   * heartbeats; with several, the kernel shares the core among them. Many would starve the event
+   * loop, which gets the same share as each.
    */
   private static void raiseCarrierThreadCount() {
     VirtualThreadSchedulerMXBean scheduler =

@@ -119,8 +119,8 @@ public final class ClusterView {
   }
 
   /**
-   * Returns the nodes that receive the changes of {@code dataset}: its owners, its compactor, and the owners of the
-   * datasets whose queries join it.
+   * Returns the nodes that receive the changes of {@code dataset}: its owners, its compactor, and
+   * the owners of the datasets whose queries join it.
    */
   public Collection<Member> getFollowers(String dataset) {
     Set<Member> followers = new LinkedHashSet<>(getOwners(dataset));

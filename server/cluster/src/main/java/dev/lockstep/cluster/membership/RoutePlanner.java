@@ -41,7 +41,8 @@ final class RoutePlanner {
   private final double growthFactor;
   private final Map<Member, Double> loadsByMember = new LinkedHashMap<>();
 
-  private RoutePlanner(List<Member> members, double totalLoad, ClusterView previousView, double growthFactor) {
+  private RoutePlanner(
+      List<Member> members, double totalLoad, ClusterView previousView, double growthFactor) {
     this.growthFactor = growthFactor;
     this.routedMembers =
         previousView.getRoutes().values().stream().flatMap(List::stream).collect(toSet());
@@ -57,7 +58,8 @@ final class RoutePlanner {
   /**
    * Returns the owners of the busiest datasets.
    *
-   * @param growthFactor bounds a dataset's owner count to this multiple of its previous one, rounded up
+   * @param growthFactor bounds a dataset's owner count to this multiple of its previous one,
+   *     rounded up
    */
   static Map<String, List<Member>> planRoutes(
       List<Member> members,

@@ -27,8 +27,10 @@ final class ViewPublisher implements AutoCloseable {
   private static final Duration PUBLISH_INTERVAL_PER_MEMBER = Duration.ofMillis(2);
   private static final Duration REBALANCE_INTERVAL = Duration.ofSeconds(2);
 
-  /** A new owner's first queries are slow, so its load would otherwise ask for still more owners. */
-  static final double GROWTH_FACTOR = 1.25;
+  /**
+   * A new owner's first queries are slow, so its load would otherwise ask for still more owners.
+   */
+  static final double GROWTH_FACTOR = 2;
 
   /** Lets new owners fill their caches before a dataset gets more. */
   private static final Duration GROWTH_INTERVAL = Duration.ofSeconds(10);
@@ -110,7 +112,8 @@ final class ViewPublisher implements AutoCloseable {
       if (allowsGrowth) {
         lastGrowthNanos = clock.getNanos();
       }
-      return RoutePlanner.planRoutes(members, standbyMembers, currentLoads, previous, allowsGrowth ? GROWTH_FACTOR : 1);
+      return RoutePlanner.planRoutes(
+          members, standbyMembers, currentLoads, previous, allowsGrowth ? GROWTH_FACTOR : 1);
     }
     Set<Member> liveMembers = Set.copyOf(members);
     Map<String, List<Member>> routes = new HashMap<>(previous.getRoutes());

@@ -80,10 +80,15 @@ public final class QueryRouter {
         .findFirst()
         .filter(member -> !isSelf(member))
         .ifPresent(targets::add);
-    if (substitutes.size() < ClusterView.RANKING_LENGTH || substitutes.stream().anyMatch(this::isSelf)) {
+    if (substitutes.size() < ClusterView.RANKING_LENGTH
+        || substitutes.stream().anyMatch(this::isSelf)) {
       targets.add(self);
     }
     return targets;
+  }
+
+  public int getMemberCount() {
+    return view.get().getMembers().size();
   }
 
   public boolean isSelf(Member member) {

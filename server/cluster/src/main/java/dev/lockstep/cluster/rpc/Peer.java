@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Peer {
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
+
+  /** Every node may wait for one slow peer, which then gets at most 250 pings a second. */
+  private static final Duration PING_INTERVAL_PER_PEER = Duration.ofMillis(4);
+
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
 
   /**
@@ -41,21 +46,28 @@ final class Peer {
   private final ManagedChannel channel;
   private final byte[] credential;
   private final MonotonicClock clock;
+  private final LongSupplier peerCount;
 
   private boolean isAwaitingResponse;
   private long silenceStartNanos;
   private boolean hasFailed;
   private boolean isPinging;
-  private long lastPingNanos;
+  private long nextPingNanos;
   private long lastReconnectNanos;
   private int reconnectCount;
 
-  Peer(String address, ManagedChannel channel, byte[] credential, MonotonicClock clock) {
+  Peer(
+      String address,
+      ManagedChannel channel,
+      byte[] credential,
+      MonotonicClock clock,
+      LongSupplier peerCount) {
+    this.peerCount = peerCount;
     this.address = address;
     this.channel = channel;
     this.credential = credential;
     this.clock = clock;
-    this.lastPingNanos = clock.getNanos() - PING_INTERVAL.toNanos();
+    this.nextPingNanos = clock.getNanos();
     this.lastReconnectNanos = clock.getNanos();
   }
 
@@ -106,7 +118,7 @@ final class Peer {
       recordCompletion(true);
     } else if (status.getCode() == Status.Code.CANCELLED) {
       // No response follows, so an idle peer would seem silent.
-      CompletableFuture.delayedExecutor(PING_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+      CompletableFuture.delayedExecutor(getPingDelayNanos(), TimeUnit.NANOSECONDS)
           .execute(this::sendPing);
     }
     return new PeerUnavailableException(
@@ -134,11 +146,15 @@ final class Peer {
   /** Sends a ping, unless one is in flight or was just sent. */
   void sendPing() {
     synchronized (this) {
-      if (isPinging || !clock.hasElapsed(lastPingNanos, PING_INTERVAL)) {
+      if (isPinging || clock.getNanos() - nextPingNanos < 0) {
         return;
       }
       isPinging = true;
-      lastPingNanos = clock.getNanos();
+      nextPingNanos =
+          clock.getNanos()
+              + Math.max(
+                  PING_INTERVAL.toNanos(),
+                  PING_INTERVAL_PER_PEER.toNanos() * peerCount.getAsLong());
     }
     if (startReconnect()) {
       // Calls in flight keep the old connection, which closes after the last of them.
@@ -156,7 +172,8 @@ final class Peer {
   }
 
   private synchronized boolean startReconnect() {
-    Duration interval = RECONNECT_TIMEOUT.multipliedBy(1L << Math.min(reconnectCount, MAX_RECONNECT_DOUBLINGS));
+    Duration interval =
+        RECONNECT_TIMEOUT.multipliedBy(1L << Math.min(reconnectCount, MAX_RECONNECT_DOUBLINGS));
     boolean isDue =
         isSilentFor(RECONNECT_TIMEOUT) && clock.hasElapsed(lastReconnectNanos, interval);
     if (isDue) {
@@ -166,6 +183,15 @@ final class Peer {
     return isDue;
   }
 
+  /** Returns a delay of at least {@link #PING_INTERVAL} after which a ping is allowed. */
+  private synchronized long getPingDelayNanos() {
+    return Math.max(PING_INTERVAL.toNanos(), nextPingNanos - clock.getNanos());
+  }
+
+  synchronized boolean isPinging() {
+    return isPinging;
+  }
+
   private synchronized void finishPing() {
     isPinging = false;
   }
@@ -173,7 +199,9 @@ final class Peer {
   private synchronized void recordRequest() {
     if (!isAwaitingResponse) {
       isAwaitingResponse = true;
-      silenceStartNanos = clock.getNanos();
+      // A peer is not silent while it cannot be pinged.
+      long graceNanos = isPinging ? 0 : getPingDelayNanos() - PING_INTERVAL.toNanos();
+      silenceStartNanos = clock.getNanos() + graceNanos;
     }
   }
 

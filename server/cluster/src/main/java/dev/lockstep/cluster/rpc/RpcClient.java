@@ -64,7 +64,12 @@ public final class RpcClient implements AutoCloseable {
                             .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
                             .build(),
                         credential,
-                        clock));
+                        clock,
+                        this::countPeers));
+  }
+
+  private long countPeers() {
+    return peers.estimatedSize();
   }
 
   /**

@@ -38,7 +38,9 @@ class RoutePlannerTest {
   private static ClusterView planView(
       List<Member> members, Map<String, Double> loads, ClusterView previous) {
     return new ClusterView(
-        members, RoutePlanner.planRoutes(members, Set.of(), loads, previous, Double.POSITIVE_INFINITY), "");
+        members,
+        RoutePlanner.planRoutes(members, Set.of(), loads, previous, Double.POSITIVE_INFINITY),
+        "");
   }
 
   @Test
@@ -69,7 +71,8 @@ class RoutePlannerTest {
     ClusterView during = before;
     for (int round = 0; round < 3; round++) {
       Set<Member> standby = Set.of(joining);
-      Map<String, List<Member>> routes = RoutePlanner.planRoutes(members, standby, loads, during, 1);
+      Map<String, List<Member>> routes =
+          RoutePlanner.planRoutes(members, standby, loads, during, 1);
       during = ClusterView.parse(new ClusterView(members, standby, routes, "").toBytes());
     }
     ClusterView after = planView(members, loads, during);
@@ -106,7 +109,8 @@ class RoutePlannerTest {
   @Test
   void feedsACompactorThatIsNoOwner() {
     Member replica = new Member("replica", "h:1", URI.create("http://h:2"), Set.of(Duty.QUERY), 1);
-    Member compactor = new Member("compactor", "h:3", URI.create("http://h:4"), Set.of(Duty.MAINTENANCE), 8);
+    Member compactor =
+        new Member("compactor", "h:3", URI.create("http://h:4"), Set.of(Duty.MAINTENANCE), 8);
 
     assertThat(new ClusterView(List.of(replica, compactor), Map.of(), "").getFollowers("fleet"))
         .containsExactly(replica, compactor);
@@ -118,8 +122,12 @@ class RoutePlannerTest {
     Map<String, Double> loads = Map.of("hot", 1.7);
     ClusterView view = new ClusterView(members, Map.of(), "");
 
-    for (int expectedCount : List.of(3, 4, 5, 7, 9, 9)) {
-      view = new ClusterView(members, RoutePlanner.planRoutes(members, Set.of(), loads, view, ViewPublisher.GROWTH_FACTOR), "");
+    for (int expectedCount : List.of(4, 8, 13, 13)) {
+      view =
+          new ClusterView(
+              members,
+              RoutePlanner.planRoutes(members, Set.of(), loads, view, ViewPublisher.GROWTH_FACTOR),
+              "");
       assertThat(view.getOwners("hot")).hasSize(expectedCount);
       assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, view, /* growthFactor= */ 1))
           .isEqualTo(view.getRoutes());

@@ -88,7 +88,8 @@ class QueryRouterTest {
     deadMembers.addAll(members);
 
     assertThat(createRouter(members.get(5)).rankReplicas("fleet", false)).isEmpty();
-    assertThat(members.stream().flatMap(self -> createRouter(self).rankSubstitutes("fleet").stream()))
+    assertThat(
+            members.stream().flatMap(self -> createRouter(self).rankSubstitutes("fleet").stream()))
         .hasSize(ClusterView.RANKING_LENGTH)
         .containsExactlyInAnyOrderElementsOf(view.getSubstitutes("fleet"));
   }

@@ -8,13 +8,16 @@ import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +117,38 @@ class RpcTest {
         });
 
     assertThat(client.call(address, ECHO, PAYLOAD, TIMEOUT, silenceTimeout)).isEqualTo(PAYLOAD);
+  }
+
+  @Test
+  void countsNoSilenceUntilTheNextPingOfALargeClusterIsAllowed() {
+    AtomicLong nowNanos = new AtomicLong();
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    server.registerMethod(ECHO, _ -> response.join());
+    Peer peer =
+        new Peer(
+            address,
+            NettyChannelBuilder.forTarget(address).usePlaintext().proxyDetector(_ -> null).build(),
+            RpcHeaders.deriveCredential(SECURITY.clusterSecret()),
+            nowNanos::get,
+            () -> 1000);
+    try {
+      peer.sendPing();
+      while (peer.isPinging()) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+      }
+      peer.recordCompletion(/* isFailure= */ false);
+      var _ = peer.startCall(ECHO, PAYLOAD, TIMEOUT);
+
+      nowNanos.set(Duration.ofSeconds(3).toNanos());
+      peer.sendPing();
+      assertThat(peer.isResponsive(RpcClient.SUSPICION_TIMEOUT)).isTrue();
+      assertThat(peer.isPinging()).isFalse();
+      nowNanos.set(Duration.ofSeconds(5).toNanos());
+      assertThat(peer.isResponsive(RpcClient.SUSPICION_TIMEOUT)).isFalse();
+    } finally {
+      response.complete(PAYLOAD);
+      peer.close();
+    }
   }
 
   @Test

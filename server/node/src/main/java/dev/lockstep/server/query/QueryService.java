@@ -1,7 +1,5 @@
 package dev.lockstep.server.query;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.membership.Member;
@@ -48,6 +46,7 @@ public final class QueryService {
   private final QueryRouter router;
   private final RpcClient rpcClient;
   private final ShapeHistory shapes = new ShapeHistory();
+  private final RefusalBackoff refusals = new RefusalBackoff(CLOCK);
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LongAdder forwardedCount = new LongAdder();
   private final LongAdder failedForwardCount = new LongAdder();
@@ -131,7 +130,14 @@ public final class QueryService {
             page = page.isEmpty() && refusal == null ? tryTargets(List.of(substitute)) : page;
           }
         }
-        return page.orElseThrow(() -> refusal != null ? refusal : new LockstepException(ErrorCode.UNAVAILABLE, "this node cannot reach a replica of dataset %s; retry on another node".formatted(dataset)));
+        return page.orElseThrow(
+            () ->
+                refusal != null
+                    ? refusal
+                    : new LockstepException(
+                        ErrorCode.UNAVAILABLE,
+                        "this node cannot reach a replica of dataset %s; retry on another node"
+                            .formatted(dataset)));
       } finally {
         calls.forEach(RemotePage::close);
       }
@@ -164,6 +170,11 @@ public final class QueryService {
     }
 
     private Optional<PageSource> tryRemotely(Member target, Deque<Member> alternatives) {
+      Optional<LockstepException> recentRefusal = refusals.findRefusal(target.name());
+      if (recentRefusal.isPresent()) {
+        refusal = recentRefusal.get();
+        return Optional.empty();
+      }
       long startNanos = CLOCK.getNanos();
       startCall(target);
       shape = ShapeHistory.computeShape(request.listSqlTexts());
@@ -227,6 +238,9 @@ public final class QueryService {
             throw e;
           }
           removeCall(call);
+          if (e.getCode() == ErrorCode.OVERLOADED) {
+            refusals.recordRefusal(call.getTarget().name(), router.getMemberCount());
+          }
           // A draining node fails at once. A slow failure is that of a backend, which all share.
           if (e.getCode() == ErrorCode.OVERLOADED
               || statement.getElapsedTime().compareTo(QueryRouter.FAILURE_TIMEOUT) > 0) {

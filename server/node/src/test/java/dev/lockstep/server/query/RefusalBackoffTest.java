@@ -1,0 +1,30 @@
+package dev.lockstep.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class RefusalBackoffTest {
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final RefusalBackoff backoff = new RefusalBackoff(nowNanos::get);
+
+  @Test
+  void refusesForOneReplicaUntilItsBackoffEnds() {
+    backoff.recordRefusal("a", 300);
+
+    nowNanos.set(Duration.ofMillis(1199).toNanos());
+    assertThat(backoff.findRefusal("a")).isPresent();
+    assertThat(backoff.findRefusal("b")).isEmpty();
+    nowNanos.set(Duration.ofMillis(1200).toNanos());
+    assertThat(backoff.findRefusal("a")).isEmpty();
+  }
+
+  @Test
+  void hasNoBackoffInASmallCluster() {
+    backoff.recordRefusal("a", 6);
+
+    assertThat(backoff.findRefusal("a")).isEmpty();
+  }
+}
