@@ -32,6 +32,12 @@ public final class LocalExecutor {
   private static final Duration MAX_SAMPLED_CPU_TIME = Duration.ofMillis(100);
   private static final int ROWS_PER_CHECKPOINT = 1024;
 
+  /**
+   * The load of a page apart from its execution: about the cost of its messages on a slow virtual
+   * machine. Refused pages count too, or a saturated replica would seem idle and get no help.
+   */
+  private static final Duration PAGE_OVERHEAD = Duration.ofMillis(3);
+
   private final QueryEngine engine;
   private final SnapshotSource snapshots;
   private final SlotScheduler scheduler;
@@ -80,6 +86,9 @@ public final class LocalExecutor {
 
   /** Opens the version of {@code request}, and waits for a slot. */
   PageSource openPage(Caller caller, QueryRequest request, List<String> datasets) {
+    if (!datasets.isEmpty()) {
+      membership.recordQueryTime(datasets.getFirst(), PAGE_OVERHEAD);
+    }
     caller.cancellation().checkActive();
     long shape = ShapeHistory.computeShape(request.listSqlTexts());
     scheduler.checkAdmissible(shapes.findLatency(shape).orElse(Duration.ZERO));
