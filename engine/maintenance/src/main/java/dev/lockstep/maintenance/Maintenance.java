@@ -66,7 +66,10 @@ public final class Maintenance implements AutoCloseable {
                 context.retention().getPolicy().getRotationInterval().dividedBy(4));
 
     maintenance.startLoop(
-        "compaction", () -> COMPACTION_INTERVAL, () -> true, compactions::startDueRounds);
+        "compaction",
+        () -> COMPACTION_INTERVAL,
+        duties::mayOwnDatasets,
+        compactions::startDueRounds);
     maintenance.startLoop(
         "retention", cleanupInterval, duties::isCollector, context.retention()::rotateIfDue);
     maintenance.startLoop(

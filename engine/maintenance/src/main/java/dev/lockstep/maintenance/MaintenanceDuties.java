@@ -28,6 +28,11 @@ public interface MaintenanceDuties {
   /** Returns whether this node expires versions, writes checkpoints and deletes garbage. */
   boolean isCollector();
 
+  /** Returns false if this node never compacts, and so need not list the datasets. */
+  default boolean mayOwnDatasets() {
+    return true;
+  }
+
   /** Returns whether this node compacts {@code dataset}, given by its normalized name. */
   boolean ownsDataset(String dataset);
 

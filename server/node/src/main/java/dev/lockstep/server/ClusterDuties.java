@@ -1,6 +1,7 @@
 package dev.lockstep.server;
 
 import dev.lockstep.cluster.feed.FilePusher;
+import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.format.schema.TableName;
@@ -16,6 +17,11 @@ record ClusterDuties(Membership membership, FilePusher filePusher) implements Ma
   @Override
   public boolean isCollector() {
     return isSelf(membership.getView().findCollector());
+  }
+
+  @Override
+  public boolean mayOwnDatasets() {
+    return membership.getSelf().duties().contains(Duty.MAINTENANCE);
   }
 
   @Override
