@@ -295,5 +295,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
   public void close() {
     components.database().close();
     components.scanner().close();
+    components.temporaryFiles().awaitDeletions();
   }
 }

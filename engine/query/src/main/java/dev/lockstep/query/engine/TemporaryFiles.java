@@ -1,11 +1,15 @@
 package dev.lockstep.query.engine;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +20,7 @@ final class TemporaryFiles {
 
   private final Path directory;
   private final AtomicLong lastNumber = new AtomicLong();
+  private final Queue<CompletableFuture<?>> deletions = new ConcurrentLinkedQueue<>();
   private long freeBytes;
 
   /** {@code capacityBytes} bounds the sum of all reservations. */
@@ -43,17 +48,26 @@ final class TemporaryFiles {
     }
     // Deleting many files would delay the result. After the rename, no other can be added.
     execution.register(
-        () ->
-            Thread.startVirtualThread(
-                () -> {
-                  try {
-                    deletePath(
-                        Files.move(path, directory.resolve(path.getFileName() + ".deleted")));
-                  } catch (IOException e) {
-                    deletePath(path);
-                  }
-                }));
+        () -> {
+          CompletableFuture<?> deletion =
+              CompletableFuture.runAsync(() -> renameAndDelete(path), Futures.VIRTUAL_THREADS);
+          deletions.removeIf(CompletableFuture::isDone);
+          deletions.add(deletion);
+        });
     return path;
+  }
+
+  /** Waits until the directories of the executions that have ended are deleted. */
+  void awaitDeletions() {
+    deletions.forEach(CompletableFuture::join);
+  }
+
+  private void renameAndDelete(Path path) {
+    try {
+      deletePath(Files.move(path, directory.resolve(path.getFileName() + ".deleted")));
+    } catch (IOException e) {
+      deletePath(path);
+    }
   }
 
   private static void deletePath(Path path) {

@@ -96,6 +96,8 @@ final class ScanSourcesTest extends EngineTestBase {
 
       assertFails(ErrorCode.UNAVAILABLE, () -> session.query(sql));
     }
+    engine.close();
+    assertThat(directory.resolve("engine-0/query-cache/temporary")).isEmptyDirectory();
   }
 
   @ParameterizedTest
