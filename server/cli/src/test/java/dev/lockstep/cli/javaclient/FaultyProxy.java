@@ -11,6 +11,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Forwards requests to a node, and drops the connection at chosen steps. */
 final class FaultyProxy implements AutoCloseable {
@@ -21,6 +23,10 @@ final class FaultyProxy implements AutoCloseable {
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** Platform threads, because jobs on virtual threads could delay renewals past the lease. */
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+
   private final HttpServer server;
   private final URI node;
   private final Fault fault;
@@ -29,7 +35,7 @@ final class FaultyProxy implements AutoCloseable {
     this.node = node;
     this.fault = fault;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.setExecutor(Futures.VIRTUAL_THREADS);
+    server.setExecutor(executor);
     server.createContext("/", this::forwardRequest);
     server.start();
   }
@@ -70,5 +76,6 @@ final class FaultyProxy implements AutoCloseable {
   public void close() {
     server.stop(0);
     http.shutdownNow();
+    executor.shutdownNow();
   }
 }
