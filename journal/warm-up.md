@@ -35,6 +35,9 @@ In the last run, p99 stayed between 43 and 61 ms from 40 s on, and no process ex
 | Gradual routing weight | Not built. The first clients would still pay for every cold cache, only more slowly. |
 | The JDK's AOT cache | Not tried. It needs a training run for each build and JDK, and fills no cache of data. |
 
+[Large clusters](large-clusters.md) later changed three things: one core uses only C1, the synthetic load is forwarded between two nodes, and
+it has no time limit while the cluster is idle.
+
 ## Remaining
 
 - A dataset that moves between two running nodes gets no standby, and neither does a node that starts with most of the cluster.
