@@ -168,7 +168,8 @@ final class IcebergTarget implements Target {
         fileCount.sum(),
         fetchedBytes.sum(),
         List.of(),
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   @Override
