@@ -88,6 +88,10 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
     jvmOptions.add("-Xmx" + heapMebibytes + "m");
     if (process.role() == Role.NODE) {
       jvmOptions.addAll(NODE_JVM_OPTIONS);
+      String initialHeap = System.getenv("LOCKSTEP_CLUSTER_INITIAL_HEAP");
+      if (initialHeap != null) {
+        jvmOptions.add("-Xms" + initialHeap);
+      }
       boolean usesZgc =
           Runtime.getRuntime().availableProcessors() >= MIN_ZGC_CORE_COUNT
               && heapMebibytes >= MIN_ZGC_HEAP_MEBIBYTES
