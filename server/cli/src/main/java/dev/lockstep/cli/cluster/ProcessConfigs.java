@@ -22,8 +22,7 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
           "-XX:+ExitOnOutOfMemoryError");
 
   /** Keep these, too, equal to those in bin/lockstep; see journal/node-runtime.md. */
-  private static final List<String> NODE_JVM_OPTIONS =
-      List.of("-XX:InitialRAMPercentage=25", "-XX:MaxHeapFreeRatio=100");
+  private static final List<String> NODE_JVM_OPTIONS = List.of("-XX:MaxHeapFreeRatio=100");
 
   private static final List<String> ZGC_OPTIONS = List.of("-XX:+UseZGC", "-XX:-ZUncommit");
   private static final int MIN_ZGC_CORE_COUNT = 4;
@@ -31,7 +30,11 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
   private static final Pattern COLLECTOR_OR_SMALL_HEAP =
       Pattern.compile("Use[A-Za-z0-9]+GC|-Xmx([1-3][gG]|[1-3]?[0-9]{1,3}[mM])");
   private static final List<String> G1_OPTIONS =
-      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=1");
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:InitialRAMPercentage=25",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:MaxTenuringThreshold=1");
 
   static final String NODE_GLIBC_TUNABLES =
       "glibc.malloc.tcache_count=512:glibc.malloc.trim_threshold=268435456"
