@@ -51,5 +51,14 @@ violation. `FileCacheTest` and `StagerTest` damage each kind of file directly.
 
 ## Spill files
 
-`temp_file_encryption` might have made DuckDB detect a damaged spill file. Without the `httpfs` extension, which nodes do not load,
-a statement that spills with it fails with "read-only crypto module". Spill files therefore stay unchecked.
+A damaged spill file gave a wrong answer. A grouping of 12 million random keys ran with 100 MB of memory while 20 bits of its spill files were
+flipped, and returned wrong sums without an error in two runs out of two.
+
+| Option | Result |
+|---|---|
+| `temp_file_encryption`, whose AES-GCM tag covers each block | A statement that spills fails with "read-only crypto module", unless `httpfs` is loaded. Concluding from this that the setting was unusable was a mistake. |
+| **The same with `force_mbedtls_unsafe`** | Detects the damage. The statement took 12.8 s of CPU time instead of 3.4 s (one run each). |
+| Loading `httpfs` for OpenSSL's faster cipher | Not built. It would put a network client into the process that runs users' SQL. |
+
+"Unsafe" refers to the random generator of the key, which protects no secret here. A statement that does not spill pays nothing.
+A lost write that leaves an older, whole block in place is probably still not detected.

@@ -29,6 +29,9 @@ public final class ErrorTranslator {
   private static final Pattern ARROW_WRAPPER =
       Pattern.compile("(?s)^\\[errno [^{]*\\{errno=-?\\d+, message=(.*)}$");
 
+  private static final String AUTHENTICATION_ERROR =
+      "Invalid Input Error: Computed AES tag differs";
+
   private ErrorTranslator() {}
 
   static LockstepException translateError(String error, InstanceSettings settings) {
@@ -39,12 +42,14 @@ public final class ErrorTranslator {
           ? createLimitError("spill", settings.getSpillLimitBytes())
           : translateExit(ExitCause.MEMORY, settings);
     }
+    boolean isSpillFileDamaged = message.contains(AUTHENTICATION_ERROR);
     if (USER_ERROR.matcher(message).lookingAt()
+        && !isSpillFileDamaged
         && !message.contains(settings.directory().toString())) {
       return new LockstepException(ErrorCode.INVALID_SQL, message);
     }
     LOG.warn("DuckDB failed: {}", error);
-    return message.startsWith("IO Error")
+    return message.startsWith("IO Error") || isSpillFileDamaged
         ? new LockstepException(
             ErrorCode.UNAVAILABLE,
             "reading or writing the node's local disk failed; retry the statement")

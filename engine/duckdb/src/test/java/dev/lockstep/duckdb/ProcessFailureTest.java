@@ -10,6 +10,8 @@ import dev.lockstep.duckdb.protocol.ProcessControl;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that end their DuckDB process, and the statements beside them. */
@@ -106,6 +109,41 @@ final class ProcessFailureTest {
         () ->
             query(
                 "WITH t AS MATERIALIZED (SELECT hash(range) h FROM range(100000000)) SELECT max(h) FROM t WHERE h > (SELECT min(h) FROM t)"));
+  }
+
+  /** The values are spilled in plain blocks, in compressed blocks and in files of their own. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "hash(range); 2000000",
+        "repeat('a', 200) || range; 200000",
+        "repeat(md5(range::TEXT), 20000 * (range % 2048 = 0)::INT); 150000"
+      })
+  void failsAStatementWhoseSpillFileIsDamaged(String value, int rowCount) throws IOException {
+    database.close();
+    database = new Database(directory, 1, 16 << 20);
+    Execution execution = openExecution("spill");
+    execution.startQuery(
+        "WITH t AS MATERIALIZED (SELECT range i, %s v FROM range(%d)) SELECT v, repeat('b', 200) FROM t, (SELECT min(i) m FROM t) WHERE i >= m"
+            .formatted(value, rowCount));
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        damageFile(file);
+      }
+    }
+
+    assertFails(ErrorCode.UNAVAILABLE, "local disk", () -> readRemainingRows(execution));
+  }
+
+  private static void damageFile(Path file) throws IOException {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      for (long offset = 100; offset < content.length(); offset += 1 << 20) {
+        content.seek(offset);
+        content.writeLong(1);
+      }
+    }
   }
 
   @Test

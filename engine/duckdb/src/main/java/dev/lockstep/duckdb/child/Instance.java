@@ -31,7 +31,9 @@ final class Instance implements AutoCloseable {
       LegacyMatchFunction.registerFunction(root);
       // I/O threads and compressed operators cost a short statement more than they gain; see
       // journal/query-binding.md. Statistics propagation loses the NULL of a CASE without ELSE,
-      // and the row group pruner can make ORDER BY ... LIMIT skip rows.
+      // and the row group pruner can make ORDER BY ... LIMIT skip rows. Encryption is the only
+      // integrity check that spill files can have. It protects no secret, so the weak random
+      // generator of the built-in Mbed TLS suffices; see journal/local-file-integrity.md.
       Jdbc.execute(
           root,
           """
@@ -39,6 +41,8 @@ final class Instance implements AutoCloseable {
           SET GLOBAL Calendar = 'gregorian';
           SET async_threads = 0;
           SET max_temp_directory_size = '%dB';
+          SET force_mbedtls_unsafe = true;
+          SET temp_file_encryption = true;
           SET disabled_optimizers = 'statistics_propagation,row_group_pruner,%s';
           SET allowed_directories = [%s];
           SET enable_external_access = false;
