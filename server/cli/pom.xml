@@ -80,6 +80,18 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../../bin</directory>
+        <targetPath>dev/lockstep/cli/cluster</targetPath>
+        <includes>
+          <include>exec-java.sh</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

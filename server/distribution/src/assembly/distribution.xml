@@ -12,7 +12,7 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
-        <include>bin/find-jdk.sh</include>
+        <include>bin/*.sh</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>

@@ -5,40 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Derives each process's config file and JVM options from the settings. No I/O. */
 record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, long memoryMebibytes) {
   static final String STORE_ACCESS_KEY_ID = "lockstep";
   static final String STORE_LOCATION = "s3://lockstep/warehouse";
-
-  /** Keep these equal to the options in bin/lockstep. */
-  private static final List<String> COMMON_JVM_OPTIONS =
-      List.of(
-          "--enable-native-access=ALL-UNNAMED",
-          "--add-opens=java.base/java.nio=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+ExitOnOutOfMemoryError");
-
-  /** Keep these, too, equal to those in bin/lockstep; see journal/node-runtime.md. */
-  private static final List<String> NODE_JVM_OPTIONS = List.of("-XX:MaxHeapFreeRatio=100");
-
-  private static final List<String> ZGC_OPTIONS = List.of("-XX:+UseZGC", "-XX:-ZUncommit");
-  private static final int MIN_ZGC_CORE_COUNT = 4;
-  private static final long MIN_ZGC_HEAP_MEBIBYTES = 4096;
-  private static final Pattern COLLECTOR_OR_SMALL_HEAP =
-      Pattern.compile("Use[A-Za-z0-9]+GC|-Xmx([1-3][gG]|[1-3]?[0-9]{1,3}[mM])");
-  private static final List<String> G1_OPTIONS =
-      List.of(
-          "-XX:+UseG1GC",
-          "-XX:InitialRAMPercentage=25",
-          "-XX:MaxGCPauseMillis=20",
-          "-XX:MaxTenuringThreshold=1");
-
-  static final String NODE_GLIBC_TUNABLES =
-      "glibc.malloc.tcache_count=512:glibc.malloc.trim_threshold=268435456"
-          + ":glibc.malloc.mmap_threshold=16777216:glibc.malloc.top_pad=16777216";
 
   /** Returns the config of a process that shares this machine with the others. */
   Map<String, String> createConfig(ProcessSpec process) {
@@ -87,23 +59,8 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
           case STORE -> getMemoryShare(0.10, options.storeCount(), 256, 4096);
           case NODE -> getMemoryShare(0.30, options.nodeCount(), 384, 8192);
         };
-    List<String> jvmOptions = new ArrayList<>(COMMON_JVM_OPTIONS);
+    List<String> jvmOptions = new ArrayList<>();
     jvmOptions.add("-Xmx" + heapMebibytes + "m");
-    if (process.role() == Role.NODE) {
-      jvmOptions.addAll(NODE_JVM_OPTIONS);
-      String initialHeap = System.getenv("LOCKSTEP_CLUSTER_INITIAL_HEAP");
-      if (initialHeap != null) {
-        jvmOptions.add("-Xms" + initialHeap);
-      }
-      boolean usesZgc =
-          Runtime.getRuntime().availableProcessors() >= MIN_ZGC_CORE_COUNT
-              && heapMebibytes >= MIN_ZGC_HEAP_MEBIBYTES
-              && options.jvmOptions().stream().noneMatch(COLLECTOR_OR_SMALL_HEAP.asPredicate());
-      jvmOptions.addAll(usesZgc ? ZGC_OPTIONS : G1_OPTIONS);
-      if ("Linux".equals(System.getProperty("os.name"))) {
-        jvmOptions.add("-XX:+UseTransparentHugePages");
-      }
-    }
     jvmOptions.addAll(options.jvmOptions());
     return jvmOptions;
   }

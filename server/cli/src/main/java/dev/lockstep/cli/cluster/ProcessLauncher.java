@@ -2,6 +2,7 @@ package dev.lockstep.cli.cluster;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.MonotonicClock;
 import java.io.File;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
 /** Spawns, finds and signals the operating-system processes of a local cluster. */
 final class ProcessLauncher {
   private static final String MAIN_CLASS = "dev.lockstep.cli.LockstepCommand";
+  private static final String LAUNCH_SCRIPT = "exec-java.sh";
 
   /** Starts a process in its own session, so that it outlives the terminal. Absent on macOS. */
   private static final Path SETSID = Path.of("/usr/bin/setsid");
@@ -39,7 +41,9 @@ final class ProcessLauncher {
       command.add(SETSID.toString());
     }
     command.addAll(process.placement().getCommandPrefix(process.getName()));
+    command.addAll(List.of("bash", "-c", readLaunchScript(), LAUNCH_SCRIPT));
     command.add(Path.of(getSystemProperty("java.home"), "bin", "java").toString());
+    command.add(process.role().getCommandName());
     // First, because Linux reports only the start of a long command line.
     command.add(createIdentityArgument(process));
     command.addAll(configs.createJvmOptions(process));
@@ -52,26 +56,29 @@ final class ProcessLauncher {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(process.getLogFile().toFile()));
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
-    if (process.role() == Role.NODE) {
-      builder.environment().putIfAbsent("GLIBC_TUNABLES", ProcessConfigs.NODE_GLIBC_TUNABLES);
-    }
+
     Process child = builder.start();
     children.put(child.pid(), child);
-    awaitJavaCommandLine(child, process);
+    awaitJavaCommandLine(child);
     return child.pid();
   }
 
+  private static String readLaunchScript() throws IOException {
+    return Resources.toString(
+        Resources.getResource(ProcessLauncher.class, LAUNCH_SCRIPT), StandardCharsets.UTF_8);
+  }
+
   /**
-   * While setsid replaces itself with Java, the command line is empty, as if the process had
+   * While the shell replaces itself with Java, the command line is empty, as if the process had
    * exited.
    */
-  private static void awaitJavaCommandLine(Process child, ProcessSpec process) {
-    String expected = "/bin/java " + createIdentityArgument(process);
+  private static void awaitJavaCommandLine(Process child) {
+
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     while (child.isAlive() && !MonotonicClock.SYSTEM.hasElapsed(startNanos, EXEC_TIMEOUT)) {
       ProcessHandle.Info info = child.info();
       if (info.command().orElse("").endsWith("/java")
-          && info.commandLine().orElse("").contains(expected)) {
+          && info.commandLine().orElse("").contains("/bin/java --")) {
         return;
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));

@@ -1,0 +1,40 @@
+# shellcheck shell=bash
+# Usage: exec-java.sh JAVA COMMAND ARGUMENT...
+# Runs JAVA with the default options of the CLI's COMMAND, and then the ARGUMENTs. The CLI embeds
+# this file for the processes of a local cluster.
+java=$1 command=$2
+shift 2
+
+# DuckDB loads native code; Arrow uses direct buffers and sun.misc.Unsafe.
+java_options=(
+  --enable-native-access=ALL-UNNAMED
+  --add-opens=java.base/java.nio=ALL-UNNAMED
+  --sun-misc-unsafe-memory-access=allow
+)
+case $command in
+  catalog | store | node) java_options+=(-XX:+ExitOnOutOfMemoryError) ;;
+  # A pause of the generator would count as the latency of its target.
+  bench) java_options+=(-XX:+UseZGC) ;;
+  cluster | sql | log | '' | -*) java_options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;
+esac
+# Short pauses, and fewer page faults and system calls for DuckDB; see journal/node-runtime.md.
+if [[ $command == node ]]; then
+  java_options+=(-XX:MaxHeapFreeRatio=100)
+  # ZGC needs spare cores and heap. Options that name a collector start from G1.
+  if (($(nproc) >= 4)) && [[ ! $* =~ Use[A-Za-z0-9]+GC|-Xmx([1-3][gG]|[1-3]?[0-9]{1,3}[mM]) ]]; then
+    java_options+=(-XX:+UseZGC -XX:-ZUncommit)
+  else
+    java_options+=(-XX:+UseG1GC -XX:InitialRAMPercentage=25 -XX:MaxGCPauseMillis=20 -XX:MaxTenuringThreshold=1)
+  fi
+  # The optimizing compiler would take half of a single core for minutes.
+  if (($(nproc) == 1)); then
+    java_options+=(-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m)
+  fi
+  if [[ $OSTYPE == linux* ]]; then
+    java_options+=(-XX:+UseTransparentHugePages)
+  fi
+  malloc_options=glibc.malloc.tcache_count=512:glibc.malloc.trim_threshold=268435456
+  malloc_options+=:glibc.malloc.mmap_threshold=16777216:glibc.malloc.top_pad=16777216
+  export GLIBC_TUNABLES=${GLIBC_TUNABLES:-$malloc_options}
+fi
+exec "$java" "${java_options[@]}" "$@"
