@@ -22,7 +22,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -175,12 +177,7 @@ public final class BenchCommand implements CommandPlugin {
           ClusterProbes.createCatalogProbe(
               catalogMembers.stream().map(MemberAddress::parse).toList()));
     }
-    for (URI url : Stream.concat(urls.stream(), commitUrls.stream()).distinct().toList()) {
-      String role = commitUrls.contains(url) ? "commit_node" : "node";
-      probes.add(
-          Probes.createNodeProbe(
-              url, token, metricPattern, connection.getDirectory().isPresent() ? null : role));
-    }
+
     List<URI> queryUrls = urls.stream().filter(url -> !commitUrls.contains(url)).toList();
     checkArgument(
         !queryUrls.isEmpty(), "--commit-url names all nodes, which leaves none for queries");
@@ -191,6 +188,7 @@ public final class BenchCommand implements CommandPlugin {
             token,
             followsPreferredNodes,
             protocol)) {
+      probes.addAll(createNodeProbes(target));
       if (connection.getDirectory().isEmpty()) {
         return report.runBench(settings, target, probes, checks);
       }
@@ -202,7 +200,28 @@ public final class BenchCommand implements CommandPlugin {
     }
   }
 
+  private List<Probe> createNodeProbes(LockstepTarget target) {
+    boolean isLocal = connection.getDirectory().isPresent();
+    Map<URI, String> rolesByUrl = new LinkedHashMap<>();
+    if (!isLocal) {
+      // A dedicated sequencer gets no requests, but writes all metadata.
+      target.fetchBackgroundNodeUrls().forEach(url -> rolesByUrl.put(url, "background_node"));
+    }
+    connection.getUrls().forEach(url -> rolesByUrl.put(url, "node"));
+    commitUrls.forEach(url -> rolesByUrl.put(url, "commit_node"));
+    String token = connection.getToken();
+    return rolesByUrl.entrySet().stream()
+        .map(
+            entry ->
+                Probes.createNodeProbe(
+                    entry.getKey(), token, metricPattern, isLocal ? null : entry.getValue()))
+        .toList();
+  }
+
   private int runOnOtherSystem(RunSettings settings) throws IOException {
+    checkArgument(
+        settings.shardCount() == 1 || settings.startTime() != null,
+        "without a cluster, --shard needs --start-at");
     checkArgument(
         !connection.isPresent() && !(isLimit && postgresUrl != null),
         "give only one of --dir, --url, --limit and --postgresql");

@@ -56,6 +56,11 @@ public final class ReportOptions {
       description = "Write the time series to this file during the run.")
   private @Nullable Path csvFile;
 
+  @Option(
+      names = "--intervals",
+      description = "Also print the latencies of each 10 s, by scheduled time.")
+  private boolean printsIntervals;
+
   /** Runs the benchmark, reports it, and returns the exit code. */
   public int runBench(
       RunSettings settings, Target target, List<Probe> probes, RetentionChecks checks)
@@ -105,7 +110,11 @@ public final class ReportOptions {
   }
 
   int reportResult(BenchResult result) throws IOException {
-    requireNonNull(command).commandLine().getOut().println(result.formatText());
+    PrintWriter output = requireNonNull(command).commandLine().getOut();
+    if (printsIntervals) {
+      output.println(result.formatIntervals());
+    }
+    output.println(result.formatText());
     if (jsonFile != null) {
       ResultFile.writeResult(result, jsonFile);
     }

@@ -207,7 +207,7 @@ public final class RunOptions {
       names = "--start-at",
       paramLabel = "INSTANT",
       description =
-          "When all shards start the warm-up, such as 2027-01-07T14:00:00Z. Leave time for the preload.")
+          "When all shards start the warm-up, such as 2027-01-07T14:00:00Z (default: when all have preloaded).")
   private @Nullable Instant startTime;
 
   public RunSettings createSettings() {
@@ -215,7 +215,10 @@ public final class RunOptions {
     Matcher shardMatcher = SHARD.matcher(shard);
     checkArgument(shardMatcher.matches(), "--shard=%s is not of the form I/N, such as 0/4", shard);
     int shardCount = Integer.parseInt(requireNonNull(shardMatcher.group(2)));
-    checkArgument(shardCount == 1 || startTime != null, "--shard=%s needs --start-at", shard);
+    checkArgument(
+        shardCount == 1 || startTime != null || datasetPrefix != null,
+        "--shard=%s needs --start-at or --dataset-prefix",
+        shard);
     Workload workload =
         switch (workloadName) {
           case FLEET -> new FleetWorkload();

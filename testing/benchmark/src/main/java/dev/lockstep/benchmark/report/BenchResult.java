@@ -103,7 +103,7 @@ public record BenchResult(
     longestGapsMs.forEach((series, gap) -> figures.put("longest_" + series + "_gap_ms", gap));
     for (String series : measurements.getHistograms().keySet()) {
       int suffixIndex = series.indexOf(Measurements.INTERVAL);
-      if (suffixIndex > 0) {
+      if (suffixIndex > 0 && parseIntervalIndex(series) >= 0) {
         figures.merge(
             "worst_10_s_%s_p99_ms".formatted(series.substring(0, suffixIndex)),
             measurements.getPercentileMs(series, 99),
@@ -181,6 +181,34 @@ public record BenchResult(
     return text.append(System.lineSeparator()).append(formatVerdict()).toString();
   }
 
+  /** Returns the latencies of the requests that were scheduled in each interval. */
+  public String formatIntervals() {
+    StringBuilder text =
+        new StringBuilder(
+            "start_s queries/s       p50       p99       max commits/s       p50       p99       max\n");
+    for (int index :
+        measurements.getHistograms().keySet().stream()
+            .filter(series -> series.contains(Measurements.INTERVAL))
+            .mapToInt(BenchResult::parseIntervalIndex)
+            .distinct()
+            .sorted()
+            .toArray()) {
+      text.append("%7d".formatted(index * Measurements.INTERVAL_SECONDS));
+      for (String name : List.of(Measurements.QUERY, Measurements.COMMIT)) {
+        String series = name + Measurements.INTERVAL + index;
+        text.append(
+            " %9.1f %9.1f %9.1f %9.1f"
+                .formatted(
+                    (double) measurements.getRequestCount(series) / Measurements.INTERVAL_SECONDS,
+                    measurements.getPercentileMs(series, 50),
+                    measurements.getPercentileMs(series, 99),
+                    measurements.getPercentileMs(series, 100)));
+      }
+      text.append('\n');
+    }
+    return text.toString();
+  }
+
   /** Returns the errors, the violations and whether the run is valid. */
   public String formatVerdict() {
     StringBuilder text = new StringBuilder();
@@ -193,6 +221,10 @@ public record BenchResult(
                     measurements.getCount(Measurements.CHECKED_ANSWERS),
                     measurements.getCount(Measurements.VIOLATIONS)))
         .toString();
+  }
+
+  private static int parseIntervalIndex(String series) {
+    return Integer.parseInt(series.substring(series.lastIndexOf('_') + 1));
   }
 
   private double getReportedCount(String name) {

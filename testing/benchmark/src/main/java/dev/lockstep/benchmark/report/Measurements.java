@@ -16,8 +16,12 @@ public final class Measurements {
   /** The time between consecutive successes of a series. Only samples have it. */
   public static final String GAP = "_gap";
 
-  /** Precedes the index of the 10 s interval in which the requests of a series were scheduled. */
+  /**
+   * Precedes the index of the interval in which requests were scheduled; negative in the warm-up.
+   */
   public static final String INTERVAL = ".interval_";
+
+  public static final int INTERVAL_SECONDS = 10;
 
   public static final String FAILURES = "failures";
   public static final String WARM_UP_FAILURES = "warm_up_failures";

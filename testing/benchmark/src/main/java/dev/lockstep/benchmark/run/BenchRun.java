@@ -88,6 +88,13 @@ public final class BenchRun {
     Preloader.preloadDatasets(settings, target, drivers);
     warmUpClient();
     listener.onPreloaded();
+    if (settings.shardCount() > 1
+        && settings.startTime() == null
+        && target instanceof LockstepTarget lockstep) {
+      listener.onPhase("Waiting for the other shards");
+      lockstep.awaitShards(
+          settings.workload().datasetPrefix(), settings.shardIndex(), settings.shardCount());
+    }
     RunClock clock = new RunClock(settings, getStartDelay());
     Recorder recorder = new Recorder(clock, settings.requestTimeout());
     List<Probe> probes = new ArrayList<>(target.listProbes());

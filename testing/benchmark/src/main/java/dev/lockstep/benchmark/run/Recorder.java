@@ -17,7 +17,8 @@ final class Recorder {
   /** The length of the first and the last window, which show whether a long run is steady. */
   private static final long STEADY_STATE_WINDOW_NANOS = Duration.ofMinutes(10).toNanos();
 
-  private static final long INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long INTERVAL_NANOS =
+      Duration.ofSeconds(Measurements.INTERVAL_SECONDS).toNanos();
   private static final int MAX_ERROR_COUNT = 10;
 
   private final RunClock clock;
@@ -98,12 +99,13 @@ final class Recorder {
   synchronized void recordLatency(long scheduledOffset, List<String> series, long latencyNanos) {
     for (String name : series) {
       interval.recordLatency(name, latencyNanos);
+      if (lastSuccessOffsets.containsKey(name)) {
+        total.recordLatency(
+            name + Measurements.INTERVAL + Math.floorDiv(scheduledOffset, INTERVAL_NANOS),
+            latencyNanos);
+      }
       if (scheduledOffset >= 0) {
         total.recordLatency(name, latencyNanos);
-        if (lastSuccessOffsets.containsKey(name)) {
-          total.recordLatency(
-              name + Measurements.INTERVAL + scheduledOffset / INTERVAL_NANOS, latencyNanos);
-        }
         findSteadyStateWindow(name, scheduledOffset)
             .ifPresent(window -> total.recordLatency(name + window, latencyNanos));
       }

@@ -5,6 +5,7 @@ import dev.lockstep.benchmark.report.Sample;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.common.Futures;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,11 @@ import java.util.function.Consumer;
 
 /** Reads the probes and closes the recorder's interval at a fixed rate. */
 final class Sampler implements Runnable {
+  /** A burst of hundreds of scrapes delays the generator's own requests. */
+  private static final Duration SCRAPE_INTERVAL_PER_PROBE = Duration.ofMillis(200);
+
+  private static final Duration MAX_SCRAPE_INTERVAL = Duration.ofMinutes(1);
+
   private final RunSettings settings;
   private final RunClock clock;
   private final Recorder recorder;
@@ -41,6 +47,10 @@ final class Sampler implements Runnable {
     long offset = clock.getStartOffset();
     clock.waitUntil(offset);
     Futures.mapConcurrently(probes, this::readProbe, Futures.VIRTUAL_THREADS);
+    long scrapeOffset = offset;
+    long scrapeIntervalNanos =
+        Math.min(
+            MAX_SCRAPE_INTERVAL.toNanos(), SCRAPE_INTERVAL_PER_PROBE.toNanos() * probes.size());
     while (offset < clock.getEndOffset()) {
       long startOffset = offset;
       // No interval spans the end of the warm-up.
@@ -50,16 +60,24 @@ final class Sampler implements Runnable {
       clock.waitUntil(offset);
       Measurements measurements = recorder.takeInterval();
       SortedMap<String, Double> values = new TreeMap<>();
-      Futures.mapConcurrently(probes, this::readProbe, Futures.VIRTUAL_THREADS)
-          .forEach(
-              probeValues ->
-                  probeValues.forEach((series, value) -> values.merge(series, value, Double::sum)));
-      values.forEach(
-          (series, value) -> {
-            if (Sample.isCounter(series)) {
-              recorder.addCount(startOffset, series, value);
-            }
-          });
+      if (offset - scrapeOffset >= scrapeIntervalNanos
+          || offset == 0
+          || offset == clock.getEndOffset()) {
+        Futures.mapConcurrently(probes, this::readProbe, Futures.VIRTUAL_THREADS)
+            .forEach(
+                probeValues ->
+                    probeValues.forEach(
+                        (series, value) -> values.merge(series, value, Double::sum)));
+        values.forEach(
+            (series, value) -> {
+              if (Sample.isCounter(series)) {
+                recorder.addCount(startOffset, series, value);
+              }
+            });
+        double share = (double) (offset - startOffset) / (offset - scrapeOffset);
+        values.replaceAll((series, value) -> Sample.isCounter(series) ? value * share : value);
+        scrapeOffset = offset;
+      }
       sampleConsumer.accept(
           new Sample(offset / 1e9, (offset - startOffset) / 1e9, measurements, values));
     }

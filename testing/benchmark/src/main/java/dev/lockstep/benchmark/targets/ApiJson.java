@@ -40,6 +40,10 @@ final class ApiJson {
         Stream.concat(
             Stream.of("CREATE SCHEMA " + dataset.name()),
             dataset.tables().stream().map(ApiJson::formatCreateTable));
+    return encodeSqlCommit(statements);
+  }
+
+  static byte[] encodeSqlCommit(Stream<String> statements) {
     return encodeObject(
         Map.of("operations", statements.map(sql -> Map.of("op", "sql", "sql", sql)).toList()));
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.ResultTable;
@@ -11,6 +12,7 @@ import dev.lockstep.benchmark.data.Statement;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -53,6 +55,8 @@ public final class LockstepTarget implements Target {
   /** Several times the 30 s in which the cluster promises to resolve an intent. */
   private static final Duration COMMIT_RETRY_TIMEOUT = Duration.ofMinutes(3);
 
+  private static final Duration SHARD_TIMEOUT = Duration.ofHours(1);
+  private static final Duration SHARD_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(500));
   private static final String QUERY_PATH = "/v1/query";
   private static final String COMMITS_PATH = "/v1/commits";
@@ -153,7 +157,7 @@ public final class LockstepTarget implements Target {
     List<URI> urls = Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList();
     this.httpEndpoints = urls.stream().map(HttpEndpoint::new).toList();
     this.postgresEndpoints = urls.stream().map(url -> createPostgresEndpoint(url, token)).toList();
-    this.nodes = new NodePool(urls);
+    this.nodes = new NodePool(urls, MonotonicClock.SYSTEM);
     this.queryNodes = nodes.findNodes(queryUrls);
     this.commitNodes = nodes.findNodes(commitUrls);
   }
@@ -210,6 +214,42 @@ public final class LockstepTarget implements Target {
   /** Returns the name of the node that orders commits. */
   public String fetchSequencerName() {
     return ApiJson.decodeObject(sendRead("/v1/status", new byte[0])).required("sequencer").asText();
+  }
+
+  /** Returns the nodes that have neither the query nor the ingest duty. */
+  public List<URI> fetchBackgroundNodeUrls() {
+    return ApiJson.decodeObject(sendRead("/v1/nodes", new byte[0]))
+        .required("nodes")
+        .valueStream()
+        .filter(
+            node ->
+                node.required("duties")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .noneMatch(List.of("query", "ingest")::contains))
+        .map(node -> URI.create(node.required("url").asText()))
+        .toList();
+  }
+
+  /** Waits until all shards have called this. Each one announces itself with an empty dataset. */
+  public void awaitShards(String datasetPrefix, int shardIndex, int shardCount) {
+    String keyPrefix = datasetPrefix + "_shard_";
+    sendCommit(
+            keyPrefix + shardIndex,
+            ApiJson.encodeSqlCommit(Stream.of("CREATE SCHEMA " + keyPrefix + shardIndex)),
+            _ -> {})
+        .getSuccessBody();
+    long startNanos = System.nanoTime();
+    for (int index = 0; index < shardCount; index++) {
+      while (!fetchOutcome(keyPrefix + index).required("state").asText().equals("committed")) {
+        if (System.nanoTime() - startNanos > SHARD_TIMEOUT.toNanos()) {
+          throw new LockstepException(
+              ErrorCode.UNAVAILABLE,
+              "shard %d did not finish its preload within %s".formatted(index, SHARD_TIMEOUT));
+        }
+        Uninterruptibles.sleepUninterruptibly(SHARD_POLL_INTERVAL);
+      }
+    }
   }
 
   /** A pin and the version that it holds. */
@@ -316,6 +356,7 @@ public final class LockstepTarget implements Target {
   }
 
   private SqlResponse sendPipeline(int node, List<Statement> pipeline) {
+    nodes.recordRequestStart(node);
     try {
       return new SqlResponse(
           postgresEndpoints
@@ -327,6 +368,8 @@ public final class LockstepTarget implements Target {
         nodes.suspendNode(node);
       }
       return new SqlResponse(List.of(), e);
+    } finally {
+      nodes.recordRequestEnd(node);
     }
   }
 
@@ -353,7 +396,7 @@ public final class LockstepTarget implements Target {
    * attempt got a response, because a paused node may still execute one that did not.
    */
   private CommitOutcome resolveOutcome(String key, Response lastResponse, boolean isAnswered) {
-    JsonNode outcome = ApiJson.decodeObject(sendRead(COMMITS_PATH + "/" + key, new byte[0]));
+    JsonNode outcome = fetchOutcome(key);
     String state = outcome.required("state").asText();
     String reason = "state %s after %s".formatted(state, lastResponse.describe());
     if (state.equals("committed")) {
@@ -362,6 +405,10 @@ public final class LockstepTarget implements Target {
     return state.equals("refused") || (state.equals("absent") && isAnswered)
         ? new CommitOutcome.Failed(reason)
         : new CommitOutcome.Unknown(reason);
+  }
+
+  private JsonNode fetchOutcome(String key) {
+    return ApiJson.decodeObject(sendRead(COMMITS_PATH + "/" + key, new byte[0]));
   }
 
   private Response sendCommit(String key, byte[] body, Consumer<Response> attemptListener) {
@@ -413,6 +460,7 @@ public final class LockstepTarget implements Target {
   }
 
   private Response sendOnce(int node, String path, Map<String, String> headers, byte[] body) {
+    nodes.recordRequestStart(node);
     try {
       return httpEndpoints
           .get(node)
@@ -426,6 +474,8 @@ public final class LockstepTarget implements Target {
       nodes.suspendNode(node);
       return new Response(
           0, e.toString().getBytes(StandardCharsets.UTF_8), node, "", "", Duration.ZERO);
+    } finally {
+      nodes.recordRequestEnd(node);
     }
   }
 

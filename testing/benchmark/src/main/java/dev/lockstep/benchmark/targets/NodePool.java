@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.targets;
 
+import dev.lockstep.common.MonotonicClock;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -9,17 +10,31 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
-/** Chooses a random node for each request, and avoids nodes that have just failed. Thread-safe. */
+/**
+ * Chooses a random node for each request. Like the passive health check of a load balancer, it
+ * avoids nodes that have just failed or are silent. Thread-safe.
+ */
 final class NodePool {
   private static final Duration SUSPENSION = Duration.ofSeconds(2);
 
+  private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(250);
+  private static final long NOT_WAITING = Long.MIN_VALUE;
+
   private final List<URI> urls;
+  private final MonotonicClock clock;
+
+  /** For each node, when the first request after its last response was sent. */
+  private final AtomicLongArray silenceStartNanos;
+
   private final AtomicLongArray suspendedUntilNanos;
 
-  NodePool(List<URI> urls) {
+  NodePool(List<URI> urls, MonotonicClock clock) {
+    this.clock = clock;
     this.urls = List.copyOf(urls);
+    silenceStartNanos =
+        new AtomicLongArray(LongStream.generate(() -> NOT_WAITING).limit(urls.size()).toArray());
     suspendedUntilNanos =
-        new AtomicLongArray(LongStream.generate(System::nanoTime).limit(urls.size()).toArray());
+        new AtomicLongArray(LongStream.generate(clock::getNanos).limit(urls.size()).toArray());
   }
 
   URI getUrl(int node) {
@@ -34,7 +49,10 @@ final class NodePool {
   /** Returns an available node of the first list that has one, else any node of the last list. */
   int chooseNode(List<Integer> preferredNodes, List<Integer> otherNodes, IntPredicate isExcluded) {
     Predicate<Integer> isAvailable =
-        node -> !isExcluded.test(node) && System.nanoTime() - suspendedUntilNanos.get(node) >= 0;
+        node ->
+            !isExcluded.test(node)
+                && !isSilent(node)
+                && clock.getNanos() - suspendedUntilNanos.get(node) >= 0;
     for (List<Integer> nodes : List.of(preferredNodes, otherNodes)) {
       if (nodes.isEmpty()) {
         continue;
@@ -55,7 +73,20 @@ final class NodePool {
     return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
   }
 
+  private boolean isSilent(int node) {
+    long startNanos = silenceStartNanos.get(node);
+    return startNanos != NOT_WAITING && clock.getNanos() - startNanos > SILENCE_TIMEOUT.toNanos();
+  }
+
+  void recordRequestStart(int node) {
+    silenceStartNanos.compareAndSet(node, NOT_WAITING, clock.getNanos());
+  }
+
+  void recordRequestEnd(int node) {
+    silenceStartNanos.set(node, NOT_WAITING);
+  }
+
   void suspendNode(int node) {
-    suspendedUntilNanos.set(node, System.nanoTime() + SUSPENSION.toNanos());
+    suspendedUntilNanos.set(node, clock.getNanos() + SUSPENSION.toNanos());
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,39 @@ class LockstepTargetTest {
                   List.of("window"),
                   Map.of()));
     }
+  }
+
+  @Test
+  void findsNodesThatReceiveNoRequests() throws IOException {
+    List<URI> urls =
+        List.of(
+            startNode(
+                200,
+"""
+{"nodes": [{"url": "http://a.test", "duties": ["query", "sequencer"]},
+           {"url": "http://b.test", "duties": ["sequencer"]}]}
+"""));
+
+    try (LockstepTarget target =
+        new LockstepTarget(urls, urls, "token", false, QueryProtocol.JSON)) {
+      assertThat(target.fetchBackgroundNodeUrls()).containsExactly(URI.create("http://b.test"));
+    }
+  }
+
+  @Test
+  void avoidsSilentNodeUntilItResponds() {
+    AtomicLong nowNanos = new AtomicLong();
+    NodePool pool =
+        new NodePool(
+            List.of(URI.create("http://a.test"), URI.create("http://b.test")), nowNanos::get);
+    IntSupplier chooser = () -> pool.chooseNode(List.of(0), List.of(1), _ -> false);
+
+    pool.recordRequestStart(0);
+    assertThat(chooser.getAsInt()).isZero();
+    nowNanos.set(Duration.ofMillis(300).toNanos());
+    assertThat(chooser.getAsInt()).isOne();
+    pool.recordRequestEnd(0);
+    assertThat(chooser.getAsInt()).isZero();
   }
 
   private URI startNode(int status, String responseBody) throws IOException {
