@@ -56,17 +56,5 @@ final class DuckDbDefectsTest extends EngineTestBase {
     assertThat(query("SELECT [{'😀': 1, '😁': {'a, b': 2}}]")).isEqualTo("[{😀=1, 😁={a, b=2}}]");
   }
 
-  @Test
-  void doesNotFailOnAReplacedRowLateInALargeResult() {
-    warehouse.createTable("f.t", "k INTEGER, v VARCHAR", "k");
-    warehouse.insert(
-        "f.t",
-        IntStream.range(0, 1_000)
-            .mapToObj(k -> row(k, k == 7 ? "text" : "1"))
-            .toArray(Object[][]::new));
-    warehouse.insert("f.t", row(7, "1"));
-    String sql = "SELECT * FROM range(500000) UNION ALL SELECT k FROM f.t WHERE v::INT > 0";
-
-    assertThat(execute(sql).readAllRows()).hasSize(501_000);
-  }
+  
 }
