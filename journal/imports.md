@@ -50,3 +50,12 @@ snapshot and not in the sequencer, where listing a table's files would delay all
 That alone let four concurrent imports of one file all commit. An import now records a read of its written keys, and the key of an
 imported file is its URI. The conflict screen compares it with the entries of later commits, which it reads anyway. Two other designs were not built:
 a read of the whole table would conflict with every append, and a digest of the table's imports would make the sequencer list its files.
+
+That check still depended on compaction: once a delete or `CLUSTER BY` had moved the rows, no entry named the URI, and a second import doubled them.
+
+| Option | Verdict |
+|---|---|
+| A list of all URIs ever imported into the table | Refuses the documented correction, a delete followed by an import, unless it gets an override that doubles rows again |
+| Rewrite each imported file alone, and keep its URI | Exact, but `CLUSTER BY` could never merge an archive of small files |
+| List the source URIs in each output's entry | Cannot tell which source a live row has, so a merge would turn an accepted import into a refusal |
+| **A hidden column with a 64-bit hash of the URI, and the hashes in the entry** | Exact. Costs one dictionary column, only in rewrites of imported rows. |

@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.vector.BatchSource;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ public interface InternalSession extends AutoCloseable {
 
   /**
    * Returns those rows of the {@code Rows} entries among {@code entries} that are live in {@code
-   * table}.
+   * table}. Their columns are those of {@link ImportIds#extendSchema}.
    */
   String bindLiveRows(Table table, Collection<FileEntry> entries);
 

@@ -1,11 +1,13 @@
 package dev.lockstep.transaction;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.parquet.ParquetImporter;
@@ -17,6 +19,7 @@ import dev.lockstep.transaction.workspace.Workspace;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -94,30 +97,30 @@ final class ImportLoader {
   /** Refuses a file from which the table still has a row. */
   private void checkNotImported(BoundTable target, Set<String> keys) {
     Table table = workspace.getSnapshot().getTable(target.name());
+    Map<Long, String> keysById = Maps.uniqueIndex(keys, ImportIds::computeId);
     List<FileEntry> entries =
         table.listEntries(
             _ -> true,
-            entry -> findImportUri(entry).filter(keys::contains).isPresent(),
+            entry -> ImportIds.listIds(List.of(entry)).stream().anyMatch(keysById::containsKey),
             Integer.MAX_VALUE);
-    for (FileEntry entry : entries) {
-      try (InternalSession session =
-          workspace.getEngine().openSession(workspace.getQueryContext())) {
-        String liveRows = session.bindLiveRows(table, List.of(entry));
-        if (!session
-            .query("SELECT 1 FROM %s LIMIT 1".formatted(liveRows))
-            .readAllRows()
-            .isEmpty()) {
-          throw new LockstepException(
-              ErrorCode.INVALID_REQUEST,
-              "table %s already has rows of '%s'; delete them before importing the file again"
-                  .formatted(target.name(), findImportUri(entry).orElseThrow()));
-        }
+    if (entries.isEmpty()) {
+      return;
+    }
+    try (InternalSession session = workspace.getEngine().openSession(workspace.getQueryContext())) {
+      String sql =
+          "SELECT %1$s FROM %2$s WHERE %1$s IN (%3$s) LIMIT 1"
+              .formatted(
+                  ImportIds.COLUMN.getPhysicalName(),
+                  session.bindLiveRows(table, entries),
+                  Joiner.on(", ").join(keysById.keySet()));
+      var rows = session.query(sql).readAllRows();
+      if (!rows.isEmpty()) {
+        throw new LockstepException(
+            ErrorCode.INVALID_REQUEST,
+            "table %s already has rows of '%s'; delete them before importing the file again"
+                .formatted(target.name(), keysById.get((Long) rows.getFirst().getFirst())));
       }
     }
-  }
-
-  private static Optional<String> findImportUri(FileEntry entry) {
-    return entry.content().findFile().flatMap(DataFile::findImportUri);
   }
 
   private void checkImportAllowed(String uri) {

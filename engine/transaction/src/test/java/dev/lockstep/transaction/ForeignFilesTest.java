@@ -7,11 +7,14 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.InputFormat;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.sql.SqlLiterals;
 import java.io.IOException;
@@ -199,6 +202,69 @@ class ForeignFilesTest extends WarehouseTestBase {
     warehouse.commit(
         BaseVersion.LATEST, new Operation.Delete(IMPORTED, "id > 0"), createImport(name));
     assertThat(readTable(IMPORTED.toString())).containsExactly("1", "5", "9");
+  }
+
+  /** The larger files are merged by DuckDB, and the smaller ones in memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 200_000})
+  void refusesFileWhoseRowsCompactionHasMoved(int rowCount) throws Exception {
+    createTables("id BIGINT, shift INT");
+    String query = "SELECT 3 * range + %d AS id FROM range(" + rowCount + ")";
+    importFile("a.parquet", writeParquet(query.formatted(0), ""));
+    importFile("shift=1/b.parquet", writeParquet(query.formatted(1), ""));
+    warehouse.execute(
+        "INSERT INTO fleet.imported VALUES (2, 0)", "DELETE FROM fleet.imported WHERE id < 2");
+
+    for (int round = 0; round < 2; round++) {
+      rewriteImportedTable();
+      assertImportIsRefused("a.parquet");
+      assertImportIsRefused("shift=1/b.parquet");
+    }
+
+    // The rows of one file are deleted, with and without a rewrite, and the others remain.
+    for (boolean rewrites : List.of(false, true)) {
+      warehouse.execute("DELETE FROM fleet.imported WHERE shift IS NULL");
+      if (rewrites) {
+        rewriteImportedTable();
+      }
+      assertImportIsRefused("shift=1/b.parquet");
+      warehouse.commit(BaseVersion.OMITTED, createImport("a.parquet"));
+      rewriteImportedTable();
+      assertImportIsRefused("a.parquet");
+    }
+    assertThat(warehouse.query("SELECT count(*), count(DISTINCT id) FROM fleet.imported"))
+        .containsExactly(2 * rowCount + "|" + 2 * rowCount);
+    assertThat(warehouse.query("FROM fleet.imported WHERE id = 4")).containsExactly("4|1");
+    assertThat(listProblems()).isEmpty();
+  }
+
+  private void assertImportIsRefused(String path) {
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_REQUEST,
+            () -> warehouse.commit(BaseVersion.OMITTED, createImport(path)))
+        .contains("already has rows of '" + TestWarehouse.IMPORT_PREFIX + path);
+  }
+
+  private void rewriteImportedTable() {
+    warehouse.execute("ALTER TABLE fleet.imported CLUSTER BY (id)");
+    DatasetCompactor compactor = warehouse.createCompactor();
+    for (long version = 0; version != warehouse.getLatestVersion(); ) {
+      version = warehouse.getLatestVersion();
+      Snapshot snapshot = warehouse.getSnapshot(version);
+      Table table = snapshot.getTable(IMPORTED);
+      if (!compactor.compactLargeFiles(snapshot, table, version, () -> {})) {
+        compactor.compactTables(snapshot, List.of(table), version);
+      }
+    }
+    assertThat(
+            warehouse
+                .getSnapshot(warehouse.getLatestVersion())
+                .getTable(IMPORTED)
+                .listEntries(Filter.all()))
+        .allMatch(entry -> entry.isCompacted() && !entry.isDelete())
+        .noneMatch(
+            entry -> entry.content().findFile().flatMap(DataFile::findImportUri).isPresent());
   }
 
   @ParameterizedTest

@@ -20,6 +20,7 @@ import java.util.Optional;
  *     blobs; 0 if unknown
  * @param level 0 until compaction seals the file. A sealed file is not merged for its size any
  *     more. Only a keyed table has levels above 1, which hold newer rows.
+ * @param importIds a superset of the values of {@link ImportIds#COLUMN} that the file stores
  */
 public record DataFile(
     FileLocation location,
@@ -30,7 +31,8 @@ public record DataFile(
     Bounds bounds,
     String sourceUri,
     long decodedBytes,
-    int level) {
+    int level,
+    List<Long> importIds) {
   public static final int BYTES_PER_VALUE = 8;
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
@@ -39,6 +41,7 @@ public record DataFile(
   public DataFile {
     columnIds = List.copyOf(columnIds);
     importedNames = List.copyOf(importedNames);
+    importIds = List.copyOf(importIds);
     checkArgument(rowCount >= 0, "rowCount=%s is negative", rowCount);
     checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
     checkArgument(level >= 0 && level <= MAX_LEVEL, "level=%s is out of range", level);
@@ -56,7 +59,7 @@ public record DataFile(
       List<Integer> columnIds,
       List<String> importedNames,
       Bounds bounds) {
-    this(location, rowCount, schemaId, columnIds, importedNames, bounds, "", 0, 0);
+    this(location, rowCount, schemaId, columnIds, importedNames, bounds, "", 0, 0, List.of());
   }
 
   public DataFile withLocation(FileLocation newLocation) {
@@ -69,17 +72,36 @@ public record DataFile(
         bounds,
         sourceUri,
         decodedBytes,
-        level);
+        level,
+        importIds);
   }
 
   public DataFile withSourceUri(String uri) {
     return new DataFile(
-        location, rowCount, schemaId, columnIds, importedNames, bounds, uri, decodedBytes, level);
+        location,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        bounds,
+        uri,
+        decodedBytes,
+        level,
+        importIds);
   }
 
   public DataFile withDecodedBytes(long bytes) {
     return new DataFile(
-        location, rowCount, schemaId, columnIds, importedNames, bounds, sourceUri, bytes, level);
+        location,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        bounds,
+        sourceUri,
+        bytes,
+        level,
+        importIds);
   }
 
   public DataFile withLevel(int newLevel) {
@@ -92,7 +114,22 @@ public record DataFile(
         bounds,
         sourceUri,
         decodedBytes,
-        newLevel);
+        newLevel,
+        importIds);
+  }
+
+  public DataFile withImportIds(List<Long> ids) {
+    return new DataFile(
+        location,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        bounds,
+        sourceUri,
+        decodedBytes,
+        level,
+        ids);
   }
 
   /** Returns the URI from which the rows were imported, whether in place or by conversion. */
@@ -137,6 +174,7 @@ public record DataFile(
             .setSourceUri(sourceUri)
             .setDecodedBytes(decodedBytes)
             .setLevel(level)
+            .addAllImportIds(importIds)
             .addAllBounds(bounds.toProto());
     FileLocation.Tail tail = location.tail();
     if (tail != null) {
@@ -164,6 +202,7 @@ public record DataFile(
         Bounds.fromProto(proto.getBoundsList()),
         proto.getSourceUri(),
         proto.getDecodedBytes(),
-        proto.getLevel());
+        proto.getLevel(),
+        proto.getImportIdsList());
   }
 }

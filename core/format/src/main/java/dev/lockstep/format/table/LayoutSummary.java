@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.proto.TableProtos;
 import dev.lockstep.format.schema.TableSchema;
 import java.math.BigInteger;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -44,10 +43,15 @@ public record LayoutSummary(
   }
 
   private static BigInteger toBits(List<Integer> ids) {
-    int maxId = ids.isEmpty() ? 0 : Collections.max(ids);
+    int maxId = 0;
+    for (int id : ids) {
+      maxId = id == ImportIds.COLUMN.id() ? maxId : Math.max(maxId, id);
+    }
     byte[] bytes = new byte[maxId / Byte.SIZE + 1];
     for (int id : ids) {
-      bytes[bytes.length - 1 - id / Byte.SIZE] |= (byte) (1 << (id % Byte.SIZE));
+      if (id <= maxId) {
+        bytes[bytes.length - 1 - id / Byte.SIZE] |= (byte) (1 << (id % Byte.SIZE));
+      }
     }
     return new BigInteger(1, bytes);
   }

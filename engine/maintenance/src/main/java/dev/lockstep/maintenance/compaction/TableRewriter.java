@@ -10,6 +10,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.query.InternalSession;
@@ -50,7 +51,7 @@ final class TableRewriter {
     this.session = session;
     this.stager = stager;
     this.table = plan.table();
-    this.schema = table.getSchema();
+    this.schema = ImportIds.extendSchema(table.getSchema(), plan.inputs());
     this.sortColumns = session.getSortColumns(table);
     this.inputRowCount =
         plan.inputs().stream().map(FileWeights::getFile).mapToLong(DataFile::rowCount).sum();
@@ -83,9 +84,12 @@ final class TableRewriter {
     if (plan.output() == CompactionPlan.Output.NONE) {
       return outputs;
     }
+    List<Long> importIds = ImportIds.listIds(plan.inputs());
     for (DataFile file : writeLiveRows()) {
       int minLevel = file.location().length() < weights.getSealWeight() ? 0 : 1;
-      outputs.add(new EntryContent.Rows(file.withLevel(Math.max(minLevel, plan.level()))));
+      outputs.add(
+          new EntryContent.Rows(
+              file.withImportIds(importIds).withLevel(Math.max(minLevel, plan.level()))));
     }
     if (schema.hasPrimaryKey() && new PendingDeletes(table).mayExposeOlderRows(plan.inputs())) {
       writeFile(selectDeadKeys(), schema.getKeyColumns())

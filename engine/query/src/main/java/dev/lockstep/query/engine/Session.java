@@ -12,6 +12,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
@@ -72,7 +73,8 @@ final class Session implements InternalSession {
   }
 
   private static ScanRequest createRequest(Table table, Collection<FileEntry> entries) {
-    return ScanRequest.of(table, table.getSchema().columns(), Filter.all())
+    return ScanRequest.of(
+            table, ImportIds.extendSchema(table.getSchema(), entries).columns(), Filter.all())
         .withEntries(entries.stream().filter(entry -> !entry.isDelete()).toList());
   }
 

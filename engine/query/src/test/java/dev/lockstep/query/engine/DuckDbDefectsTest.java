@@ -55,6 +55,4 @@ final class DuckDbDefectsTest extends EngineTestBase {
   void keepsFieldNamesWithSupplementaryCharacters() {
     assertThat(query("SELECT [{'😀': 1, '😁': {'a, b': 2}}]")).isEqualTo("[{😀=1, 😁={a, b=2}}]");
   }
-
-  
 }

@@ -2,6 +2,7 @@ package dev.lockstep.scan.column;
 
 import dev.lockstep.parquet.VectorDecoder;
 import dev.lockstep.scan.vector.Vector;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -33,6 +34,12 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
     BitSet nulls = new BitSet(rowCount);
     nulls.set(0, rowCount);
     return new LongColumn(new PackedCodes(new long[rowCount], nulls));
+  }
+
+  public static DecodedColumn ofConstant(long value, int rowCount) {
+    long[] values = new long[rowCount];
+    Arrays.fill(values, value);
+    return new LongColumn(new PackedCodes(values, new BitSet()));
   }
 
   public final PackedCodes getCodes() {

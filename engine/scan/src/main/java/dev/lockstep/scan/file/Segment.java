@@ -10,6 +10,7 @@ import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.parquet.ChunkLocation;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetColumn;
@@ -188,7 +189,7 @@ public final class Segment implements BoundsSource {
     }
     int index = source.findColumnIndex(column.id());
     if (index < 0) {
-      return NULL_COLUMN.get();
+      return createMissingColumn(column.id());
     }
     context.checkActive();
     FileRange range = getRange(index);
@@ -205,6 +206,14 @@ public final class Segment implements BoundsSource {
       }
       return decoded;
     }
+  }
+
+  private DecodedColumn createMissingColumn(int columnId) {
+    if (columnId != ImportIds.COLUMN.id() || source.file.findImportUri().isEmpty()) {
+      return NULL_COLUMN.get();
+    }
+    return DecodedColumn.ofConstant(
+        ImportIds.computeId(source.file.findImportUri().orElseThrow()), rowCount);
   }
 
   /** Like {@link #loadColumn}, but the codes are ordered as the values are. */
