@@ -46,7 +46,13 @@ Pinning at each renewal needs the base version in the renewal request, which exi
 The intent records it instead, and a rotation starts the new generation at the oldest one. That adds no catalog
 write to a commit.
 
-## Left as it is
+## Refusals
 
-A refusal is answered from its intent, before a pack holds it, so a catalog loss can forget it. Waiting for
-the pack would undo the gain in [commit-latency.md](commit-latency.md). No write is lost, and P6 now states it.
+A refusal was answered from its intent, before a pack held it, so a catalog loss could forget it, and another request
+could then commit under that key. This was first only documented, to keep the gain in [commit-latency.md](commit-latency.md).
+
+| Option | Result |
+|---|---|
+| Derive the refusal again after a restore | The same request is refused again, but nothing binds the key to it. |
+| One small object for each refusal | Also waits for a PUT, though not for earlier packs. Restore and cleanup would need a new kind of object. |
+| Wait for the pack, as a commit does | Chosen. It removes a state of the intent and a catalog write. A refusal takes one pack PUT longer. |

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint null while a client stages files and has not sent its commit request
  * @param createdAt by the sequencer's wall clock; for display only
  * @param baseVersion the latest version when the attempt opened; it and all later ones are retained
- * @param refusal a conflict that is already the key's outcome, although no pack records it yet
+ * @param refusal a conflict that format 1 has answered without recording it in a pack
  */
 public record Intent(
     String key,
@@ -40,11 +40,6 @@ public record Intent(
         Instant.ofEpochMilli(proto.getCreatedAtMillis()),
         proto.getBaseVersion(),
         proto.hasRefusal() ? proto.getRefusal() : null);
-  }
-
-  public Intent withRefusal(String message) {
-    return new Intent(
-        key, stagingPrefix, ownerName, ownerToken, fingerprint, createdAt, baseVersion, message);
   }
 
   public ByteString toBytes() {

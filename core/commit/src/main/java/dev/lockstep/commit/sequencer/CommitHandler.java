@@ -3,7 +3,6 @@ package dev.lockstep.commit.sequencer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
 
-import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.request.DataPackUploader;
@@ -19,7 +18,6 @@ import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
-import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,14 +156,8 @@ final class CommitHandler {
       reservations.recordRound(intent.getIntent(), changeSet, request.getValidatedVersion());
       return discardAttempt(intent, ErrorCode.CONFLICT, message);
     }
-    Proposal refusal = new Proposal.Refuse(message);
-    Optional<KeyOutcome> stored = intents.storeRefusal(intent, message);
-    if (stored.isEmpty()) {
-      return serialSection.submitProposal(intent, refusal);
-    }
-    // If the proposal is lost, recovery resolves the intent with the same outcome.
-    var _ = serialSection.queueProposal(intent, refusal);
-    return Responses.createFinished(stored.get());
+    // Like a commit, a refusal is answered once its pack is published, so it survives the catalog.
+    return serialSection.submitProposal(intent, new Proposal.Refuse(message));
   }
 
   private SequencerResponse discardAttempt(OpenIntent intent, ErrorCode code, String message) {

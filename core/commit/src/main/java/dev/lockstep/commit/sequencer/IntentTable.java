@@ -31,9 +31,6 @@ import java.util.concurrent.ConcurrentHashMap;
 final class IntentTable {
   private static final int MAX_OPEN_INTENTS = 20_000;
 
-  /** Bounds the size of an intent. A message can quote a primary key of any length. */
-  private static final int MAX_REFUSAL_LENGTH = 1024;
-
   private static final Duration MAX_PENDING_WAIT = Duration.ofSeconds(1);
 
   private final TermFence fence;
@@ -99,19 +96,6 @@ final class IntentTable {
         : answerDuplicate(intent, request);
   }
 
-  /**
-   * Makes a conflict the key's outcome with one catalog write, which is much faster than a pack.
-   * The caller must still submit a proposal, which moves the outcome into a pack.
-   *
-   * @return empty if the intent cannot hold the refusal
-   */
-  Optional<KeyOutcome> storeRefusal(OpenIntent intent, String message) {
-    if (message.length() <= MAX_REFUSAL_LENGTH) {
-      intent.startRefusal(message).ifPresent(update -> writeIntent(intent, update));
-    }
-    return intent.findRefusal();
-  }
-
   /** Extends leases. Answers "pending" if all attempts are open, and "absent" otherwise. */
   SequencerResponse renewAttempts(RenewRequest request) {
     boolean areAllOpen = true;
@@ -137,9 +121,8 @@ final class IntentTable {
       return fence.waitForResult(intent.getResolution());
     }
     SequencerResponse withoutOutcome = intent == null ? Responses.ABSENT : Responses.PENDING;
-    return Optional.ofNullable(intent)
-        .flatMap(OpenIntent::findRefusal)
-        .or(() -> outcomes.findOutcome(KeyHash.of(key)))
+    return outcomes
+        .findOutcome(KeyHash.of(key))
         .map(Responses::createFinished)
         .orElse(withoutOutcome);
   }
@@ -190,10 +173,7 @@ final class IntentTable {
   }
 
   private SequencerResponse answerDuplicate(OpenIntent existing, OpenRequest request) {
-    Optional<KeyOutcome> refusal = existing.findRefusal();
-    if (refusal.isPresent()) {
-      return Responses.createFinished(refusal.get());
-    }
+
     if (existing.isOwnedBy(request.getOwnerToken())) {
       existing.renewLease();
       return Responses.createOpened(existing.getIntent().getAttemptId());

@@ -10,7 +10,6 @@ import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.runtime.Deadline;
-import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.Optional;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * WRITING  -> OPEN        the catalog has stored the intent
- * OPEN     -> WRITING     a node claims a client's attempt, or a conflict refuses the attempt
+ * OPEN     -> WRITING     a node claims a client's attempt
  * OPEN     -> DECIDING    the serial section examines a proposal, or the intent is being deleted
  * DECIDING -> OPEN        the proposal needs validation or a cache fill
  * DECIDING -> IN_BATCH    a batch commits, refuses or discards the attempt
@@ -86,22 +85,13 @@ final class OpenIntent {
 
   /** Starts to replace an unclaimed intent, and returns the catalog operation that does it. */
   synchronized Optional<Operation> startClaim(Intent claimedIntent) {
-    return isOpen() && intent.fingerprint() == null
-        ? Optional.of(startUpdate(claimedIntent))
-        : Optional.empty();
-  }
-
-  /** Starts to store a refusal in the intent, and returns the catalog operation that does it. */
-  synchronized Optional<Operation> startRefusal(String message) {
-    return isOpen() && intent.refusal() == null
-        ? Optional.of(startUpdate(intent.withRefusal(message)))
-        : Optional.empty();
-  }
-
-  private Operation startUpdate(Intent newIntent) {
+    if (!isOpen() || intent.fingerprint() != null) {
+      return Optional.empty();
+    }
     state = State.WRITING;
-    intent = newIntent;
-    return new Operation.Update(intent.getPath(), requireNonNull(revision), intent.toBytes());
+    intent = claimedIntent;
+    return Optional.of(
+        new Operation.Update(intent.getPath(), requireNonNull(revision), intent.toBytes()));
   }
 
   /** Starts to delete an intent without a refusal, and returns the catalog operation for it. */
@@ -111,12 +101,6 @@ final class OpenIntent {
     }
     state = State.DECIDING;
     return Optional.of(createDeletion());
-  }
-
-  /** Returns the refusal in the intent, once the catalog has stored it. */
-  synchronized Optional<KeyOutcome> findRefusal() {
-    return Optional.ofNullable(state == State.WRITING ? null : intent.refusal())
-        .map(message -> createOutcome(new Outcome.Refused(ErrorCode.CONFLICT, message)));
   }
 
   synchronized KeyOutcome createOutcome(Outcome outcome) {

@@ -17,6 +17,7 @@ import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -79,6 +80,12 @@ public final class CatalogRestore {
     }
     SealedPack pack = sealFirstPack(store, plan);
     pack.encodeObjects().forEach(store::putIfAbsent);
+    try {
+      PackHistory.fenceEpoch(store, candidates.getFirst());
+    } catch (ObjectAlreadyExistsException _) {
+      store.deleteObjects(List.copyOf(pack.encodeObjects().keySet()));
+      throw createLiveRefusal(store);
+    }
 
     WarehouseRecord record =
         WarehouseRecord.newBuilder().setId(id).setLocation(store.getLocation().toString()).build();
@@ -95,10 +102,14 @@ public final class CatalogRestore {
 
   private static void checkUnchanged(ObjectStore store, List<PackId> candidates) {
     if (!candidates.equals(PackHistory.listCandidates(store))) {
-      throw Warehouse.createRefusal(
-          "a sequencer is writing to %s, so its catalog is live; stop all nodes first"
-              .formatted(store.getLocation()));
+      throw createLiveRefusal(store);
     }
+  }
+
+  private static LockstepException createLiveRefusal(ObjectStore store) {
+    return Warehouse.createRefusal(
+        "a sequencer is writing to %s, so its catalog is live; stop all nodes first"
+            .formatted(store.getLocation()));
   }
 
   private static SealedPack sealFirstPack(ObjectStore store, RestorePlan plan) {

@@ -6,6 +6,7 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +18,27 @@ public final class PackHistory {
   public static final int MAX_UNPUBLISHED_PACKS = 16;
 
   private PackHistory() {}
+
+  /**
+   * Stores an empty object as the successor of {@code lastPack}, so its epoch can publish no more.
+   */
+  static void fenceEpoch(ObjectStore store, PackId lastPack) {
+    store.putIfAbsent(getSuccessor(lastPack).getObjectKey(), new byte[0]);
+  }
+
+  /** Returns whether {@code pack} is a restore's fence, which cleanup must keep. */
+  public static boolean isFence(ObjectStore store, PackId pack) {
+    return store.findSize(pack.getObjectKey()).equals(OptionalLong.of(0));
+  }
+
+  /** Returns whether a restore has replaced the catalog that published {@code root}. */
+  public static boolean isSuperseded(ObjectStore store, RootPointer root) {
+    return isFence(store, getSuccessor(root.head().pack()));
+  }
+
+  private static PackId getSuccessor(PackId pack) {
+    return new PackId(false, pack.epoch(), pack.sequence() + 1);
+  }
 
   /**
    * Returns a pack that no predecessor of {@code epoch} can have written if {@code root} is the

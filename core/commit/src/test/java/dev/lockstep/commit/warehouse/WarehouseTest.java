@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.CommitService;
+import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.Outcome.Committed;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.Retention;
@@ -30,9 +31,11 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.StoreLocation;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -116,6 +119,47 @@ class WarehouseTest {
     // If the lost catalog returns, its next sequencer sees that it was superseded.
     assertThat(PackHistory.findNewerPack(store, RootEntry.readLatest(catalog).pointer(), 2))
         .isPresent();
+  }
+
+  @Test
+  void restoresRefusalWhoseCatalogWasLostAtItsAnswer() {
+    ObjectStore slowStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public void putIfAbsent(String key, byte[] content) {
+            SCHEDULER.sleep(Duration.ofMillis(200));
+            super.putIfAbsent(key, content);
+          }
+        };
+    TestCommits commits = new TestCommits(store);
+    InMemoryCatalog restored = new InMemoryCatalog();
+    Outcome refusal;
+    try (TestCluster lost = new TestCluster(catalog, slowStore)) {
+      CommitService node = lost.startNode("lost");
+      commits.commitChanges(node, "schema", createTables(1));
+      commits.commitChanges(node, "first", appendFiles(0));
+      refusal = commits.commitChanges(node, "stale", TestCommits.appendAfterRead(0, 1));
+      restore(restored, false);
+    }
+
+    assertThat(refusal).isInstanceOf(Outcome.Refused.class);
+    try (TestCluster cluster = new TestCluster(restored, store)) {
+      assertThat(commits.commitChanges(cluster.startNode("new"), "stale", appendFiles(0)))
+          .isEqualTo(refusal);
+    }
+  }
+
+  @Test
+  void fencesIdleSequencerOfReplacedCatalog() {
+    RootPointer idle = writePack(openWarehouse(catalog, store), 1, "idle", true);
+    assertThat(PackHistory.isSuperseded(store, idle)).isFalse();
+
+    RootPointer restored = restore(new InMemoryCatalog(), false).root();
+
+    assertThatThrownBy(() -> writePack(idle, 1, "late", true))
+        .isInstanceOf(ObjectAlreadyExistsException.class);
+    assertThat(PackHistory.isSuperseded(store, idle)).isTrue();
+    assertThat(PackHistory.isSuperseded(store, restored)).isFalse();
   }
 
   @Test

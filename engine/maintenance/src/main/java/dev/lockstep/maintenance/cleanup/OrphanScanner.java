@@ -5,6 +5,9 @@ import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.retention.SettingsBackups;
 import dev.lockstep.commit.retention.VersionSet;
+import dev.lockstep.commit.warehouse.PackHistory;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.PackId;
@@ -125,6 +128,11 @@ public final class OrphanScanner {
                       !pass.ledgerKeys.mayContain(key) && isAbandoned(key, openPrefixes, pointer))
               .sorted()
               .toList();
+      if (!orphans.isEmpty() && PackHistory.isSuperseded(context.store(), pointer)) {
+        throw new LockstepException(
+            ErrorCode.DATA_CORRUPTED,
+            "`lockstep catalog restore` has replaced this node's catalog; stop this cluster");
+      }
       report = report.merge(deleteOrphans(orphans, dryRun));
       pass.listing.finishChunk();
     }
@@ -132,10 +140,14 @@ public final class OrphanScanner {
   }
 
   // A key of any other form was not written by Lockstep, and is left alone.
-  private static boolean isAbandoned(
-      String key, Set<StagingPrefix> openPrefixes, RootPointer pointer) {
+  private boolean isAbandoned(String key, Set<StagingPrefix> openPrefixes, RootPointer pointer) {
     return StagingPrefix.findOwner(key).filter(owner -> !openPrefixes.contains(owner)).isPresent()
-        || PackId.parse(key).filter(pack -> pack.sequence() <= pointer.getSequence()).isPresent();
+        || PackId.parse(key)
+            .filter(
+                pack ->
+                    pack.sequence() <= pointer.getSequence()
+                        && !PackHistory.isFence(context.store(), pack))
+            .isPresent();
   }
 
   private Set<StagingPrefix> readOpenPrefixes() {

@@ -3,6 +3,9 @@ package dev.lockstep.maintenance.cleanup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
@@ -86,6 +89,16 @@ class OrphanScannerTest {
         .hasSize(OBJECT_COUNT + 50);
     // Seven pages, one more for the random start, and the failed request.
     assertThat(listCount.get()).isLessThanOrEqualTo(9);
+  }
+
+  @Test
+  void deletesNothingAfterRestoreHasReplacedItsCatalog() {
+    CatalogRestore.restoreCatalog(
+        new InMemoryCatalog(), warehouse.objects, false, SystemScheduler.INSTANCE);
+
+    assertThatThrownBy(() -> createScanner(1).scan(false)).hasMessageContaining("has replaced");
+
+    assertThat(warehouse.listKeys("")).containsAll(orphanKeys);
   }
 
   @Test
