@@ -5,6 +5,7 @@ import static dev.lockstep.transaction.TestWarehouse.createDelete;
 import static dev.lockstep.transaction.TestWarehouse.createOverwrite;
 import static dev.lockstep.transaction.TestWarehouse.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -207,6 +208,16 @@ class ConflictTest extends WarehouseTestBase {
     warehouse.commit(initialBase, first);
 
     assertThat(warehouse.commit(initialBase, second)).isEqualTo(initialVersion + 2);
+  }
+
+  @Test
+  void namesTheFirstOfTwoCommitsThatRemoveOneRow() {
+    warehouse.commit(BaseVersion.LATEST, createDelete(VEHICLES, "depot = 'North'"));
+    warehouse.commit(BaseVersion.LATEST, upsertVehicle(1));
+
+    assertThatThrownBy(
+            () -> warehouse.commit(initialBase, createDelete(VEHICLES, "depot = 'North'")))
+        .hasMessageContaining("version %d deleted".formatted(initialVersion + 1));
   }
 
   @Test

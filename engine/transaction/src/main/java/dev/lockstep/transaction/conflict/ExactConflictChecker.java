@@ -98,7 +98,10 @@ public final class ExactConflictChecker implements ConflictChecker {
       return check
           .findConflictInFiles()
           .or(() -> checkRemovedRows(check, read, validatedVersion))
-          .map(conflict -> "table %s: %s".formatted(table.getName(), conflict));
+          .map(
+              conflict ->
+                  "table %s: version %d %s"
+                      .formatted(table.getName(), conflict.version(), conflict.description()));
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.INVALID_SQL
           || read.predicates().stream().allMatch(RowPredicate::hasExactFilter)) {
@@ -110,7 +113,8 @@ public final class ExactConflictChecker implements ConflictChecker {
     }
   }
 
-  private Optional<String> checkRemovedRows(TableCheck check, TableRead read, long version) {
+  private Optional<TableCheck.Conflict> checkRemovedRows(
+      TableCheck check, TableRead read, long version) {
     if (!check.mayHaveRemovedRows()) {
       return Optional.empty();
     }

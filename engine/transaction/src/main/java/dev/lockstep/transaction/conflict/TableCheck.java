@@ -20,6 +20,7 @@ import dev.lockstep.query.InternalSession;
 import dev.lockstep.transaction.sql.SqlText;
 import dev.lockstep.transaction.sql.TrustedQueries;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ import java.util.Optional;
  * version. One scan of that version therefore suffices, however many commits followed.
  */
 final class TableCheck {
+
+  /** How the commit of {@code version} conflicts. */
+  record Conflict(long version, String description) {}
 
   private final InternalSession session;
   private final TableSchema schema;
@@ -92,9 +96,9 @@ final class TableCheck {
   }
 
   /** Looks for a later write of one of the commit's keys, or of a row that a predicate matches. */
-  Optional<String> findConflictInFiles() {
+  Optional<Conflict> findConflictInFiles() {
     List<FileEntry> keyWrites = laterRemovals.get(schema.getKeyColumns());
-    Optional<String> keyConflict =
+    Optional<Conflict> keyConflict =
         keyWrites == null || ownKeyFiles.isEmpty()
             ? Optional.empty()
             : findConflict(
@@ -111,30 +115,31 @@ final class TableCheck {
     return !laterTombstones.isEmpty() || (!predicates.isEmpty() && !laterRemovals.isEmpty());
   }
 
-  /** Looks for a row of {@code validatedTable} that the read covers and a later commit removed. */
-  Optional<String> findRemovedRow(Table validatedTable) {
-    Optional<String> conflict = Optional.empty();
+  /**
+   * Looks for a row of {@code validatedTable} that the read covers and a later commit removed. Only
+   * the earliest match is a conflict for certain: the row may be gone before the others.
+   */
+  Optional<Conflict> findRemovedRow(Table validatedTable) {
+    List<Optional<Conflict>> matches = new ArrayList<>();
     if (!predicates.isEmpty()) {
-      conflict =
-          laterRemovals.entrySet().stream()
-              .flatMap(
-                  group -> findEqualRow(validatedTable, group.getKey(), group.getValue()).stream())
-              .findFirst();
+      laterRemovals.forEach(
+          (columns, entries) -> matches.add(findEqualRow(validatedTable, columns, entries)));
     }
-    if (conflict.isPresent() || laterTombstones.isEmpty()) {
-      return conflict;
-    }
-    if (!ownKeyFiles.isEmpty()) {
+    if (!laterTombstones.isEmpty() && !ownKeyFiles.isEmpty()) {
       Filter keyFilter = getBoundsFilter(ownKeyFiles, schema.getKeyColumns());
-      conflict = findDeletedRow(keepOwnKeys(bindDeletableRows(validatedTable, keyFilter)), true);
+      matches.add(findDeletedRow(keepOwnKeys(bindDeletableRows(validatedTable, keyFilter)), true));
     }
-    return conflict.isPresent() || predicates.isEmpty()
-        ? conflict
-        : findDeletedRow(
-            keepMatchingRows(bindDeletableRows(validatedTable, getPredicateFilter())), false);
+    if (!laterTombstones.isEmpty() && !predicates.isEmpty()) {
+      matches.add(
+          findDeletedRow(
+              keepMatchingRows(bindDeletableRows(validatedTable, getPredicateFilter())), false));
+    }
+    return matches.stream()
+        .flatMap(Optional::stream)
+        .min(Comparator.comparingLong(Conflict::version));
   }
 
-  private Optional<String> findEqualRow(
+  private Optional<Conflict> findEqualRow(
       Table table, List<Column> columns, List<FileEntry> entries) {
     Filter filter = Filter.and(List.of(getPredicateFilter(), getBoundsFilter(entries, columns)));
     return findConflict(
@@ -152,7 +157,7 @@ final class TableCheck {
     return bindLiveRows(table, Filter.and(List.of(filter, tombstoneFilter)));
   }
 
-  private Optional<String> findDeletedRow(String rows, boolean isOwnKey) {
+  private Optional<Conflict> findDeletedRow(String rows, boolean isOwnKey) {
     String firstTombstone =
         laterTombstones.stream()
             .map(
@@ -191,17 +196,15 @@ final class TableCheck {
    * Describes the earliest of {@code rows}, which carry the sequence of the conflicting entry. Only
    * a key that the commit writes is named, because its writer may lack the right to read others.
    */
-  private Optional<String> findConflict(String rows, String verb, boolean isOwnKey) {
+  private Optional<Conflict> findConflict(String rows, String verb, boolean isOwnKey) {
     String key = isOwnKey ? SqlText.renderDescription(schema.getKeyColumns()) : "NULL";
     return TrustedQueries.findFirstRow(
             session, "SELECT %s, %s FROM %s ORDER BY 1".formatted(SEQUENCE_COLUMN, key, rows))
         .map(
             row ->
-                "version %d %s %s"
-                    .formatted(
-                        Sequences.getVersion(((Number) requireNonNull(row.get(0))).longValue()),
-                        verb,
-                        isOwnKey ? "key (" + row.get(1) + ")" : READ_ROW));
+                new Conflict(
+                    Sequences.getVersion(((Number) requireNonNull(row.get(0))).longValue()),
+                    verb + " " + (isOwnKey ? "key (" + row.get(1) + ")" : READ_ROW)));
   }
 
   private Filter getPredicateFilter() {
