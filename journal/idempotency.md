@@ -66,6 +66,16 @@ chance and gets an error instead of a replay.
 The Java client reads its rows once more to hash them, and a keyed PostgreSQL transaction writes its
 intent twice. Neither cost has been measured.
 
+### Outcomes that cover the whole request
+
+A `key#N` from a 0.1.0 client or a plain commit has a fingerprint that includes its base version. It first matched any
+retry, which hid a grown batch. The base is not recorded, but it precedes the committed version, so the node hashes the
+retry with each earlier base, for at most 5 s. A Java commit's fingerprint also has random file names, and never matches.
+
+A 0.1.0 client's retry is a lookup without rows. Refusing all such lookups would fail every restarted job, and
+answering `absent` would break the API. The server refuses the two cases that it can prove: the token cannot have
+made the commit, or the Python client lost a race and did send other rows.
+
 ## Costs accepted
 
 - Building a run (sorting and the filter) happens in the serial section, once in 11 minutes at 100

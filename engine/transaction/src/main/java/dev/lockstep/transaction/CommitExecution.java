@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitExecution {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
-  private static final Pattern RUN_KEY = Pattern.compile(".*#[0-9]+");
+
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(2), Duration.ofMillis(50));
 
   private final Dependencies dependencies;
@@ -149,34 +148,11 @@ final class CommitExecution {
               .committer()
               .resumeAttempt(request.key(), clientAttemptId, fingerprint, connection);
     } catch (KeyReusedException e) {
-      if (matchesFormat1Fingerprint(e.getRecordedFingerprint())) {
+      if (ReplayMatcher.matchesOutcome(request, e, dependencies.config().scheduler())) {
         return new OpenResult.Finished(e.getOutcome());
       }
       throw e;
     }
-  }
-
-  /**
-   * Format 1 hashed the resolved version of a restore. It also hashed the base version and file
-   * names of a client's transaction, which no retry can reproduce, so only their key can match.
-   */
-  private boolean matchesFormat1Fingerprint(Fingerprint recorded) {
-    if (request.writesFingerprint() != null) {
-      return !RequestFingerprints.coversOnlyWrites(recorded)
-          && RUN_KEY.matcher(request.key()).matches();
-    }
-    if (request.operations().stream().noneMatch(Operation.Restore.class::isInstance)) {
-      return false;
-    }
-    List<Operation> resolved =
-        request.operations().stream()
-            .map(
-                operation ->
-                    operation instanceof Operation.Restore(var tables, _, var version)
-                        ? new Operation.Restore(tables, version.getAsLong())
-                        : operation)
-            .toList();
-    return RequestFingerprints.compute(request, resolved).equals(recorded);
   }
 
   private Optional<CommitResult> executeAndSubmit(Attempt attempt) {

@@ -4,14 +4,22 @@ import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictRecording;
+import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.transaction.conflict.ExactConflictChecker;
+import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.util.List;
 import java.util.Map;
 
 /** The node's services, and the two steps that one-shot and interactive commits share. */
@@ -41,5 +49,30 @@ record Dependencies(
         stager.sealPack(changeSet.toBytes()),
         new ExactConflictChecker(engine, resolver, packedFiles),
         recording);
+  }
+
+  /** See {@link TransactionManager#checkReplayRights}. */
+  void checkReplayRights(String key, long version, DatasetRights rights) {
+    // No dataset can have the empty name, so only a policy for all datasets accepts it.
+    if (rights.writePolicy().test("")) {
+      return;
+    }
+    List<TableName> changedTables;
+    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(version))) {
+      changedTables = lease.getSnapshot().getRootManifest().commit().changedTables();
+    } catch (LockstepException e) {
+      if (e.getCode() == ErrorCode.VERSION_EXPIRED) {
+        return;
+      }
+      throw e;
+    }
+    if (!changedTables.stream()
+        .map(table -> Identifiers.normalize(table.dataset()))
+        .allMatch(rights.writePolicy())) {
+      throw new LockstepException(
+          ErrorCode.IDEMPOTENCY_KEY_REUSED,
+          "idempotency key '%s' was committed as version %d, to tables that this token may not write; use a new key"
+              .formatted(key, version));
+    }
   }
 }

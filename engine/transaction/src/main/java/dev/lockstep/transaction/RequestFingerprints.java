@@ -44,19 +44,22 @@ public final class RequestFingerprints {
 
   static Fingerprint compute(CommitRequest request) {
     Fingerprint writes = request.writesFingerprint();
-    return writes != null ? writes : compute(request, request.operations());
+    return writes != null
+        ? writes
+        : compute(request.base(), request.message(), request.reads(), request.operations());
   }
 
-  static Fingerprint compute(CommitRequest request, List<Operation> operations) {
+  static Fingerprint compute(
+      BaseVersion base, String message, List<DeclaredRead> reads, List<Operation> operations) {
     RequestFingerprints digest = new RequestFingerprints();
     digest.putFields(
-        switch (request.base()) {
+        switch (base) {
           case BaseVersion.Numbered(long version) -> version;
           case BaseVersion.Latest _, BaseVersion.Omitted _ -> "latest";
         },
-        request.message(),
-        request.reads().size());
-    request.reads().forEach(digest::putRead);
+        message,
+        reads.size());
+    reads.forEach(digest::putRead);
     operations.forEach(digest::putOperation);
     return Fingerprint.of(digest.hasher.hash());
   }

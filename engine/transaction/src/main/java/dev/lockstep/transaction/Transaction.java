@@ -103,6 +103,7 @@ public final class Transaction implements AutoCloseable {
       throw new KeyReusedException(key, recorded);
     }
     if (recorded.fingerprint().equals(NO_FINGERPRINT)) {
+      dependencies.checkReplayRights(key, version, workspace.getRights());
       throw new AlreadyCommittedException(key, version);
     }
     earlierCommit = recorded;

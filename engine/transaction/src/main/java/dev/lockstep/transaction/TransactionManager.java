@@ -101,4 +101,13 @@ public final class TransactionManager {
       Snapshot snapshot, DatasetRights rights, @Nullable String clientAttemptId) {
     return new Transaction(dependencies, snapshot, rights, clientAttemptId);
   }
+
+  /**
+   * Throws {@code IDEMPOTENCY_KEY_REUSED} if a writer with {@code rights} cannot have committed
+   * {@code version}. It guards the answers that a writer takes for its own success without having
+   * sent its rows. An expired version passes.
+   */
+  public void checkReplayRights(String key, long version, DatasetRights rights) {
+    dependencies.checkReplayRights(key, version, rights);
+  }
 }

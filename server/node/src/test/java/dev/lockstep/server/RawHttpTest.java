@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that an HTTP client library would not send. */
 class RawHttpTest extends SingleNodeTest {
-  private static Socket sendCommit(TestClient target, String key, String headers, String body)
+  static Socket sendCommit(TestClient target, String key, String headers, String body)
       throws IOException {
     Socket socket = new Socket(target.url().getHost(), target.url().getPort());
     writeCommit(socket, target, key, headers, body);
@@ -33,7 +33,7 @@ class RawHttpTest extends SingleNodeTest {
     socket.getOutputStream().write(request.getBytes(UTF_8));
   }
 
-  private static String readStatus(Socket socket) throws IOException {
+  static String readStatus(Socket socket) throws IOException {
     return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), US_ASCII);
   }
 

@@ -20,6 +20,7 @@ import dev.lockstep.server.service.Limits;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
 import dev.lockstep.transaction.Operation;
+import dev.lockstep.transaction.RunKeys;
 import io.helidon.http.HeaderNames;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -48,11 +49,15 @@ final class CommitApi {
     // Before the body is read, so that a reader cannot fill the disk with uploads.
     principal.grants().checkWriteAny();
     String key = OutcomeJson.getKey(exchange);
+    // The Python client of 0.1.0 sends neither this header nor the field "compare".
+    boolean isUnmarkedRun =
+        RunKeys.isRunKey(key) && exchange.findHeader(HeaderNames.USER_AGENT).isEmpty();
     Cancellation cancellation = new Cancellation();
     CommitResult result;
     try (var _ = services.scheduler().admitCommit(cancellation);
         UploadedParts parts = new UploadedParts(services.uploadDirectory())) {
       CommitFields fields = readRequest(exchange, parts);
+      isUnmarkedRun = isUnmarkedRun && fields.enableOperationComparison();
       CommitRequest request =
           fields
               .toRequest(key, principal, parts, services.snapshots())
@@ -69,8 +74,11 @@ final class CommitApi {
                 : services.statements().runWrite(caller, statements, null, commit);
       }
     } catch (KeyReusedException e) {
+      // That client reports success after IDEMPOTENCY_KEY_REUSED.
       throw new ApiException(
-          e,
+          isUnmarkedRun && e.getOutcome() instanceof Outcome.Committed
+              ? new LockstepException(ErrorCode.INVALID_REQUEST, e.getMessage(), e)
+              : e,
           Json.createObject().set("outcome", OutcomeJson.formatOutcome(e.getOutcome(), principal)));
     }
     exchange.sendJson(
@@ -98,8 +106,16 @@ final class CommitApi {
   }
 
   private void getOutcome(Exchange exchange) throws IOException {
+    String key = exchange.getPathParameter("key");
+    KeyState state = services.commits().getCommitter().findOutcome(key);
+    if (RunKeys.isRunKey(key)
+        && state instanceof KeyState.Finished(Outcome.Committed(long version))) {
+      services
+          .transactions()
+          .checkReplayRights(key, version, exchange.getPrincipal().getDatasetRights());
+    }
     exchange.sendJson(
-        switch (services.commits().getCommitter().findOutcome(exchange.getPathParameter("key"))) {
+        switch (state) {
           case KeyState.Finished(Outcome outcome) ->
               OutcomeJson.formatOutcome(outcome, exchange.getPrincipal());
           case KeyState.Pending _ -> OutcomeJson.formatState("pending");

@@ -32,6 +32,17 @@ final class CommitFields {
     return fields;
   }
 
+  /** Implies {@code "compare"} for a numeric base, and returns whether that changed the request. */
+  boolean enableOperationComparison() {
+    boolean isImplied =
+        !comparesOnlyOperations
+            && contentDigest == null
+            && attempt == null
+            && base instanceof BaseVersion.Numbered;
+    comparesOnlyOperations |= isImplied;
+    return isImplied;
+  }
+
   CommitRequest toRequest(
       String key, Principal principal, UploadedParts parts, SnapshotSource snapshots) {
     List<Operation> boundOperations =

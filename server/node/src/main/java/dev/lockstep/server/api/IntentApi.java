@@ -11,6 +11,7 @@ import dev.lockstep.server.Backends;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
+import dev.lockstep.transaction.TransactionManager;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -21,9 +22,11 @@ final class IntentApi {
   private static final Duration RENEW_INTERVAL = Duration.ofSeconds(2);
 
   private final CommitService commits;
+  private final TransactionManager transactions;
   private final Backends backends;
 
-  IntentApi(CommitService commits, Backends backends) {
+  IntentApi(CommitService commits, TransactionManager transactions, Backends backends) {
+    this.transactions = transactions;
     this.commits = commits;
     this.backends = backends;
   }
@@ -51,8 +54,13 @@ final class IntentApi {
 
   private void openAttempt(Exchange exchange) throws IOException {
     exchange.getPrincipal().grants().checkWriteAny();
+    String key = OutcomeJson.getKey(exchange);
+    OpenResult result = commits.getCommitter().openClientAttempt(key);
+    if (result instanceof OpenResult.Finished(Outcome.Committed(long version))) {
+      transactions.checkReplayRights(key, version, exchange.getPrincipal().getDatasetRights());
+    }
     exchange.sendJson(
-        switch (commits.getCommitter().openClientAttempt(OutcomeJson.getKey(exchange))) {
+        switch (result) {
           case OpenResult.Opened(Attempt attempt) -> formatAttempt(attempt);
           case OpenResult.Finished(Outcome outcome) ->
               OutcomeJson.formatOutcome(outcome, exchange.getPrincipal());
