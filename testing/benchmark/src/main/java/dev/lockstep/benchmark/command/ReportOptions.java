@@ -145,6 +145,14 @@ public final class ReportOptions {
                             measurements.getPercentileMs(series, 99),
                             measurements.getPercentileMs(series + Measurements.GAP, 100)))
             .collect(Collectors.joining(" | "));
+    long refusalCount = measurements.getRequestCount(Measurements.REFUSAL);
+    if (refusalCount > 0) {
+      latencies +=
+          " | refusal %6.1f/s p99 %7.2f ms"
+              .formatted(
+                  refusalCount / sample.lengthSeconds(),
+                  measurements.getPercentileMs(Measurements.REFUSAL, 99));
+    }
     return "%6.0f s | %s | failures %.0f | violations %d"
         .formatted(
             sample.elapsedSeconds(),

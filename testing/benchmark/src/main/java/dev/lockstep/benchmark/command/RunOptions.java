@@ -3,6 +3,8 @@ package dev.lockstep.benchmark.command;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSortedMap;
+import dev.lockstep.benchmark.run.QuerySteps;
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.workload.FleetWorkload;
 import dev.lockstep.benchmark.workload.MeteringWorkload;
@@ -13,13 +15,16 @@ import dev.lockstep.benchmark.workload.dashboards.DashboardsWorkload;
 import dev.lockstep.benchmark.workload.dashboards.HoldoutWorkload;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.Option;
 
 /**
@@ -115,6 +120,16 @@ public final class RunOptions {
       paramLabel = "PER_SECOND",
       description = "Dashboard queries at scale 1.")
   private double queryRate = 667;
+
+  @Option(
+      names = "--query-steps",
+      paramLabel = "DURATION=FACTOR",
+      split = ",",
+      showDefaultValue = Help.Visibility.NEVER,
+      description =
+          "Multiplies the query rate from these times after the warm-up, such as 20s=3,80s=1."
+              + " While a factor is above 1, a query that is refused as overloaded is not retried, and counts as a refusal.")
+  private Map<Duration, Double> querySteps = new HashMap<>();
 
   @Option(names = "--rows-per-commit", paramLabel = "N", description = "The mean number of rows.")
   private int rowsPerCommit = 1_000;
@@ -258,6 +273,7 @@ public final class RunOptions {
         workloadSettings,
         Duration.ofNanos(Math.round(commitInterval.toNanos() / load)),
         queryRate * scale * load,
+        new QuerySteps(ImmutableSortedMap.copyOf(querySteps)),
         preloadedWindow,
         hasRamp,
         warmUp,

@@ -185,7 +185,7 @@ public record BenchResult(
   public String formatIntervals() {
     StringBuilder text =
         new StringBuilder(
-            "start_s queries/s       p50       p99       max commits/s       p50       p99       max\n");
+            "start_s queries/s       p50       p99       max commits/s       p50       p99       max refused/s       p50       p99       max\n");
     for (int index :
         measurements.getHistograms().keySet().stream()
             .filter(series -> series.contains(Measurements.INTERVAL))
@@ -194,7 +194,7 @@ public record BenchResult(
             .sorted()
             .toArray()) {
       text.append("%7d".formatted(index * Measurements.INTERVAL_SECONDS));
-      for (String name : List.of(Measurements.QUERY, Measurements.COMMIT)) {
+      for (String name : List.of(Measurements.QUERY, Measurements.COMMIT, Measurements.REFUSAL)) {
         String series = name + Measurements.INTERVAL + index;
         text.append(
             " %9.1f %9.1f %9.1f %9.1f"

@@ -10,6 +10,9 @@ public final class Measurements {
   /** Dashboard queries except historical ones: the series of the main number. */
   public static final String QUERY = "query";
 
+  /** Queries that an overloaded target refused while a step raised their rate. */
+  public static final String REFUSAL = "refusal";
+
   public static final String COMMIT = "commit";
   public static final String HOTTEST_DATASET = ".hottest_dataset";
 

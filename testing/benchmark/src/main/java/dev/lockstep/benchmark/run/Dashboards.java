@@ -9,6 +9,8 @@ import dev.lockstep.benchmark.workload.QueryClass;
 import dev.lockstep.benchmark.workload.QueryGenerator;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.benchmark.workload.Zipf;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -62,6 +64,7 @@ final class Dashboards implements AutoCloseable {
     QueryGenerator generator = driver.getQueryGenerator();
     runPoissonProcess(
         queriesPerSecond,
+        settings.querySteps(),
         random,
         offset -> {
           NamedQuery next = generator.drawQuery(clock.toEventTime(offset), random);
@@ -71,7 +74,7 @@ final class Dashboards implements AutoCloseable {
               () ->
                   driver.sendQuery(
                       next.query(),
-                      Target.ANY_NODE,
+                      /* retriesRefusal= */ settings.querySteps().getFactor(offset) <= 1,
                       model ->
                           recorder.recordScannedRows(
                               offset, next.query().countScannedRows(model))));
@@ -88,6 +91,7 @@ final class Dashboards implements AutoCloseable {
     RandomGenerator random = settings.workload().createRandom(STUB_STREAM);
     runPoissonProcess(
         Math.min(MAX_STUB_QUERIES_PER_SECOND, settings.queriesPerSecond()),
+        QuerySteps.NONE,
         random,
         offset -> {
           Query query =
@@ -114,11 +118,14 @@ final class Dashboards implements AutoCloseable {
   }
 
   private void runPoissonProcess(
-      double eventsPerSecond, RandomGenerator random, LongConsumer offsetConsumer) {
+      double eventsPerSecond,
+      QuerySteps steps,
+      RandomGenerator random,
+      LongConsumer offsetConsumer) {
     double eventsPerNano = eventsPerSecond / 1e9;
     for (double time = clock.getStartOffset() + random.nextExponential() / eventsPerNano;
         time < clock.getEndOffset();
-        time += random.nextExponential() / eventsPerNano) {
+        time = steps.advanceOffset(time, random.nextExponential() / eventsPerNano)) {
       if (!clock.isSkippedByRamp((long) time, random)) {
         offsetConsumer.accept((long) time);
       }
@@ -149,7 +156,13 @@ final class Dashboards implements AutoCloseable {
               recordStatistics(scheduledOffset, result);
             }
           } catch (RuntimeException e) {
-            recorder.recordFailure(scheduledOffset, series, e.toString());
+            if (e instanceof LockstepException error
+                && error.getCode() == ErrorCode.OVERLOADED
+                && settings.querySteps().getFactor(scheduledOffset) > 1) {
+              recorder.recordSuccess(scheduledOffset, List.of(Measurements.REFUSAL));
+            } else {
+              recorder.recordFailure(scheduledOffset, series, e.toString());
+            }
           } finally {
             permits.release();
           }

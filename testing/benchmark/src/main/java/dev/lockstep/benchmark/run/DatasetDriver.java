@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Sends the requests of one dataset to the target, and reports each one to the checker.
@@ -106,15 +107,28 @@ final class DatasetDriver {
 
   /** Reads the latest version and queues the answer for its check. Throws if the query fails. */
   Target.QueryResult sendQuery(Query query, int excludedNode) {
-    return sendQuery(query, excludedNode, _ -> {});
+    return checkQuery(
+        query, () -> target.query(dataset, query.statements(), excludedNode), _ -> {});
   }
 
   /** Also passes the model at the version of the answer to {@code inspection}. */
-  Target.QueryResult sendQuery(Query query, int excludedNode, Consumer<DatasetModel> inspection) {
+  Target.QueryResult sendQuery(
+      Query query, boolean retriesRefusal, Consumer<DatasetModel> inspection) {
+    return checkQuery(
+        query,
+        () ->
+            retriesRefusal
+                ? target.query(dataset, query.statements(), Target.ANY_NODE)
+                : target.queryUnlessOverloaded(dataset, query.statements()),
+        inspection);
+  }
+
+  private Target.QueryResult checkQuery(
+      Query query, Supplier<Target.QueryResult> sender, Consumer<DatasetModel> inspection) {
     HistoryChecker.Ticket ticket = checker.beginRead();
     Target.QueryResult result;
     try {
-      result = target.query(dataset, query.statements(), excludedNode);
+      result = sender.get();
     } catch (RuntimeException e) {
       checker.endRequest(ticket);
       throw e;

@@ -99,7 +99,7 @@ final class Recorder {
   synchronized void recordLatency(long scheduledOffset, List<String> series, long latencyNanos) {
     for (String name : series) {
       interval.recordLatency(name, latencyNanos);
-      if (lastSuccessOffsets.containsKey(name)) {
+      if (lastSuccessOffsets.containsKey(name) || name.equals(Measurements.REFUSAL)) {
         total.recordLatency(
             name + Measurements.INTERVAL + Math.floorDiv(scheduledOffset, INTERVAL_NANOS),
             latencyNanos);

@@ -24,6 +24,7 @@ public record RunSettings(
     WorkloadSettings workload,
     Duration commitInterval,
     double queriesPerSecond,
+    QuerySteps querySteps,
     Duration preloadedWindow,
     boolean hasRamp,
     Duration warmUp,

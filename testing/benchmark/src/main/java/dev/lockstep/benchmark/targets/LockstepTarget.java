@@ -68,9 +68,15 @@ public final class LockstepTarget implements Target {
   /** A lost connection, exhausted resources, a shutdown or an unavailable dependency. */
   private static final Pattern RETRYABLE_SQL_STATE = Pattern.compile("(08|53|57P|58).*");
 
+  /** {@code nodeChooser} maps the node that has just failed to the next one. */
+  private record RetryPolicy(
+      Duration timeout, boolean retriesRefusal, IntUnaryOperator nodeChooser) {}
+
   /** The outcome of sending a request to one node. */
   private interface Attempt {
     boolean isRetryable();
+
+    boolean isRefusal();
 
     default Duration retryAfter() {
       return Duration.ZERO;
@@ -92,6 +98,11 @@ public final class LockstepTarget implements Target {
       return status == 0 || status == 429 || status == 503;
     }
 
+    @Override
+    public boolean isRefusal() {
+      return status == 429;
+    }
+
     String describe() {
       return "status %d from node %d: %s"
           .formatted(status, node, new String(body, StandardCharsets.UTF_8));
@@ -111,6 +122,11 @@ public final class LockstepTarget implements Target {
     public boolean isRetryable() {
       return error != null
           && RETRYABLE_SQL_STATE.matcher(String.valueOf(error.getSQLState())).matches();
+    }
+
+    @Override
+    public boolean isRefusal() {
+      return error != null && String.valueOf(error.getSQLState()).startsWith("53");
     }
   }
 
@@ -196,18 +212,33 @@ public final class LockstepTarget implements Target {
 
   @Override
   public QueryResult query(Dataset dataset, List<Statement> statements, int excludedNode) {
+    return sendPage(dataset, statements, excludedNode, /* retriesRefusal= */ true);
+  }
+
+  @Override
+  public QueryResult queryUnlessOverloaded(Dataset dataset, List<Statement> statements) {
+    return sendPage(dataset, statements, ANY_NODE, /* retriesRefusal= */ false);
+  }
+
+  private QueryResult sendPage(
+      Dataset dataset, List<Statement> statements, int excludedNode, boolean retriesRefusal) {
     List<Integer> preferredNodes = preferredNodesByDataset.getOrDefault(dataset.name(), List.of());
-    IntUnaryOperator nodeChooser =
-        failedNode ->
-            nodes.chooseNode(
-                preferredNodes, queryNodes, node -> node == excludedNode || node == failedNode);
+    RetryPolicy retries =
+        new RetryPolicy(
+            QUERY_RETRY_TIMEOUT,
+            retriesRefusal,
+            failedNode ->
+                nodes.chooseNode(
+                    preferredNodes,
+                    queryNodes,
+                    node -> node == excludedNode || node == failedNode));
     return switch (protocol) {
       case JSON ->
           ApiJson.decodeQueryResult(
-              sendQuery(dataset, Map.of(), ApiJson.encodeQuery(statements, Map.of()), nodeChooser)
+              sendQuery(dataset, Map.of(), ApiJson.encodeQuery(statements, Map.of()), retries)
                   .getSuccessBody());
-      case ARROW -> queryArrow(dataset, statements, nodeChooser);
-      case POSTGRESQL -> queryPostgresPort(statements, nodeChooser);
+      case ARROW -> queryArrow(dataset, statements, retries);
+      case POSTGRESQL -> queryPostgresPort(statements, retries);
     };
   }
 
@@ -323,30 +354,28 @@ public final class LockstepTarget implements Target {
         MAX_SESSIONS_PER_NODE);
   }
 
-  private QueryResult queryArrow(
-      Dataset dataset, List<Statement> statements, IntUnaryOperator nodeChooser) {
+  private QueryResult queryArrow(Dataset dataset, List<Statement> statements, RetryPolicy retries) {
     List<ResultTable> results = new ArrayList<>();
     long version = 0;
     for (Statement statement : statements) {
       byte[] body =
           ApiJson.encodeQuery(
               List.of(statement), results.isEmpty() ? Map.of() : Map.of("version", version));
-      Response response = sendQuery(dataset, ACCEPT_ARROW, body, nodeChooser);
+      Response response = sendQuery(dataset, ACCEPT_ARROW, body, retries);
       results.add(ResultTables.readArrowStream(response.getSuccessBody(), allocator));
       version = Long.parseLong(response.versionHeader());
     }
     return new QueryResult(version, results);
   }
 
-  private QueryResult queryPostgresPort(List<Statement> statements, IntUnaryOperator nodeChooser) {
+  private QueryResult queryPostgresPort(List<Statement> statements, RetryPolicy retries) {
     List<Statement> pipeline = new ArrayList<>(statements);
     if (statements.size() > 1) {
       pipeline.addFirst(Statement.of("BEGIN READ ONLY"));
       pipeline.add(Statement.of("COMMIT"));
     }
     pipeline.add(Statement.of("SHOW lockstep.read_version"));
-    SqlResponse response =
-        sendWithRetries(QUERY_RETRY_TIMEOUT, nodeChooser, node -> sendPipeline(node, pipeline));
+    SqlResponse response = sendWithRetries(retries, node -> sendPipeline(node, pipeline));
     if (response.error() != null) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE, response.error().toString(), response.error());
@@ -374,10 +403,8 @@ public final class LockstepTarget implements Target {
   }
 
   private Response sendQuery(
-      Dataset dataset, Map<String, String> headers, byte[] body, IntUnaryOperator nodeChooser) {
-    Response response =
-        sendWithRetries(
-            QUERY_RETRY_TIMEOUT, nodeChooser, node -> sendOnce(node, QUERY_PATH, headers, body));
+      Dataset dataset, Map<String, String> headers, byte[] body, RetryPolicy retries) {
+    Response response = sendWithRetries(retries, node -> sendOnce(node, QUERY_PATH, headers, body));
     if (followsPreferredNodes && !response.preferredNodesHeader().isEmpty()) {
       List<URI> urls =
           Splitter.on(',')
@@ -413,8 +440,8 @@ public final class LockstepTarget implements Target {
 
   private Response sendCommit(String key, byte[] body, Consumer<Response> attemptListener) {
     return sendWithRetries(
-        commitRetryTimeout,
-        failedNode -> chooseNode(commitNodes, failedNode),
+        new RetryPolicy(
+            commitRetryTimeout, true, failedNode -> chooseNode(commitNodes, failedNode)),
         node -> {
           Response response = sendOnce(node, COMMITS_PATH, Map.of("Idempotency-Key", key), body);
           attemptListener.accept(response);
@@ -424,8 +451,8 @@ public final class LockstepTarget implements Target {
 
   private byte[] sendRead(String path, byte[] body) {
     return sendWithRetries(
-            QUERY_RETRY_TIMEOUT,
-            failedNode -> chooseNode(queryNodes, failedNode),
+            new RetryPolicy(
+                QUERY_RETRY_TIMEOUT, true, failedNode -> chooseNode(queryNodes, failedNode)),
             node -> sendOnce(node, path, Map.of(), body))
         .getSuccessBody();
   }
@@ -434,18 +461,18 @@ public final class LockstepTarget implements Target {
     return nodes.chooseNode(List.of(), candidates, node -> node == excludedNode);
   }
 
-  /**
-   * Returns the last attempt. {@code nodeChooser} maps the node that has just failed to the next
-   * one.
-   */
-  private <T extends Attempt> T sendWithRetries(
-      Duration retryTimeout, IntUnaryOperator nodeChooser, IntFunction<T> sender) {
+  /** Returns the last attempt. */
+  private <T extends Attempt> T sendWithRetries(RetryPolicy retries, IntFunction<T> sender) {
     long startNanos = System.nanoTime();
     int node = ANY_NODE;
     for (int attemptIndex = 0; ; attemptIndex++) {
-      node = nodeChooser.applyAsInt(node);
+      node = retries.nodeChooser().applyAsInt(node);
       T attempt = sender.apply(node);
-      if (!attempt.isRetryable() || System.nanoTime() - startNanos > retryTimeout.toNanos()) {
+      if (attempt.isRefusal() && !retries.retriesRefusal()) {
+        throw new LockstepException(
+            ErrorCode.OVERLOADED, "node %d refused the query".formatted(node));
+      }
+      if (!attempt.isRetryable() || System.nanoTime() - startNanos > retries.timeout().toNanos()) {
         return attempt;
       }
       retryCount.increment();

@@ -51,6 +51,11 @@ public interface Target extends AutoCloseable {
   /** Reads the latest version, if possible not on {@code excludedNode}. Throws if it fails. */
   QueryResult query(Dataset dataset, List<Statement> statements, int excludedNode);
 
+  /** Like {@link #query}, but throws {@code OVERLOADED} instead of retrying a refusal. */
+  default QueryResult queryUnlessOverloaded(Dataset dataset, List<Statement> statements) {
+    return query(dataset, statements, ANY_NODE);
+  }
+
   /** Returns the sources of the target's own counters. */
   default List<Probe> listProbes() {
     return List.of();

@@ -3,6 +3,7 @@ package dev.lockstep.benchmark.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSortedMap;
 import dev.lockstep.benchmark.TestSettings;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
@@ -21,6 +22,8 @@ import dev.lockstep.benchmark.workload.FleetWorkload;
 import dev.lockstep.benchmark.workload.MeteringWorkload;
 import dev.lockstep.benchmark.workload.RetailWorkload;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,6 +106,26 @@ class BenchRunTest {
     assertThat(result.violations())
         .isNotEmpty()
         .allMatch(violation -> violation.startsWith("unresolved commit"));
+  }
+
+  @Test
+  void countsRefusalsDuringAQueryStepApartFromFailures() {
+    Target target =
+        new ForwardingTarget() {
+          @Override
+          public QueryResult queryUnlessOverloaded(Dataset dataset, List<Statement> statements) {
+            throw new LockstepException(ErrorCode.OVERLOADED, "overloaded");
+          }
+        };
+    QuerySteps steps =
+        new QuerySteps(
+            ImmutableSortedMap.of(Duration.ofMillis(250), 8.0, Duration.ofMillis(750), 1.0));
+
+    BenchResult result = runBench(FLEET, target, 0, 1, Duration.ZERO, steps);
+
+    assertThat(result.getExitCode()).isZero();
+    assertThat(result.measurements().getRequestCount(Measurements.REFUSAL)).isBetween(500L, 700L);
+    assertThat(result.measurements().getRequestCount(Measurements.QUERY)).isBetween(45L, 105L);
   }
 
   @Test
@@ -223,11 +246,22 @@ class BenchRunTest {
 
   private static BenchResult runBench(
       WorkloadSettings workload, Target target, int shardIndex, int shardCount, Duration warmUp) {
+    return runBench(workload, target, shardIndex, shardCount, warmUp, QuerySteps.NONE);
+  }
+
+  private static BenchResult runBench(
+      WorkloadSettings workload,
+      Target target,
+      int shardIndex,
+      int shardCount,
+      Duration warmUp,
+      QuerySteps steps) {
     RunSettings settings =
         new RunSettings(
             workload,
             Duration.ofMillis(100),
             150,
+            steps,
             Duration.ofSeconds(3),
             false,
             warmUp,
