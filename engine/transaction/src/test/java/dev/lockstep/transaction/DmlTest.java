@@ -21,7 +21,7 @@ class DmlTest extends WarehouseTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "INSERT INTO fleet.vehicles VALUES (2, 'it''s; -- fine', DEFAULT), (4, 5, 2.5);",
+        "INSERT INTO fleet.vehicles VALUES (2, 'it''s; -- fine', DEFAULT), (4, 5, 2.5::INT);",
         "INSERT INTO fleet.vehicles (depot, id) VALUES (1.5, 2), (2.25, '4'), ('x', 5)",
         "INSERT INTO fleet.vehicles BY NAME SELECT 7 AS trips, 2 AS id",
         "INSERT INTO fleet.events (SELECT id, trips FROM fleet.vehicles WHERE id > 1)",

@@ -11,12 +11,14 @@ import dev.lockstep.transaction.sql.ColumnNames;
 import dev.lockstep.transaction.sql.DmlStatement.Assignment;
 import dev.lockstep.transaction.sql.DmlStatement.Target;
 import dev.lockstep.transaction.sql.SqlFragment;
+import dev.lockstep.transaction.sql.ValueOrigins;
 import dev.lockstep.transaction.workspace.BoundTable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * #REMOVES_ROW}, {@value #ADDS_ROW}, the identity of the removed row ({@code oN}) and the added row
  * ({@code cN}). An update both removes and adds.
  */
-record ChangeQuery(BoundTable table, Target target) {
+record ChangeQuery(BoundTable table, Target target, ValueOrigins origins) {
   static final String REMOVES_ROW = "removes_row";
   static final String ADDS_ROW = "adds_row";
 
@@ -93,14 +95,24 @@ record ChangeQuery(BoundTable table, Target target) {
   }
 
   /** Columns have no defaults, so DEFAULT is NULL. */
-  static String renderValue(SqlFragment value) {
-    return value.matches("DEFAULT") ? "NULL" : value.toString();
+  String renderValue(SqlFragment value, Column column) {
+    if (value.matches("DEFAULT")) {
+      return "NULL";
+    }
+    return origins.isComputed(value)
+        ? value.toString()
+        : ExactCasts.renderCast(value.toString(), column);
+  }
+
+  Map<Column, String> bindValues(List<Column> columns, List<SqlFragment> values) {
+    return pairValues(
+        columns, values.size(), index -> renderValue(values.get(index), columns.get(index)));
   }
 
   Map<Column, String> bindAssignments(List<Assignment> assignments) {
-    return pairValues(
+    return bindValues(
         resolveColumns(assignments.stream().map(Assignment::column).toList()),
-        assignments.stream().map(assignment -> renderValue(assignment.value())).toList());
+        assignments.stream().map(Assignment::value).toList());
   }
 
   /** Resolves a column list, or returns all columns for an empty one. */
@@ -110,11 +122,12 @@ record ChangeQuery(BoundTable table, Target target) {
         : ColumnNames.resolveAll(table.name(), table.schema(), names);
   }
 
-  Map<Column, String> pairValues(List<Column> columns, List<String> values) {
-    checkValueCount(columns, values.size());
+  Map<Column, String> pairValues(
+      List<Column> columns, int valueCount, IntFunction<String> renderer) {
+    checkValueCount(columns, valueCount);
     Map<Column, String> valuesByColumn = new HashMap<>();
     for (int i = 0; i < columns.size(); i++) {
-      valuesByColumn.put(columns.get(i), values.get(i));
+      valuesByColumn.put(columns.get(i), renderer.apply(i));
     }
     return valuesByColumn;
   }

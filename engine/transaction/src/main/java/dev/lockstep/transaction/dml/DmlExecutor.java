@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.dml;
 
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.RowPredicate.TransientSql;
 import dev.lockstep.format.schema.TableName;
@@ -12,6 +13,7 @@ import dev.lockstep.transaction.sql.DmlStatement.Target;
 import dev.lockstep.transaction.sql.DmlStatement.Truncate;
 import dev.lockstep.transaction.sql.DmlStatement.Update;
 import dev.lockstep.transaction.sql.SqlFragment;
+import dev.lockstep.transaction.sql.ValueOrigins;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
@@ -39,14 +41,17 @@ public final class DmlExecutor {
     return switch (statement) {
       case Insert insert ->
           runInSession(
+              insert,
               insert.target(),
               (query, session) -> new InsertExecutor(workspace, session, query).execute(insert));
       case Merge merge ->
           runInSession(
+              merge,
               merge.target(),
               (query, session) -> new MergeExecutor(workspace, session, query).execute(merge));
       case Update update ->
-          runInSession(update.target(), (query, session) -> executeUpdate(update, query, session));
+          runInSession(
+              update, update.target(), (query, session) -> executeUpdate(update, query, session));
       case Delete delete -> executeDelete(delete, countsDeletedRows);
       case Truncate(List<TableName> names) -> {
         names.forEach(
@@ -106,6 +111,7 @@ public final class DmlExecutor {
       }
     }
     return runInSession(
+        delete,
         delete.target(),
         (query, session) -> {
           Optional<RowPredicate> predicate =
@@ -177,15 +183,19 @@ public final class DmlExecutor {
   }
 
   private OptionalLong runInSession(
-      Target target, ToLongBiFunction<ChangeQuery, TableSession> statement) {
+      DmlStatement statement, Target target, ToLongBiFunction<ChangeQuery, TableSession> executor) {
     BoundTable table = workspace.resolveWritableTable(target.table());
     try (TableSession session = workspace.openSession(table)) {
-      long rowCount = statement.applyAsLong(new ChangeQuery(table, target), session);
+      long rowCount =
+          executor.applyAsLong(
+              new ChangeQuery(table, target, ValueOrigins.analyzeStatement(statement)), session);
       if (rowCount == 0) {
         // No write carries the schema that the statement was bound on.
         workspace.getReads().recordClientDefinitionRead(table);
       }
       return OptionalLong.of(rowCount);
+    } catch (LockstepException e) {
+      throw ExactCasts.translateError(e, table.name());
     }
   }
 }

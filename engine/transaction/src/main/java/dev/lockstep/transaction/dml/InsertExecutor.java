@@ -25,6 +25,7 @@ import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.sql.SqlText;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,27 +70,38 @@ final class InsertExecutor {
   }
 
   private Input bindInput(Insert insert) {
-    List<Column> columns = query.resolveColumns(insert.columns());
+    List<Column> listedColumns = query.resolveColumns(insert.columns());
     String sql =
         switch (insert.source()) {
-          case ValuesSource(var rows) -> renderValues(rows, columns);
+          case ValuesSource(var rows) -> renderValues(rows, listedColumns);
           case QuerySource source -> source.query().toString();
         };
     String relation = session.bindSelect(query.addWithClause(sql));
     List<ResultColumn> sourceColumns = session.describe(relation);
     List<String> sourceNames = Lists.transform(sourceColumns, ResultColumn::name);
-    if (insert.source() instanceof QuerySource source && source.byName()) {
-      columns = query.resolveColumns(sourceNames);
-    }
+    List<Column> columns =
+        insert.source() instanceof QuerySource source && source.byName()
+            ? query.resolveColumns(sourceNames)
+            : listedColumns;
     List<String> positionalNames =
         IntStream.range(0, sourceNames.size()).mapToObj(i -> "s" + i).toList();
-    Map<Column, String> values = query.pairValues(columns, positionalNames);
-    for (int i = 0; i < columns.size(); i++) {
-      if (columns.get(i).type().kind() == TypeKind.BLOB
-          && sourceColumns.get(i).type().equals("VARCHAR")) {
-        values.put(columns.get(i), HexLiterals.renderEscaping(positionalNames.get(i)));
-      }
-    }
+    List<Boolean> isComputed =
+        insert.source() instanceof QuerySource source
+            ? query.origins().classifyColumns(source.query(), sourceNames.size())
+            : Collections.nCopies(sourceNames.size(), false);
+    Map<Column, String> values =
+        query.pairValues(
+            columns,
+            sourceNames.size(),
+            index -> {
+              String name = positionalNames.get(index);
+              String sourceType = sourceColumns.get(index).type();
+              Column column = columns.get(index);
+              if (column.type().kind() == TypeKind.BLOB && sourceType.equals("VARCHAR")) {
+                return HexLiterals.renderEscaping(name);
+              }
+              return isComputed.get(index) ? name : ExactCasts.renderCast(name, sourceType, column);
+            });
     String selectList =
         joinColumns(
             schema.columns(),
@@ -113,7 +125,7 @@ final class InsertExecutor {
                     .mapToObj(
                         i ->
                             ChangeQuery.renderCast(
-                                ChangeQuery.renderValue(row.get(i)), columns.get(i)))
+                                query.renderValue(row.get(i), columns.get(i)), columns.get(i)))
                     .collect(joining(", ", "(", ")")))
         .collect(joining(", ", "VALUES ", ""));
   }

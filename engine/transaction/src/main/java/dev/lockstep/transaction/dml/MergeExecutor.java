@@ -55,7 +55,7 @@ final class MergeExecutor {
             case NOT_MATCHED_BY_SOURCE -> target + " ANTI JOIN " + source;
           };
       String condition = renderCondition(clause, merge.clauses().subList(0, i));
-      renderSelect(clause, merge.sourceAlias(), Lists.transform(sourceColumns, ResultColumn::name))
+      renderSelect(clause, merge.sourceAlias(), sourceColumns)
           .map(
               select ->
                   "%s FROM %s %s WHERE %s".formatted(select, tables, renderJoin(merge), condition))
@@ -115,7 +115,7 @@ final class MergeExecutor {
   }
 
   private Optional<String> renderSelect(
-      WhenClause clause, String sourceAlias, List<String> sourceNames) {
+      WhenClause clause, String sourceAlias, List<ResultColumn> sourceColumns) {
     return switch (clause.action()) {
       case DoNothing _ -> Optional.empty();
       case DeleteRow _ -> Optional.of(query.renderDeleteSelect());
@@ -123,15 +123,22 @@ final class MergeExecutor {
           Optional.of(query.renderUpdateSelect(query.bindAssignments(assignments)));
       case InsertRow(var columns, var values) ->
           Optional.of(
-              query.renderInsertSelect(
-                  query.pairValues(
-                      query.resolveColumns(columns),
-                      Lists.transform(values, ChangeQuery::renderValue))));
+              query.renderInsertSelect(query.bindValues(query.resolveColumns(columns), values)));
       case CopySourceRow(boolean byName) -> {
+        List<Column> columns =
+            query.resolveColumns(
+                byName ? Lists.transform(sourceColumns, ResultColumn::name) : List.of());
         Map<Column, String> values =
             query.pairValues(
-                query.resolveColumns(byName ? sourceNames : List.of()),
-                Lists.transform(sourceNames, name -> quote(sourceAlias) + "." + quote(name)));
+                columns,
+                sourceColumns.size(),
+                index -> {
+                  ResultColumn source = sourceColumns.get(index);
+                  String value = quote(sourceAlias) + "." + quote(source.name());
+                  return query.origins().hasComputedColumns()
+                      ? value
+                      : ExactCasts.renderCast(value, source.type(), columns.get(index));
+                });
         yield Optional.of(
             clause.matchKind() == MatchKind.MATCHED
                 ? query.renderUpdateSelect(values)

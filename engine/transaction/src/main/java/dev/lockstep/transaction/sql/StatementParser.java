@@ -2,14 +2,19 @@ package dev.lockstep.transaction.sql;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one DDL or DML statement. */
 public final class StatementParser {
+  private static final Pattern LONG_DECIMAL = Pattern.compile("(?=.{40,1000}$)\\d*\\.\\d*");
+
   private StatementParser() {}
 
   /**
@@ -55,7 +60,7 @@ public final class StatementParser {
     int maxNumber = 0;
     for (Token token : tokens) {
       if (token.kind() != Token.Kind.PARAMETER) {
-        boundTokens.add(token);
+        boundTokens.add(preserveDigits(token));
         continue;
       }
       int number =
@@ -77,6 +82,15 @@ public final class StatementParser {
               .formatted(maxNumber, literals.size()));
     }
     return boundTokens;
+  }
+
+  /** DuckDB reads a number of more than 38 digits as a DOUBLE, even if the excess is zeros. */
+  private static Token preserveDigits(Token token) {
+    if (token.kind() != Token.Kind.NUMBER || !LONG_DECIMAL.matcher(token.text()).matches()) {
+      return token;
+    }
+    String literal = SqlLiterals.render(new BigDecimal(token.text()));
+    return new Token(Token.Kind.OPAQUE_LITERAL, literal, token.offset(), " ");
   }
 
   /** After IN, parentheses would make the value the only element of a list. */
