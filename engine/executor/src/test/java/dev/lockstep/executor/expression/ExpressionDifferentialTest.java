@@ -16,10 +16,12 @@ import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -38,6 +40,7 @@ final class ExpressionDifferentialTest {
   private final ExpressionGenerator generator = new ExpressionGenerator(Long.getLong("seed", 1));
   private final List<Column> columns = new ArrayList<>();
   private final List<Vector> vectors = new ArrayList<>();
+  private final Set<String> untestedNames = new HashSet<>(Functions.listNames());
 
   @BeforeEach
   void createTable() throws SQLException {
@@ -74,7 +77,8 @@ final class ExpressionDifferentialTest {
   void returnsTheValueOfDuckDbOrFallsBack() throws Exception {
     List<String> differences = new ArrayList<>();
     int comparedCount = 0;
-    for (int i = 0; i < EXPRESSION_COUNT; i++) {
+    untestedNames.remove("error"); // It returns no value.
+    for (int i = 0; i < EXPRESSION_COUNT * (untestedNames.isEmpty() ? 1 : 4); i++) {
       comparedCount +=
           compareExpression(
                   generator.generateExpression("any"), UnaryOperator.identity(), differences)
@@ -86,6 +90,7 @@ final class ExpressionDifferentialTest {
     differences.sort(Comparator.comparingInt(String::length));
     assertThat(String.join("\n", differences)).isEmpty();
     assertThat(comparedCount).isGreaterThan(EXPRESSION_COUNT * 2 / 3);
+    assertThat(untestedNames).as("functions that were never compared").isEmpty();
   }
 
   @Test
@@ -196,7 +201,15 @@ final class ExpressionDifferentialTest {
         break;
       }
     }
+    markAsTested(expression);
     return true;
+  }
+
+  private void markAsTested(Expression expression) {
+    if (expression instanceof Call call) {
+      untestedNames.remove(call.name());
+      call.arguments().forEach(this::markAsTested);
+    }
   }
 
   private static boolean skipsOperands(Expression expression) {

@@ -12,7 +12,6 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
-import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryConfig;
@@ -116,14 +115,7 @@ abstract class EngineTestBase {
   }
 
   EntryContent bindDelete(String table, String predicate) {
-    return new EntryContent.PredicateDelete(
-        engine
-            .bindPredicate(
-                TableName.parse(table),
-                warehouse.getTable(table).getSchema(),
-                predicate,
-                /* foldsClock= */ true)
-            .orElseThrow());
+    return warehouse.bindDelete(engine, table, predicate);
   }
 
   void delete(String table, String predicate) {

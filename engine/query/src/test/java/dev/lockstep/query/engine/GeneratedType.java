@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Splitter;
 import dev.lockstep.sql.SqlLiterals;
 import java.math.BigDecimal;
@@ -7,9 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** The types of generated statements, with few enough values that keys repeat, and edge values. */
 @SuppressWarnings("ImmutableEnumChecker")
@@ -58,10 +63,27 @@ enum GeneratedType {
   BLOB("BLOB", text -> text.getBytes(StandardCharsets.UTF_8), "a||ab|é"),
   JSON("JSON", text -> text, "1|{}|[1]|null"),
   /** Averages and quantiles: deterministic, but their sums would depend on the order of rows. */
-  RATIO("DOUBLE", Double::valueOf, "0.1|0.5|1.0|2.0|1.0E300");
+  RATIO("DOUBLE", Double::valueOf, "0.1|0.5|1.0|2.0|1.0E300"),
+  // Columns of fact tables, with many values in a narrow range.
+  QUANTITY("INTEGER", Integer::valueOf, joinValues(300, index -> index - 3)),
+  AMOUNT(
+      "DECIMAL(12,2)",
+      BigDecimal::new,
+      joinValues(2_000, index -> BigDecimal.valueOf(index * 53L - 900, 2))),
+  NAME("VARCHAR", text -> text, joinValues(1_500, index -> "name " + index * 7 % 1_500)),
+  EVENT_TIME(
+      "TIMESTAMP",
+      LocalDateTime::parse,
+      joinValues(
+          3_000,
+          index ->
+              LocalDateTime.parse("2024-03-09T22:00:00.000001")
+                  .plusSeconds(index * 15L)
+                  .minusNanos(index % 3 * 1_000L)
+                  .format(DateTimeFormatter.ISO_DATE_TIME)));
 
   static final List<GeneratedType> EXACT =
-      List.of(SMALLINT, INTEGER, BIGINT, DECIMAL, WIDE_DECIMAL);
+      List.of(SMALLINT, INTEGER, BIGINT, DECIMAL, WIDE_DECIMAL, QUANTITY, AMOUNT);
 
   final String sql;
   private final Function<String, Object> parser;
@@ -73,13 +95,18 @@ enum GeneratedType {
     this.texts = Splitter.on('|').splitToList(texts);
   }
 
+  private static String joinValues(int count, IntFunction<Object> generator) {
+    return IntStream.range(0, count).mapToObj(generator).map(String::valueOf).collect(joining("|"));
+  }
+
   boolean isSummable() {
     return EXACT.contains(this) || this == DOUBLE || this == FLOAT;
   }
 
   /** Prefers the earlier values. */
   private String chooseText(Random random) {
-    return texts.get(random.ints(2, 0, texts.size()).min().orElseThrow());
+    int maxIndex = random.nextInt(texts.size());
+    return texts.get(Math.min(maxIndex, random.nextInt(texts.size())));
   }
 
   Object chooseValue(Random random) {

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -17,9 +19,12 @@ import java.util.stream.Stream;
  */
 final class StatementGenerator {
   private static final int MAX_ROW_COUNT = 80_000;
+  private static final int MAX_USUAL_RESULT_ROW_COUNT = 1_000;
   private static final List<String> COMPARISONS =
       List.of(
           "=", "<>", "<", "<=", ">", ">=", ">=", "<=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM");
+
+  private static final Pattern OTHER_OPERAND = Pattern.compile("\\{(\\w+)}");
 
   record Term(String sql, GeneratedType type) {}
 
@@ -37,12 +42,15 @@ final class StatementGenerator {
 
   /** Returns a statement that orders its rows completely if {@code isOrdered}. */
   String generateStatement(boolean isOrdered) {
-    Source input = generateSource(1 + random.nextInt(3));
+    Source input = hasChance(4) ? generateStarQuery() : generateSource(1 + random.nextInt(3));
+    if (input.rowCount > MAX_USUAL_RESULT_ROW_COUNT && !hasChance(4)) {
+      input = generateAggregation(input, " FROM " + input.sql);
+    }
     if (!isOrdered && hasChance(10)) {
       return "SELECT %s, %s(%s) AS inexact FROM %s GROUP BY 1"
           .formatted(
               choose(input.columns).sql,
-              chooseText("stddev|stddev_pop|var_samp|var_pop"),
+              chooseText("stddev|stddev_samp|stddev_pop|variance|var_samp|var_pop"),
               findColumn(input.columns, GeneratedType.SMALLINT),
               input.sql);
     }
@@ -51,15 +59,53 @@ final class StatementGenerator {
         + (isOrdered ? " ORDER BY " + generateTotalOrder(input.columns) : "");
   }
 
+  /** Aggregates the largest table, which may be joined with small ones, as a dashboard does. */
+  private Source generateStarQuery() {
+    Source input =
+        createAlias(choose(tables.stream().filter(table -> table.sql.equals("large")).toList()));
+    Source facts = input;
+    for (int i = 0; i < 2 && hasChance(2 + i); i++) {
+      Source dimension =
+          createAlias(
+              choose(
+                  tables.stream()
+                      .filter(table -> table.sql.matches("tiny|small|unkeyed"))
+                      .toList()));
+      String condition =
+          chooseText(
+                  "#.code_ = $.id|#.quantity_ = $.id|#.code_ = $.code_ AND #.quantity_ % 40 = $.id|#.varchar_ = $.varchar_ AND #.code_ = $.code_")
+              .replace("#", facts.sql.replaceFirst(".* ", ""))
+              .replace("$", dimension.sql.replaceFirst(".* ", ""));
+      List<Term> columns =
+          Stream.concat(input.columns.stream(), dimension.columns.stream()).toList();
+      input =
+          new Source(
+              "%s %s JOIN %s ON %s%s"
+                  .formatted(
+                      input.sql,
+                      chooseText("INNER|INNER|LEFT|LEFT|RIGHT|FULL"),
+                      dimension.sql,
+                      condition,
+                      hasChance(4) ? " AND " + generatePredicate(columns, 0) : ""),
+              columns,
+              input.rowCount);
+    }
+    return generateAggregation(
+        input, " FROM " + input.sql + (hasChance(4) ? "" : " WHERE " + generateCondition(input)));
+  }
+
+  private Source createAlias(Source table) {
+    String alias = "t" + nameCount++;
+    List<Term> columns =
+        table.columns.stream()
+            .map(column -> new Term(alias + "." + column.sql, column.type))
+            .toList();
+    return new Source(table.sql + " " + alias, columns, table.rowCount);
+  }
+
   private Source generateSource(int depth) {
     if (depth <= 0) {
-      Source table = choose(tables);
-      String alias = "t" + nameCount++;
-      List<Term> columns =
-          table.columns.stream()
-              .map(column -> new Term(alias + "." + column.sql, column.type))
-              .toList();
-      return new Source(table.sql + " " + alias, columns, table.rowCount);
+      return createAlias(choose(tables));
     }
     if (hasChance(30)) {
       Source constant = new Source("", List.of(new Term("1", GeneratedType.INTEGER)), 1);
@@ -253,11 +299,16 @@ final class StatementGenerator {
                       "count(#)|count(DISTINCT #)|count(DISTINCT #)|approx_count_distinct(#)"),
                   GeneratedType.BIGINT);
           case 3 -> new Term(chooseText("min(#)|max(#)"), value.type);
-          case 9 -> new Term(chooseText("first|last|any_value") + "(#" + order + ")", value.type);
+          case 9 ->
+              new Term(
+                  chooseText("first|last|any_value|arbitrary") + "(#" + order + ")", value.type);
           case 10 ->
               new Term(
                   "%s(#, %s%s)"
-                      .formatted(chooseText("arg_min|arg_max"), choose(input.columns).sql, order),
+                      .formatted(
+                          chooseText("arg_min|arg_max|argmin|argmax|min_by|max_by"),
+                          choose(input.columns).sql,
+                          order),
                   value.type);
           default -> generateTypedAggregate(value.type, allowsOrder ? order : "");
         };
@@ -267,7 +318,10 @@ final class StatementGenerator {
             + overClause;
     // The last bit of an average depends on the plan, in DuckDB too.
     return new Term(
-        sql.startsWith("avg") ? "CAST(" + sql + " * 0.7e0 AS FLOAT)::DOUBLE" : sql, call.type);
+        sql.startsWith("avg") || sql.startsWith("mean")
+            ? "CAST(" + sql + " * 0.7e0 AS FLOAT)::DOUBLE"
+            : sql,
+        call.type);
   }
 
   private Term generateTypedAggregate(GeneratedType type, String order) {
@@ -280,19 +334,20 @@ final class StatementGenerator {
                   : GeneratedType.DOUBLE)
           : new Term(
               chooseText(
-                  "avg(#)|avg(#)|avg(DISTINCT #)|median(#)|quantile_cont(#, 0.95)|quantile_disc(#, 0.3)"),
+                  "avg(#)|avg(#)|avg(#)|mean(#)|avg(DISTINCT #)|quantile(#, 0.5)|median(#)|quantile_cont(#, 0.95)|quantile_disc(#, 0.3)"),
               GeneratedType.RATIO);
     }
     return switch (type) {
       case BOOLEAN ->
           hasChance(3)
-              ? new Term("count_if(#)", GeneratedType.BIGINT)
+              ? new Term(chooseText("count_if(#)|countif(#)"), GeneratedType.BIGINT)
               : new Term(chooseText("bool_and(#)|bool_or(#)"), type);
       case VARCHAR ->
           new Term(
               order.isEmpty()
                   ? "max(#)"
-                  : chooseText("string_agg(#, '-'$)|string_agg(DISTINCT # ORDER BY #)")
+                  : chooseText(
+                          "string_agg(#, '-'$)|group_concat(#$)|listagg(#, ''$)|string_agg(DISTINCT # ORDER BY #)")
                       .replace("$", order),
               type);
       default -> new Term(chooseText("min(#)|max(#)"), type);
@@ -423,7 +478,7 @@ final class StatementGenerator {
               chooseText("AND|OR"),
               generatePredicate(columns, depth - 1));
     }
-    Term column = choose(columns);
+    Term column = hasChance(6) ? generateCall(choose(columns), columns) : choose(columns);
     String test =
         hasChance(2)
             ? choose(COMPARISONS) + " #"
@@ -451,8 +506,40 @@ final class StatementGenerator {
                   "(%s >= %s)"
                       .formatted(column.sql, column.type.chooseLiteral(random, random.nextInt(3))),
                   GeneratedType.BOOLEAN);
+      case 3, 4, 5 -> generateCall(column, input.columns);
+      case 6 -> generateCall(generateCall(column, input.columns), input.columns);
       default -> column;
     };
+  }
+
+  /** Applies a function that cannot fail. ExpressionDifferentialTest covers all functions. */
+  private Term generateCall(Term operand, List<Term> columns) {
+    String calls =
+        switch (operand.type) {
+          case VARCHAR, NAME ->
+              "VARCHAR upper(#)|VARCHAR left(#, 6)|VARCHAR split_part(#, ' ', 1)|VARCHAR coalesce(#, 'a')|VARCHAR nullif(#, 'BB')|VARCHAR concat(#, {VARCHAR})|CODE length(#)|BOOLEAN # LIKE '%a'|BOOLEAN # IN ('a', 'Aa', 'name 7')|AMOUNT CASE WHEN # = 'Aa' THEN {AMOUNT} ELSE 0 END|CODE CASE # WHEN 'a' THEN 1 WHEN 'BB' THEN 2 END";
+          case CODE, QUANTITY ->
+              "CODE # % 3|QUANTITY # + {CODE}|CODE # // 2|QUANTITY nullif(#, 1)|QUANTITY coalesce(#, -7)|AMOUNT # * {AMOUNT}|DOUBLE # / 4|VARCHAR CASE WHEN # = 1 THEN 'a' WHEN # BETWEEN 2 AND 4 THEN 'BB' ELSE 'b' END|BOOLEAN # < {QUANTITY}";
+          case AMOUNT, DECIMAL ->
+              "AMOUNT # - 0.30|AMOUNT # - {AMOUNT}|AMOUNT round(# * 0.19, 2)|AMOUNT abs(#)|AMOUNT greatest(#, 2.50)|DOUBLE floor(# / 100)";
+          case EVENT_TIME ->
+              "EVENT_TIME date_trunc('minute', #)|EVENT_TIME date_trunc('hour', #)|EVENT_TIME date_trunc('week', #)|EVENT_TIME time_bucket(INTERVAL 5 HOUR, #)|EVENT_TIME # - INTERVAL 1 HOUR|EVENT_TIME timezone('America/New_York', timezone('UTC', #))|DATE CAST(# AS DATE)|QUANTITY hour(#)|QUANTITY isodow(#)|DOUBLE floor(epoch(#) / 3600)";
+          case TIMESTAMP, DATE ->
+              "DATE CAST(# AS DATE)|TIMESTAMP date_trunc('month', #)|CODE month(#)";
+          case BOOLEAN ->
+              "BOOLEAN NOT #|BOOLEAN # OR {BOOLEAN}|CODE CAST(# AS INTEGER)|VARCHAR CASE WHEN # THEN {VARCHAR} ELSE {NAME} END";
+          default -> "BOOLEAN # IS NULL";
+        };
+    List<String> call = Splitter.on(' ').limit(2).splitToList(chooseText(calls));
+    String sql =
+        OTHER_OPERAND
+            .matcher(call.getLast())
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement(
+                        findColumn(columns, GeneratedType.valueOf(match.group(1)))));
+    return new Term(
+        "(" + sql.replace("#", operand.sql) + ")", GeneratedType.valueOf(call.getFirst()));
   }
 
   private String generateTotalOrder(List<Term> columns) {

@@ -171,6 +171,17 @@ final class TestWarehouse {
     return new EntryContent.Rows(stageFile(schema, schema.columns(), rows, rows.size()));
   }
 
+  EntryContent bindDelete(QueryEngine engine, String table, String predicate) {
+    return new EntryContent.PredicateDelete(
+        engine
+            .bindPredicate(
+                TableName.parse(table),
+                getTable(table).getSchema(),
+                predicate,
+                /* foldsClock= */ true)
+            .orElseThrow());
+  }
+
   /** Stages a delete of keys or, on a table without a key, of whole rows. */
   EntryContent stageEqualityDelete(String table, List<Object[]> rows) {
     TableSchema schema = getTable(table).getSchema();
@@ -253,12 +264,17 @@ final class TestWarehouse {
               .map(List::toArray)
               .toList();
     }
-    List<EntryContent> contents = rows.isEmpty() ? List.of() : List.of(stageRows(name, rows));
+    replaceEntries(name, rows.isEmpty() ? List.of() : List.of(stageRows(name, rows)));
+  }
+
+  /** Commits a compaction of all entries of a table, whose output is {@code contents}. */
+  void replaceEntries(String name, List<EntryContent> contents) {
+    Table table = getTable(name);
     commit(
         new Change.Compact(
             TableTarget.of(table),
             pointer.version(),
-            Lists.transform(entries, FileEntry::getKey),
+            Lists.transform(table.listEntries(Filter.all()), FileEntry::getKey),
             contents));
   }
 
