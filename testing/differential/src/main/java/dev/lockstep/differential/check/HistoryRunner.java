@@ -115,6 +115,16 @@ final class HistoryRunner {
   private Expectation computeExpectation(Query query) {
     boolean mayFail = reference.hasFailingRow(query.unlimited());
     String sql = mayFail ? query.unlimited().guardedSql() : query.unlimited().referenceSql();
+    Expectation expectation = createExpectation(query, sql, mayFail);
+    return expectation.outcome() instanceof Outcome.Failure failure
+        ? reference
+            .removeUnneededConstant(sql, failure)
+            .map(guardedSql -> createExpectation(query, guardedSql, /* mayFail= */ true))
+            .orElse(expectation)
+        : expectation;
+  }
+
+  private Expectation createExpectation(Query query, String sql, boolean mayFail) {
     return new Expectation(
         query,
         reference.runQuery(sql + query.limitClause()),

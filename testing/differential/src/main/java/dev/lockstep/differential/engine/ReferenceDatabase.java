@@ -13,10 +13,24 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.HashSet;
+import java.math.BigDecimal;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.Properties;
 
 /** Plain tables in an in-memory DuckDB, which define the expected outcomes. */
 public final class ReferenceDatabase implements AutoCloseable {
+  private static final Pattern DECIMAL_OVERFLOW =
+      Pattern.compile(
+          "Conversion Error: Could not convert string \"(?<text>[-.\\d]+)\" to"
+              + " (?<type>DECIMAL\\((?<precision>\\d+),(?<scale>\\d+)\\))");
+
   private final Connection connection;
 
   public ReferenceDatabase() throws SQLException {
@@ -41,7 +55,52 @@ public final class ReferenceDatabase implements AutoCloseable {
     executeSql("CREATE SCHEMA " + Step.DATASET + "; USE " + Step.DATASET);
   }
 
+  /** Runs {@code sql}, and again without the optimizer if DuckDB reports a defect of its own. */
   public Outcome runQuery(String sql) {
+    Outcome outcome = executeQuery(sql);
+    if (!(outcome instanceof Outcome.Failure(String message, _))
+        || !message.startsWith("INTERNAL Error")) {
+      return outcome;
+    }
+    try {
+      executeSql("PRAGMA disable_optimizer");
+      Outcome unoptimized = executeQuery(sql);
+      executeSql("PRAGMA enable_optimizer");
+      return unoptimized;
+    } catch (SQLException e) {
+      return createFailure(e);
+    }
+  }
+
+  /**
+   * DuckDB reports a string constant that overflows its DECIMAL type only once a row reaches it. If
+   * that is the {@code failure} of {@code sql}, and the rows are the same with NULL, 0 and both bounds
+   * of the type as the constant, returns {@code sql} with NULL.
+   */
+  public Optional<String> removeUnneededConstant(String sql, Outcome.Failure failure) {
+    Matcher overflow = DECIMAL_OVERFLOW.matcher(failure.message());
+    if (!overflow.lookingAt()) {
+      return Optional.empty();
+    }
+    String literal = "'" + overflow.group("text") + "'";
+    int precision = Integer.parseInt(requireNonNull(overflow.group("precision")));
+    int scale = Integer.parseInt(requireNonNull(overflow.group("scale")));
+    String maximum = new BigDecimal("9".repeat(precision)).movePointLeft(scale).toPlainString();
+    List<String> variants =
+        Stream.of("NULL", "0", "'" + maximum + "'", "'-" + maximum + "'")
+            .map(value -> sql.replace(literal, value + "::" + overflow.group("type")))
+            .toList();
+    Set<Multiset<List<Object>>> results = new HashSet<>();
+    for (String variant : variants) {
+      if (!(runQuery(variant) instanceof Outcome.Rows result)) {
+        return Optional.empty();
+      }
+      results.add(HashMultiset.create(result.rows()));
+    }
+    return results.size() == 1 ? Optional.of(variants.getFirst()) : Optional.empty();
+  }
+
+  private Outcome executeQuery(String sql) {
     // Values are read as text, because the driver changes dates before 1582 and infinite ones.
     try (PreparedStatement original = connection.prepareStatement(sql);
         PreparedStatement asText =
