@@ -14,6 +14,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.ObjDoubleConsumer;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -61,7 +62,8 @@ final class AdminHandler extends Handler.Abstract {
         switch (request.getMethod() + " " + path) {
           case "GET /-/stats" -> getStats();
           case "GET /-/ready" -> getReadiness();
-          case "POST /-/faults/slow-down" -> startSlowDown(request);
+          case "POST /-/faults/slow-down" -> startFault(request, shaper::startSlowDown);
+          case "POST /-/faults/expired-token" -> startFault(request, shaper::startTokenExpiry);
           default -> Reply.createError(HttpStatus.NOT_FOUND_404, "no such endpoint");
         };
     response.setStatus(reply.status());
@@ -95,7 +97,7 @@ final class AdminHandler extends Handler.Abstract {
         "{\"ready\": " + isReady + "}");
   }
 
-  private Reply startSlowDown(Request request) {
+  private Reply startFault(Request request, ObjDoubleConsumer<Duration> fault) {
     String authorization = String.valueOf(request.getHeaders().get(HttpHeader.AUTHORIZATION));
     if (!MessageDigest.isEqual(authorization.getBytes(UTF_8), expectedAuthorization)) {
       return Reply.createError(
@@ -113,7 +115,7 @@ final class AdminHandler extends Handler.Abstract {
           HttpStatus.BAD_REQUEST_400,
           "duration_ms must be a non-negative integer, and probability between 0 and 1");
     }
-    shaper.startSlowDown(Duration.ofMillis(durationMillis), probability);
+    fault.accept(Duration.ofMillis(durationMillis), probability);
     return new Reply(HttpStatus.OK_200, "{}");
   }
 }

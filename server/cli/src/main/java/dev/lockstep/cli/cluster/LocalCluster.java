@@ -107,12 +107,12 @@ public final class LocalCluster {
 
   /** Returns the options that {@code name} is started with, such as a node's catalog address. */
   public Map<String, String> getProcessConfig(String name) {
-    return createConfigs().createConfig(getProcess(name));
+    return createConfigs(settings).createConfig(getProcess(name));
   }
 
   /** Returns the options of the first node, even if the cluster has none. */
   public Map<String, String> getNodeConfig() {
-    return createConfigs()
+    return createConfigs(settings)
         .createConfig(new ProcessSpec(directory, Role.NODE, 0, settings.options().basePort()));
   }
 
@@ -141,10 +141,17 @@ public final class LocalCluster {
 
   /** Spawns a stopped process with its old ports and data directory. Does not wait for it. */
   public void startProcess(String name) throws InterruptedException {
+    startProcess(name, Map.of());
+  }
+
+  /** Like {@link #startProcess(String)}. {@code nodeOptions} apply to this start only. */
+  public void startProcess(String name, Map<String, String> nodeOptions)
+      throws InterruptedException {
     ProcessSpec process = getProcess(name);
     // A process that was killed just now may still be exiting.
     checkArgument(awaitExit(process), "%s is already running", name);
-    spawnStoppedProcesses(List.of(process));
+    spawnStoppedProcesses(
+        List.of(process), settings.replaceOptions(settings.options().withNodeOptions(nodeOptions)));
   }
 
   /** Blocks until {@code name} is ready. Throws, with the end of its log, if it exits instead. */
@@ -210,10 +217,10 @@ public final class LocalCluster {
       List<ProcessSpec> dependencies =
           processes.stream().filter(process -> process.role() != Role.NODE).toList();
       processes.stream().filter(process -> !isRunning(process)).forEach(this::checkPortsFree);
-      spawned.addAll(spawnStoppedProcesses(dependencies));
+      spawned.addAll(spawnStoppedProcesses(dependencies, settings));
       awaitReady(dependencies);
       if (includeNodes) {
-        spawned.addAll(spawnStoppedProcesses(getProcesses(Role.NODE)));
+        spawned.addAll(spawnStoppedProcesses(getProcesses(Role.NODE), settings));
         awaitReady(processes);
       }
     } catch (RuntimeException | InterruptedException e) {
@@ -222,8 +229,9 @@ public final class LocalCluster {
     }
   }
 
-  private List<ProcessSpec> spawnStoppedProcesses(List<ProcessSpec> candidates) {
-    ProcessConfigs configs = createConfigs();
+  private List<ProcessSpec> spawnStoppedProcesses(
+      List<ProcessSpec> candidates, ClusterSettings startSettings) {
+    ProcessConfigs configs = createConfigs(startSettings);
     return DirectoryLock.runLocked(
         directory,
         () -> {
@@ -325,10 +333,10 @@ public final class LocalCluster {
         new ClusterFile(settings.token(), settings.findStoreCredentials(), infos));
   }
 
-  private ProcessConfigs createConfigs() {
+  private ProcessConfigs createConfigs(ClusterSettings startSettings) {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return new ProcessConfigs(settings, processes, memoryBytes >> 20);
+    return new ProcessConfigs(startSettings, processes, memoryBytes >> 20);
   }
 
   private List<ProcessSpec> getProcesses(Role role) {

@@ -9,6 +9,7 @@ public final class S3Error extends RuntimeException {
     BAD_DIGEST(400),
     ENTITY_TOO_LARGE(400),
     ENTITY_TOO_SMALL(400),
+    EXPIRED_TOKEN(400),
     INCOMPLETE_BODY(400),
     INVALID_ARGUMENT(400),
     INVALID_BUCKET_NAME(400),

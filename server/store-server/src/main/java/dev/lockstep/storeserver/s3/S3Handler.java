@@ -91,6 +91,9 @@ public final class S3Handler extends Handler.Abstract {
     if (!shaper.admitRequest(operation.getRequestType(), request.path())) {
       throw new S3Error(Code.SLOW_DOWN, "reduce the request rate for this prefix");
     }
+    if (shaper.drawTokenExpiry()) {
+      throw new S3Error(Code.EXPIRED_TOKEN, "the session token has expired");
+    }
     // The delay comes first, so that a slow write is also slow to become visible.
     shaper.delayRequest(operation.getRequestType());
     switch (operation) {

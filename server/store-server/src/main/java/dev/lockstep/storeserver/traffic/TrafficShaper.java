@@ -16,14 +16,15 @@ public final class TrafficShaper {
 
   private record RateKey(boolean isWrite, String prefix) {}
 
-  private record SlowDown(long startNanos, Duration duration, double probability) {}
+  private record Burst(long startNanos, Duration duration, double probability) {}
 
   private final Optional<TrafficLimits> limits;
   private final MonotonicClock clock;
   private final RandomGenerator random;
   private final Cache<RateKey, TokenBucket> buckets =
       Caffeine.newBuilder().maximumSize(MAX_TRACKED_PREFIXES).executor(Runnable::run).build();
-  private volatile SlowDown slowDown;
+  private volatile Burst slowDown;
+  private volatile Burst tokenExpiry;
 
   /** Without {@code limits}, only injected faults have an effect. */
   public TrafficShaper(
@@ -31,19 +32,27 @@ public final class TrafficShaper {
     this.limits = limits;
     this.clock = clock;
     this.random = random;
-    this.slowDown = new SlowDown(clock.getNanos(), Duration.ZERO, 0);
+    this.slowDown = new Burst(clock.getNanos(), Duration.ZERO, 0);
+    this.tokenExpiry = slowDown;
   }
 
   /** Refuses each request with {@code probability} for {@code duration}, replacing any burst. */
   public void startSlowDown(Duration duration, double probability) {
-    slowDown = new SlowDown(clock.getNanos(), duration, probability);
+    slowDown = new Burst(clock.getNanos(), duration, probability);
+  }
+
+  /** Like {@link #startSlowDown}, for the error of a session token that has expired. */
+  public void startTokenExpiry(Duration duration, double probability) {
+    tokenExpiry = new Burst(clock.getNanos(), duration, probability);
+  }
+
+  public boolean drawTokenExpiry() {
+    return drawFailure(tokenExpiry);
   }
 
   /** Returns false for a 503. The rate limit is shared by keys equal up to their last slash. */
   public boolean admitRequest(RequestType type, String path) {
-    SlowDown burst = slowDown;
-    if (!clock.hasElapsed(burst.startNanos(), burst.duration())
-        && random.nextDouble() < burst.probability()) {
+    if (drawFailure(slowDown)) {
       return false;
     }
     if (limits.isEmpty()) {
@@ -72,6 +81,11 @@ public final class TrafficShaper {
         Uninterruptibles.sleepUninterruptibly(
             Duration.ofNanos((long) (byteCount * nanosPerByte))
                 .minus(clock.getElapsedSince(startNanos)));
+  }
+
+  private boolean drawFailure(Burst burst) {
+    return !clock.hasElapsed(burst.startNanos(), burst.duration())
+        && random.nextDouble() < burst.probability();
   }
 
   /** Allows a burst of one second's requests. */

@@ -20,9 +20,11 @@ final class CompletenessCheck {
   private CompletenessCheck() {}
 
   static void checkRecorder(Timeline timeline, Violations violations) {
-    if (timeline.listEvents(End.class).isEmpty()) {
-      violations.addViolation(Promise.COMPLETE_HISTORY, "%s has no End event", timeline.getName());
-    }
+    violations.checkPromise(
+        Promise.COMPLETE_HISTORY,
+        !timeline.listEvents(End.class).isEmpty(),
+        "%s has no End event",
+        timeline.getName());
     Map<String, Long> lastSendTimes = new HashMap<>();
     for (Send send : timeline.listEvents(Send.class)) {
       lastSendTimes.merge(send.key(), send.call().endMicros(), Math::max);
@@ -36,10 +38,11 @@ final class CompletenessCheck {
             .map(Lookup::key)
             .collect(Collectors.toSet());
     for (Submission submission : timeline.listEvents(Submission.class)) {
-      if (!resolvedKeys.contains(submission.key())) {
-        violations.addViolation(
-            Promise.COMPLETE_HISTORY, "key=%s has no final lookup", submission.key());
-      }
+      violations.checkPromise(
+          Promise.COMPLETE_HISTORY,
+          resolvedKeys.contains(submission.key()),
+          "key=%s has no final lookup",
+          submission.key());
     }
     checkFinalReads(timeline, violations);
   }
@@ -62,8 +65,7 @@ final class CompletenessCheck {
           .filter(table -> readVersions.getOrDefault(table, 0L) < outcome.version().orElse(0))
           .forEach(unreadTables::add);
     }
-    if (!unreadTables.isEmpty()) {
-      violations.addViolation(Promise.COMPLETE_HISTORY, "no final read of %s", unreadTables);
-    }
+    violations.checkPromise(
+        Promise.COMPLETE_HISTORY, unreadTables.isEmpty(), "no final read of %s", unreadTables);
   }
 }

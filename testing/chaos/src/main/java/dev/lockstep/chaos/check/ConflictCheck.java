@@ -1,7 +1,11 @@
 package dev.lockstep.chaos.check;
 
+import com.google.common.collect.Maps;
+import dev.lockstep.chaos.history.Call;
+import dev.lockstep.chaos.history.Event.SerializationFailure;
 import dev.lockstep.chaos.history.Event.Submission;
 import dev.lockstep.chaos.model.Commit;
+import dev.lockstep.chaos.model.Filter;
 import dev.lockstep.chaos.model.Operation.AddColumn;
 import dev.lockstep.chaos.model.Operation.Copy;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
@@ -10,10 +14,10 @@ import dev.lockstep.chaos.model.Scan;
 import dev.lockstep.chaos.model.Table;
 import dev.lockstep.chaos.model.TableChange;
 import dev.lockstep.chaos.model.TableChange.SchemaChange;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** P7 and its converse: a commit is refused if and only if a concurrent commit conflicts. */
 final class ConflictCheck {
@@ -30,62 +34,65 @@ final class ConflictCheck {
       Submission submission = decision.submission();
       Outcome outcome = decision.outcome();
       if (outcome.version().isEmpty()) {
-        checkRefusal(submission, outcome, timeline);
-      } else if (submission.commit().base() == Commit.Base.NUMERIC) {
+        checkRefusal(submission, outcome.call(), timeline);
+      } else if (submission.commit().hasNumericBase()) {
         checkAcceptance(submission, outcome.version().getAsLong());
       }
+    }
+    for (SerializationFailure failure : timeline.listEvents(SerializationFailure.class)) {
+      checkRefusal(failure.submission(), failure.call(), timeline);
     }
   }
 
   private void checkAcceptance(Submission submission, long version) {
     Commit commit = submission.commit();
-    List<Scan> dependencies = commit.listDependencies();
-    getChangesBetween(commit.baseVersion(), version)
-        .forEach(
-            (otherVersion, tables) -> {
-              for (Scan scan : dependencies) {
-                TableChange change = tables.get(scan.table());
-                if (change != null && change.hasNetChange(scan.filter())) {
-                  violations.addViolation(
-                      Promise.CONFLICT_REFUSAL,
-                      "key=%s committed version=%d from base=%d, but version=%d changed %s",
-                      submission.key(),
-                      version,
-                      commit.baseVersion(),
-                      otherVersion,
-                      scan);
-                }
-              }
-            });
+    Map<Long, ?> conflicts =
+        Maps.filterValues(
+            getChangesBetween(commit.baseVersion(), version),
+            tables ->
+                hasSchemaConflict(commit, tables)
+                    || hasRowConflict(commit, tables, TableChange::hasNetChange));
+    violations.checkPromise(
+        Promise.CONFLICT_REFUSAL,
+        conflicts.isEmpty(),
+        "key=%s committed version=%d from base=%d, but versions %s conflict with it",
+        submission.key(),
+        version,
+        commit.baseVersion(),
+        conflicts.keySet());
   }
 
   /** A refusal has no version, so any commit that may have preceded it can justify it. */
-  private void checkRefusal(Submission submission, Outcome outcome, Timeline timeline) {
+  private void checkRefusal(Submission submission, Call call, Timeline timeline) {
     Commit commit = submission.commit();
     long afterVersion =
-        commit.base() == Commit.Base.NUMERIC
+        commit.hasNumericBase()
             ? commit.baseVersion()
             : timeline.getMaxVersionBefore(submission.timeMicros());
-    long beforeVersion = timeline.getMinVersionAfter(outcome.call().endMicros());
-    if (getChangesBetween(afterVersion, beforeVersion).values().stream()
-        .noneMatch(tables -> hasSchemaConflict(commit, tables) || hasRowConflict(commit, tables))) {
-      violations.addViolation(
-          Promise.NO_FALSE_CONFLICT,
-          "no version between %d and %d conflicts with %s, base=%s",
-          afterVersion,
-          beforeVersion,
-          outcome,
-          commit.base());
-    }
+    long beforeVersion = timeline.getMinVersionAfter(call.endMicros());
+    violations.checkPromise(
+        Promise.NO_FALSE_CONFLICT,
+        getChangesBetween(afterVersion, beforeVersion).values().stream()
+            .anyMatch(
+                tables ->
+                    hasSchemaConflict(commit, tables)
+                        || hasRowConflict(commit, tables, TableChange::hasAnyChange)),
+        "no version between %d and %d conflicts with key=%s, base=%s: %s",
+        afterVersion,
+        beforeVersion,
+        submission.key(),
+        commit.base(),
+        call);
   }
 
-  private static boolean hasRowConflict(Commit commit, Map<Table, TableChange> tables) {
+  private static boolean hasRowConflict(
+      Commit commit, Map<Table, TableChange> tables, BiPredicate<TableChange, Filter> hasChange) {
     return commit.base() != Commit.Base.LATEST
         && commit.listDependencies().stream()
             .anyMatch(
                 scan -> {
                   TableChange change = tables.get(scan.table());
-                  return change != null && change.hasAnyChange(scan.filter());
+                  return change != null && hasChange.test(change, scan.filter());
                 });
   }
 
@@ -103,9 +110,13 @@ final class ConflictCheck {
             });
   }
 
-  /** DML that reads a table other than its target depends on all of that table's columns. */
+  /** A query, or DML that reads a table other than its target, depends on all of its columns. */
   private static boolean readsSchema(Commit commit, Table table) {
-    return commit.base() == Commit.Base.NUMERIC
+    if (commit.base() == Commit.Base.INTERACTIVE
+        && commit.reads().stream().anyMatch(read -> read.table().equals(table))) {
+      return true;
+    }
+    return commit.hasNumericBase()
         && commit.operations().stream()
             .anyMatch(
                 operation ->

@@ -47,16 +47,15 @@ final class ContentCheck {
     for (ScanResult actual : read.results()) {
       Optional<ScanResult> expected =
           database.findTable(actual.scan().table()).map(table -> computeResult(table, actual));
-      if (!expected.equals(Optional.of(actual))) {
-        violations.addViolation(
-            Promise.SNAPSHOT_CONTENTS,
-            "version=%d %s %s returned %s, expected %s",
-            read.version(),
-            read.selector(),
-            read.call(),
-            actual,
-            expected.map(result -> result.columns() + " " + result.digest()).orElse("no table"));
-      }
+      violations.checkPromise(
+          Promise.SNAPSHOT_CONTENTS,
+          expected.equals(Optional.of(actual)),
+          "version=%d %s %s returned %s, expected %s",
+          read.version(),
+          read.selector(),
+          read.call(),
+          actual,
+          expected);
     }
   }
 
@@ -64,6 +63,7 @@ final class ContentCheck {
     return new ScanResult(
         actual.scan(),
         actual.columns().isEmpty() ? List.of() : table.getColumns(),
-        table.computeDigest(actual.scan().filter()));
+        table.computeDigest(actual.scan().filter()),
+        actual.executor());
   }
 }

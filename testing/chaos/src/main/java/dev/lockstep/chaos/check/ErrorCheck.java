@@ -13,8 +13,12 @@ final class ErrorCheck {
   static void checkErrors(Timeline timeline, Violations violations) {
     for (Exchange exchange : timeline.listEvents(Exchange.class)) {
       Call call = exchange.call();
-      if (!call.isSuccess() && !call.isRetryable() && !isDocumented(exchange)) {
-        violations.addViolation(Promise.DOCUMENTED_ERRORS, "%s", exchange);
+      if (!call.isSuccess()) {
+        violations.checkPromise(
+            Promise.DOCUMENTED_ERRORS,
+            call.isRetryable() || isDocumented(exchange),
+            "%s",
+            exchange);
       }
     }
   }

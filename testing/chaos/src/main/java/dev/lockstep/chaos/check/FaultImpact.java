@@ -69,14 +69,14 @@ public record FaultImpact(String kind, int faultCount, Service commits, Service 
 
   private static List<Fault> listIntervalsBetween(List<Fault> faults) {
     if (faults.isEmpty()) {
-      return List.of(new Fault(NO_FAULT, "", 0, Long.MAX_VALUE));
+      return List.of(new Fault(NO_FAULT, "", 0, Long.MAX_VALUE, null));
     }
     List<Fault> intervals = new ArrayList<>();
     long startMicros = faults.getFirst().endMicros();
     for (Fault next : faults) {
       long endMicros = next.startMicros();
       if (startMicros < endMicros) {
-        intervals.add(new Fault(NO_FAULT, "", startMicros, endMicros));
+        intervals.add(new Fault(NO_FAULT, "", startMicros, endMicros, null));
       }
       startMicros = Math.max(startMicros, next.endMicros());
     }

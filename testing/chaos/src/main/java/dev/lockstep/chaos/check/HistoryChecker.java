@@ -9,14 +9,17 @@ import dev.lockstep.chaos.history.Event.LateCommit;
 import dev.lockstep.chaos.history.Event.Lookup;
 import dev.lockstep.chaos.history.Event.Read;
 import dev.lockstep.chaos.history.Event.Send;
+import dev.lockstep.chaos.history.Event.SerializationFailure;
 import dev.lockstep.chaos.history.Event.Start;
 import dev.lockstep.chaos.history.Event.Submission;
 import dev.lockstep.chaos.history.History;
+import dev.lockstep.chaos.history.Selector;
+import dev.lockstep.chaos.model.Operation.Import;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +36,7 @@ public final class HistoryChecker {
   public static Report checkHistories(List<History> histories) {
     Violations violations = new Violations();
     List<Timeline> timelines = histories.stream().map(Timeline::new).toList();
+    VersionCheck.checkTimestamps(timelines, violations);
     NavigableMap<Long, Submission> commits = OutcomeCheck.orderCommits(timelines, violations);
     ConflictCheck conflicts =
         new ConflictCheck(ContentCheck.replayCommits(commits, timelines, violations), violations);
@@ -49,15 +53,18 @@ public final class HistoryChecker {
         new RetentionCheck(timeline, start.retentionMicros(), violations).checkExpirations();
         CompletenessCheck.checkRecorder(timeline, violations);
       }
-      timeline.listEvents(Audit.class).stream()
-          .filter(audit -> !audit.passed())
-          .forEach(audit -> violations.addViolation(Promise.CLUSTER_HEALTH, "%s", audit));
+      for (Audit audit : timeline.listEvents(Audit.class)) {
+        violations.checkPromise(Promise.CLUSTER_HEALTH, audit.passed(), "%s", audit);
+      }
+      for (Fault fault : timeline.listEvents(Fault.class)) {
+        violations.checkPromise(Promise.FAULT_CONTAINMENT, fault.failure() == null, "%s", fault);
+      }
     }
-    if (commits.size() < 2) {
-      violations.addViolation(Promise.COMPLETE_HISTORY, "the workload committed nothing");
-    }
+    violations.checkPromise(
+        Promise.COMPLETE_HISTORY, commits.size() >= 2, "the workload committed nothing");
     return new Report(
         violations.toList(),
+        violations.getCheckCounts(),
         countOperations(timelines),
         maxPendingMicros,
         FaultImpact.measureImpacts(histories));
@@ -68,23 +75,33 @@ public final class HistoryChecker {
         .flatMap(
             timeline ->
                 Stream.concat(
-                    timeline.getDecisions().stream().map(HistoryChecker::describeDecision),
+                    timeline.getDecisions().stream().flatMap(HistoryChecker::describeDecision),
                     timeline.listEvents(Event.class).stream()
-                        .flatMap(event -> describeEvent(event).stream())))
+                        .flatMap(HistoryChecker::describeEvent)))
         .collect(Collectors.groupingBy(name -> name, TreeMap::new, Collectors.counting()));
   }
 
-  private static String describeDecision(Timeline.Decision decision) {
-    return decision.outcome().version().isPresent() ? "keys committed" : "keys refused";
+  private static Stream<String> describeDecision(Timeline.Decision decision) {
+    if (decision.outcome().version().isEmpty()) {
+      return Stream.of("keys refused");
+    }
+    return Stream.concat(
+        Stream.of("keys committed"),
+        decision.submission().commit().operations().stream()
+            .filter(Import.class::isInstance)
+            .map(_ -> "files imported"));
   }
 
-  private static Optional<String> describeEvent(Event event) {
-    return Optional.ofNullable(
+  private static Stream<String> describeEvent(Event event) {
+    if (event instanceof Read read && read.call().isSuccess()) {
+      return describeRead(read);
+    }
+    return Stream.ofNullable(
         switch (event) {
-          case Read read when read.call().isSuccess() ->
-              "pages by " + read.selector().kind().name().toLowerCase(Locale.ROOT);
           case Read read when read.call().hasError("VERSION_EXPIRED") -> "pages expired";
-          case Send send -> send.altered() ? "keys reused for another request" : "commit requests";
+          case Send send when send.altered() -> "keys reused for another request";
+          case Send send -> "commit requests through " + send.call().describeInterface();
+          case SerializationFailure _ -> "serialization failures";
           case Lookup _ -> "key lookups";
           case Hold _ -> "pin and tag requests";
           case Abandonment _ -> "abandoned attempts";
@@ -92,5 +109,18 @@ public final class HistoryChecker {
           case Fault _ -> "faults";
           default -> null;
         });
+  }
+
+  private static Stream<String> describeRead(Read read) {
+    List<String> names = new ArrayList<>();
+    names.add("pages by " + read.selector().kind().name().toLowerCase(Locale.ROOT));
+    names.add("pages through " + read.call().describeInterface());
+    if (read.form() != Selector.Form.FIELD) {
+      names.add("selectors in a SQL " + read.form().name().toLowerCase(Locale.ROOT));
+    }
+    read.results().stream()
+        .filter(result -> result.executor() != null)
+        .forEach(result -> names.add("statements over HTTP on the executor " + result.executor()));
+    return names.stream();
   }
 }

@@ -21,8 +21,13 @@ final class OutcomeCheck {
     for (Timeline timeline : timelines) {
       for (Outcome outcome : timeline.getOutcomes()) {
         Outcome first = outcomeByKey.putIfAbsent(outcome.key(), outcome);
-        if (first != null && !first.version().equals(outcome.version())) {
-          violations.addViolation(Promise.SINGLE_OUTCOME, "%s contradicts %s", outcome, first);
+        if (first != null) {
+          violations.checkPromise(
+              Promise.SINGLE_OUTCOME,
+              first.version().equals(outcome.version()),
+              "%s contradicts %s",
+              outcome,
+              first);
         }
       }
       for (Timeline.Decision decision : timeline.getDecisions()) {
@@ -30,9 +35,13 @@ final class OutcomeCheck {
         Outcome outcome = decision.outcome();
         if (outcome.version().isPresent()) {
           Submission other = commits.putIfAbsent(outcome.version().getAsLong(), submission);
-          if (other != null && !other.key().equals(submission.key())) {
-            violations.addViolation(
-                Promise.SINGLE_OUTCOME, "%s has the version of key=%s", outcome, other.key());
+          if (other != null) {
+            violations.checkPromise(
+                Promise.SINGLE_OUTCOME,
+                other.key().equals(submission.key()),
+                "%s has the version of key=%s",
+                outcome,
+                other.key());
           }
         }
       }
@@ -46,27 +55,29 @@ final class OutcomeCheck {
         .listEvents(Submission.class)
         .forEach(submission -> submissionTimes.put(submission.key(), submission.timeMicros()));
     for (Outcome outcome : timeline.getOutcomes()) {
-      if (submissionTimes.getOrDefault(outcome.key(), Long.MAX_VALUE)
-          > outcome.call().endMicros()) {
-        violations.addViolation(Promise.SINGLE_OUTCOME, "%s precedes any commit request", outcome);
-      }
+      violations.checkPromise(
+          Promise.SINGLE_OUTCOME,
+          submissionTimes.getOrDefault(outcome.key(), Long.MAX_VALUE) <= outcome.call().endMicros(),
+          "%s precedes any commit request",
+          outcome);
     }
     for (Lookup lookup : timeline.listEvents(Lookup.class)) {
-      if (lookup.state().equals("absent") || lookup.state().equals("pending")) {
-        timeline
-            .findOutcomeBefore(lookup.key(), lookup.call())
-            .ifPresent(
-                outcome ->
-                    violations.addViolation(Promise.DURABILITY, "%s follows %s", lookup, outcome));
-      }
+      boolean isFinal = lookup.state().equals("committed") || lookup.state().equals("refused");
+      timeline
+          .findOutcomeBefore(lookup.key(), lookup.call())
+          .filter(_ -> lookup.call().isSuccess())
+          .ifPresent(
+              outcome ->
+                  violations.checkPromise(
+                      Promise.DURABILITY, isFinal, "%s follows %s", lookup, outcome));
     }
     for (Send send : timeline.listEvents(Send.class)) {
       timeline
           .findOutcomeBefore(send.key(), send.call())
-          .filter(_ -> !isValidRetry(send))
           .ifPresent(
               outcome ->
-                  violations.addViolation(Promise.SINGLE_OUTCOME, "%s follows %s", send, outcome));
+                  violations.checkPromise(
+                      Promise.SINGLE_OUTCOME, isValidRetry(send), "%s follows %s", send, outcome));
     }
   }
 

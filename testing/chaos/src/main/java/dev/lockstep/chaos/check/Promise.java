@@ -8,6 +8,8 @@ public enum Promise {
   SNAPSHOT_CONTENTS,
   /** P3: an exact version, pin or tag reads the version that it names. */
   SELECTED_VERSION,
+  /** P4: a timestamp selects the same version in every request. */
+  TIMESTAMP_ORDER,
   /** P4: reads and commits are ordered after every version acknowledged before them. */
   FRESHNESS,
   /** P5: a dead writer's intent is resolved within 30 s, and cannot commit once discarded. */
@@ -22,6 +24,8 @@ public enum Promise {
   RETENTION,
   /** A valid request fails only with an error that is documented for its situation. */
   DOCUMENTED_ERRORS,
+  /** A harmful statement, table or configuration has its documented outcome. */
+  FAULT_CONTAINMENT,
   /** No process exits by itself, and the final state passes {@code verify}. */
   CLUSTER_HEALTH,
   /** The history is complete enough to be judged. */

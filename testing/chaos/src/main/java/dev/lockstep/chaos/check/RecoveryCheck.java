@@ -34,15 +34,16 @@ final class RecoveryCheck {
               .orElse(0);
       long pendingMicros = lookup.call().startMicros() - lastActivityMicros;
       maxPendingMicros = Math.max(maxPendingMicros, pendingMicros);
-      if (pendingMicros > MAX_PENDING_MICROS) {
-        violations.addViolation(
-            Promise.INTENT_RECOVERY, "%d ms without a writer: %s", pendingMicros / 1000, lookup);
-      }
+      violations.checkPromise(
+          Promise.INTENT_RECOVERY,
+          pendingMicros <= MAX_PENDING_MICROS,
+          "%d ms without a writer: %s",
+          pendingMicros / 1000,
+          lookup);
     }
     for (LateCommit commit : timeline.listEvents(LateCommit.class)) {
-      if (commit.call().isSuccess()) {
-        violations.addViolation(Promise.INTENT_RECOVERY, "a discarded attempt: %s", commit);
-      }
+      violations.checkPromise(
+          Promise.INTENT_RECOVERY, !commit.call().isSuccess(), "a discarded attempt: %s", commit);
     }
     return maxPendingMicros;
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.chaos.check;
 
+import com.google.common.collect.Multiset;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Map;
  */
 public record Report(
     List<Violation> violations,
+    Multiset<Promise> checkCounts,
     Map<String, Long> operationCounts,
     long maxPendingMicros,
     List<FaultImpact> impacts) {
@@ -34,7 +36,12 @@ public record Report(
     output.println();
     for (Promise promise : Promise.values()) {
       List<Violation> found = violations.stream().filter(v -> v.promise() == promise).toList();
-      output.printf("%-18s %s%n", promise, found.isEmpty() ? "ok" : found.size() + " VIOLATIONS");
+      int checkCount = checkCounts.count(promise);
+      String verdict = found.isEmpty() ? "ok" : found.size() + " VIOLATIONS";
+      output.printf(
+          "%-18s %s%n",
+          promise,
+          checkCount == 0 ? "not checked" : "%s in %,d checks".formatted(verdict, checkCount));
       found.stream()
           .limit(MAX_EXAMPLES_PER_PROMISE)
           .forEach(violation -> output.println("    " + violation.evidence()));

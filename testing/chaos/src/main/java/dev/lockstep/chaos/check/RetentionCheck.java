@@ -22,6 +22,7 @@ final class RetentionCheck {
   private final Violations violations;
   private final ListMultimap<Long, Use> usesByVersion = ArrayListMultimap.create();
   private final ListMultimap<String, Use> usesByPin = ArrayListMultimap.create();
+  private final ListMultimap<String, Use> usesByTimestamp = ArrayListMultimap.create();
 
   /** Times at which a version was the latest. Unlike a pin, that retains all later versions too. */
   private final ListMultimap<Long, Use> usesAsLatest = ArrayListMultimap.create();
@@ -44,9 +45,12 @@ final class RetentionCheck {
 
   void checkExpirations() {
     for (Selection selection : timeline.listEvents(Selection.class)) {
-      if (selection.call().hasError("VERSION_EXPIRED", "VERSION_NOT_FOUND")
-          && isGuaranteed(selection)) {
-        violations.addViolation(Promise.RETENTION, "%s", selection);
+      if (!selection.call().isRetryable() && isGuaranteed(selection)) {
+        violations.checkPromise(
+            Promise.RETENTION,
+            !selection.call().hasError("VERSION_EXPIRED", "VERSION_NOT_FOUND"),
+            "%s",
+            selection);
       }
     }
     Map<String, Long> baseVersions = new HashMap<>();
@@ -55,9 +59,13 @@ final class RetentionCheck {
     }
     for (Send send : timeline.listEvents(Send.class)) {
       long baseVersion = baseVersions.getOrDefault(send.key(), 0L);
-      if (send.call().hasError("VERSION_EXPIRED")
-          && isCovered(send.call(), usesAsLatest.get(baseVersion))) {
-        violations.addViolation(Promise.RETENTION, "base=%d: %s", baseVersion, send);
+      if (!send.call().isRetryable() && isCovered(send.call(), usesAsLatest.get(baseVersion))) {
+        violations.checkPromise(
+            Promise.RETENTION,
+            !send.call().hasError("VERSION_EXPIRED"),
+            "base=%d: %s",
+            baseVersion,
+            send);
       }
     }
   }
@@ -69,6 +77,9 @@ final class RetentionCheck {
     if (selection instanceof Hold hold) {
       usesByPin.put(hold.name(), use);
     }
+    if (selection.selector().kind() == Selector.Kind.TIMESTAMP) {
+      usesByTimestamp.put(selection.selector().argument(), use);
+    }
   }
 
   private boolean isGuaranteed(Selection selection) {
@@ -78,7 +89,7 @@ final class RetentionCheck {
       case LATEST, MIN_VERSION, TAG -> true;
       case VERSION -> isCovered(selection.call(), usesByVersion.get(selector.version()));
       case PIN -> isCovered(selection.call(), usesByPin.get(selector.argument()));
-      case TIMESTAMP -> false;
+      case TIMESTAMP -> isCovered(selection.call(), usesByTimestamp.get(selector.argument()));
     };
   }
 

@@ -24,7 +24,12 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "chaos",
     description = "Run a new cluster under load and faults, and check every response.",
-    subcommands = {ChaosRecordCommand.class, ChaosRereadCommand.class, ChaosCheckCommand.class})
+    subcommands = {
+      ChaosRecordCommand.class,
+      ChaosInjectCommand.class,
+      ChaosRereadCommand.class,
+      ChaosCheckCommand.class
+    })
 public final class ChaosCommand implements CommandPlugin {
   private static final int PROCESSES_PER_ROLE = 3;
 
@@ -69,6 +74,9 @@ public final class ChaosCommand implements CommandPlugin {
             .withProcessCounts(PROCESSES_PER_ROLE, PROCESSES_PER_ROLE, PROCESSES_PER_ROLE)
             .withStoreProfile(storeProfile)
             .withRetention(load.retention)
+            // The least memory that DuckDB takes, for a spill limit of 4 GiB.
+            .withNodeOptions(Map.of("query-memory", "384MiB"))
+            .withNodeOptions(Map.of("import-prefixes", ChaosRun.IMPORT_PREFIX))
             .withNodeOptions(nodeOptions)
             // Nine JVMs that each size their thread pools for the whole machine would thrash.
             .withJvmOptions(List.of("-XX:ActiveProcessorCount=2", "-Xmx1g"));

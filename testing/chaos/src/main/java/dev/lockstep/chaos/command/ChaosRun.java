@@ -2,24 +2,18 @@ package dev.lockstep.chaos.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.chaos.history.Event.Audit;
-import dev.lockstep.chaos.history.Event.Fault;
 import dev.lockstep.chaos.history.HistoryWriter;
 import dev.lockstep.chaos.record.Recorder;
-import dev.lockstep.cli.LockstepCommand;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.cluster.ProcessPlacement;
 import dev.lockstep.cli.cluster.Role;
 import dev.lockstep.client.ClientConfig;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,12 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: load under faults, a crash of the whole cluster, and a last look at its state. */
 final class ChaosRun {
-  private static final Duration MIN_FAULT_DURATION = Duration.ofSeconds(2);
-
-  /** Longer than a catalog session and an intent's lease. */
-  private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(15);
-
-  private static final Duration FAULT_INTERVAL = Duration.ofSeconds(4);
+  static final String IMPORT_PREFIX = "s3://imports/chaos/";
   private static final Duration INTENT_TIMEOUT = Duration.ofSeconds(30);
 
   private final Path directory;
@@ -53,21 +42,25 @@ final class ChaosRun {
     ProcessPlacement placement = namespaces == null ? ProcessPlacement.LOOPBACK : namespaces;
     LocalCluster cluster = LocalCluster.start(directory, options, placement);
     try (HistoryWriter history = new HistoryWriter(historyFile);
-        ClusterAdmin admin = new ClusterAdmin(cluster);
+        FaultRunner faults = new FaultRunner(directory, cluster, namespaces, history, output);
         Recorder recorder =
             new Recorder(
-                load.createConfig(ClientConfig.fromClusterDirectory(directory), "chaos", "r0"),
+                load.createConfig(
+                    ClientConfig.fromClusterDirectory(directory),
+                    "chaos",
+                    "r0",
+                    ClusterAdmin.createStoreConfig(cluster.readClusterFile(), IMPORT_PREFIX)),
                 history)) {
       recorder.startLoad();
-      injectFaults(cluster, admin, namespaces, kinds, history);
-      printProgress("stopping the load");
+      injectFaults(faults, kinds);
+      faults.printProgress("stopping the load");
       recorder.stopLoad();
-      restartExitedProcesses(cluster, history);
-      printProgress("killing every process and wiping every node");
+      faults.restartExitedProcesses();
+      faults.printProgress("killing every process and wiping every node");
       crashCluster(cluster);
       recorder.recordFinalState();
-      history.writeEvent(auditIntents(admin));
-      history.writeEvent(auditObjects());
+      history.writeEvent(auditIntents(faults.getAdmin()));
+      history.writeEvent(Commands.auditCommand("verify", "--dir", directory.toString()));
     } finally {
       cluster.stopAll();
     }
@@ -75,53 +68,17 @@ final class ChaosRun {
   }
 
   /** Injects the kinds in shuffled rounds, so that each occurs before any is repeated. */
-  private void injectFaults(
-      LocalCluster cluster,
-      ClusterAdmin admin,
-      @Nullable Namespaces namespaces,
-      List<FaultKind> kinds,
-      HistoryWriter history)
-      throws IOException, InterruptedException {
+  private void injectFaults(FaultRunner faults, List<FaultKind> kinds) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(load.seed);
     List<FaultKind> round = new ArrayList<>();
     long startNanos = MonotonicClock.SYSTEM.getNanos();
-    Thread.sleep(FAULT_INTERVAL);
+    Thread.sleep(FaultRunner.FAULT_INTERVAL);
     while (!MonotonicClock.SYSTEM.hasElapsed(startNanos, load.duration)) {
       if (round.isEmpty()) {
         round.addAll(kinds);
         Collections.shuffle(round, random);
       }
-      FaultKind kind = round.removeLast();
-      Duration duration =
-          Duration.ofMillis(
-              random.nextLong(MIN_FAULT_DURATION.toMillis(), MAX_FAULT_DURATION.toMillis()));
-      printProgress("injecting " + kind + " for " + duration.toMillis() + " ms");
-      long startMicros = history.getTimeMicros();
-      Path snapshot = directory.resolve("old-disk");
-      String target =
-          new FaultInjector(cluster, admin, namespaces, snapshot, random.split(), duration)
-              .injectFault(kind);
-      // The availability limits allow the next fault only after every member has caught up.
-      restartExitedProcesses(cluster, history);
-      history.writeEvent(new Fault(kind.toString(), target, startMicros, history.getTimeMicros()));
-      printProgress("recovered: " + target);
-      Thread.sleep(FAULT_INTERVAL);
-    }
-  }
-
-  /** Waits until every process is ready. One that has exited by itself is a violation. */
-  private void restartExitedProcesses(LocalCluster cluster, HistoryWriter history)
-      throws InterruptedException {
-    for (String name : cluster.getProcessNames()) {
-      try {
-        cluster.awaitReady(name);
-      } catch (LockstepException e) {
-        history.writeEvent(new Audit("readiness of " + name, false, e.getMessage()));
-        printProgress("restarting " + name + ", which has exited or is not ready");
-        cluster.killProcess(name);
-        cluster.startProcess(name);
-        cluster.awaitReady(name);
-      }
+      faults.runFault(round.removeLast(), random);
     }
   }
 
@@ -155,21 +112,5 @@ final class ChaosRun {
       }
       Thread.sleep(Duration.ofMillis(200));
     }
-  }
-
-  private Audit auditObjects() {
-    StringWriter text = new StringWriter();
-    PrintWriter writer = new PrintWriter(text, true);
-    int exitCode =
-        LockstepCommand.createCommandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute("verify", "--dir", directory.toString());
-    return new Audit("verify", exitCode == 0, text.toString());
-  }
-
-  private void printProgress(String message) {
-    output.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + message);
-    output.flush();
   }
 }

@@ -1,21 +1,14 @@
 package dev.lockstep.chaos.command;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.cli.cluster.ClusterFile;
-import dev.lockstep.cli.cluster.LocalCluster;
-import dev.lockstep.cli.cluster.Role;
-import dev.lockstep.client.ClientConfig;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Query;
 import dev.lockstep.client.Transaction;
-import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
-import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
 import java.net.URI;
@@ -38,7 +31,9 @@ import java.util.stream.Stream;
 final class CompactionFaults implements AutoCloseable {
   private static final Duration COMPACTION_TIMEOUT = Duration.ofMinutes(4);
 
-  private final LocalCluster cluster;
+  /** That of every cluster with the bundled store. */
+  private static final String WAREHOUSE_LOCATION = "s3://lockstep/warehouse";
+
   private final ClusterAdmin admin;
   private final SplittableRandom random;
   private final LockstepClient client;
@@ -48,15 +43,11 @@ final class CompactionFaults implements AutoCloseable {
   private final Map<String, Long> expectedLengths = new HashMap<>();
   private final Map<String, Long> pendingLengths = new HashMap<>();
 
-  CompactionFaults(LocalCluster cluster, ClusterAdmin admin, SplittableRandom random) {
-    this.cluster = cluster;
+  CompactionFaults(ClusterAdmin admin, SplittableRandom random) {
+
     this.admin = admin;
     this.random = random;
-    ClusterFile file = cluster.readClusterFile();
-    this.client =
-        LockstepClient.create(
-            ClientConfig.of(file.getNodeUrls(), file.token())
-                .withStoreCredentials(requireNonNull(file.storeCredentials())));
+    this.client = admin.createClient();
     this.dataset = "compaction_" + Long.toHexString(random.nextLong());
     this.table = dataset + ".target";
     this.otherTable = dataset + ".other";
@@ -73,7 +64,9 @@ final class CompactionFaults implements AutoCloseable {
     return waitForCompaction(table, /* maxFileCount= */ 16);
   }
 
-  /** Writes more small files outside a pack than one plan can list, and then ordinary commits. */
+  /**
+   * Writes more small files outside a pack than one plan can list, and then deletes and appends.
+   */
   String writeManyFiles() throws IOException, InterruptedException {
     createTables();
     commitTransaction(
@@ -86,6 +79,8 @@ final class CompactionFaults implements AutoCloseable {
             appendFile(transaction, table, List.of(generateText(index % 2 == 0 ? 28_000 : 20_000)));
           }
         });
+    commitTransaction(
+        transaction -> transaction.executeSql("DELETE FROM " + table + " WHERE ts IS NULL"));
     exceedBacklogLimit(table);
     return waitForCompaction(table, /* maxFileCount= */ 20);
   }
@@ -93,28 +88,27 @@ final class CompactionFaults implements AutoCloseable {
   /** Removes a table's file from the store while its dataset takes commits, and puts it back. */
   String removeFile() throws IOException, InterruptedException {
     createTables();
-    try (ObjectStore store = openStore()) {
+    try (ObjectStore store =
+        S3ObjectStore.open(
+            ClusterAdmin.createStoreConfig(admin.getCluster(), WAREHOUSE_LOCATION))) {
       Map<String, byte[]> objects = commitObservedFile(store);
       checkState(store.deleteObjects(objects.keySet()).isEmpty(), "the store refused a delete");
       appendSmallFiles(table);
-      waitUntil("a node reports a failing table", () -> admin.countFailingTables() > 0);
+      Polling.waitUntil(
+          "a node reports a failing table",
+          COMPACTION_TIMEOUT,
+          () -> admin.countFailingTables() > 0);
       exceedBacklogLimit(otherTable);
       exceedBacklogLimit(table);
       objects.forEach(store::putIfAbsent);
     }
-    waitUntil("no node reports a failing table", () -> admin.countFailingTables() == 0);
+    Polling.waitUntil(
+        "no node reports a failing table",
+        COMPACTION_TIMEOUT,
+        () -> admin.countFailingTables() == 0);
     return waitForCompaction(otherTable, /* maxFileCount= */ 8)
         + ", "
         + waitForCompaction(table, /* maxFileCount= */ 8);
-  }
-
-  private ObjectStore openStore() {
-    ClusterFile file = cluster.readClusterFile();
-    return S3ObjectStore.open(
-        S3Config.forEndpoints(
-            requireNonNull(cluster.getNodeConfig().get("store")),
-            file.getUrls(Role.STORE),
-            requireNonNull(file.storeCredentials())));
   }
 
   /** Returns the content of the objects that the commit uploaded, by key. */
@@ -194,8 +188,10 @@ final class CompactionFaults implements AutoCloseable {
 
   private String waitForCompaction(String name, int maxFileCount)
       throws IOException, InterruptedException {
-    waitUntil(
-        name + " has at most " + maxFileCount + " files", () -> countFiles(name) <= maxFileCount);
+    Polling.waitUntil(
+        name + " has at most " + maxFileCount + " files",
+        COMPACTION_TIMEOUT,
+        () -> countFiles(name) <= maxFileCount);
     Object length =
         client
             .query(Query.of("SELECT sum(strlen(body))::BIGINT FROM " + name))
@@ -214,29 +210,11 @@ final class CompactionFaults implements AutoCloseable {
   }
 
   private long countFiles(String name) throws IOException, InterruptedException {
-    URI node = cluster.readClusterFile().getNodeUrls().getFirst();
+    URI node = admin.getCluster().getNodeUrls().getFirst();
     return admin
         .sendQuery(node, "SELECT count(DISTINCT ts) FROM " + name)
         .requiredAt("/results/0/stats/file_count")
         .asLong();
-  }
-
-  @FunctionalInterface
-  private interface Condition {
-    boolean isMet() throws IOException, InterruptedException;
-  }
-
-  private static void waitUntil(String description, Condition condition)
-      throws IOException, InterruptedException {
-    long startNanos = MonotonicClock.SYSTEM.getNanos();
-    while (!condition.isMet()) {
-      checkState(
-          !MonotonicClock.SYSTEM.hasElapsed(startNanos, COMPACTION_TIMEOUT),
-          "timeout=%s passed while waiting until %s",
-          COMPACTION_TIMEOUT,
-          description);
-      Thread.sleep(Duration.ofMillis(500));
-    }
   }
 
   @Override

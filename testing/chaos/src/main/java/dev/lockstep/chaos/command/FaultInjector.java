@@ -5,11 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.lockstep.cli.cluster.ClusterFile.ProcessInfo;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.cluster.Role;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Injects one fault at a time, and undoes it. Each method returns a description of its target. */
 final class FaultInjector {
-  /** Long enough for a starting node to send its first request to the store. */
-  private static final Duration NODE_START_TIME = Duration.ofSeconds(10);
-
   private enum Direction {
     BOTH,
     OUTBOUND,
@@ -33,7 +31,7 @@ final class FaultInjector {
   private final LocalCluster cluster;
   private final ClusterAdmin admin;
   private final @Nullable Namespaces namespaces;
-  private final Path snapshotDirectory;
+  private final Path directory;
   private final SplittableRandom random;
   private final Duration duration;
 
@@ -42,19 +40,20 @@ final class FaultInjector {
       LocalCluster cluster,
       ClusterAdmin admin,
       @Nullable Namespaces namespaces,
-      Path snapshotDirectory,
+      Path directory,
       SplittableRandom random,
       Duration duration) {
     this.cluster = cluster;
     this.admin = admin;
     this.namespaces = namespaces;
-    this.snapshotDirectory = snapshotDirectory;
+    this.directory = directory;
     this.random = random;
     this.duration = duration;
   }
 
   /** Returns once the fault is undone. Its targets may still be catching up. */
-  String injectFault(FaultKind kind) throws IOException, InterruptedException {
+  String injectFault(FaultKind kind) throws IOException, InterruptedException, SQLException {
+    LifecycleFaults lifecycle = new LifecycleFaults(cluster, admin, duration);
     List<String> everyone = cluster.getProcessNames();
     return switch (kind) {
       case NODE_KILL -> killProcesses(pickOtherNode());
@@ -65,12 +64,10 @@ final class FaultInjector {
       case CACHE_DISK_FULL -> fillDisk(pickProcess(Role.NODE));
       case CACHE_CORRUPT -> damageCaches(/* truncate= */ false);
       case CACHE_TRUNCATE -> damageCaches(/* truncate= */ true);
-      case DUCKDB_CRASH -> sendStatements(StatementFaults.CRASHING);
-      case DUCKDB_MEMORY -> sendStatements(StatementFaults.EXHAUSTING_MEMORY);
-      case QUERY_HEAP -> StatementFaults.exhaustHeap(admin, pickNodeUrl());
-      case QUERY_DISCONNECT -> StatementFaults.abandonQueries(admin, pickNodeUrl());
-      case COMPACTION_LARGE_STRINGS, COMPACTION_MANY_FILES, COMPACTION_MISSING_FILE ->
-          injectCompactionFault(kind);
+      case NODE_DRAIN -> lifecycle.terminateNode(pickOtherNode());
+      case NODE_WRONG_SECRET -> lifecycle.restartWithWrongSecret(pickOtherNode());
+      case DUCKDB_SPILL -> exhaustSpillFiles();
+      case DUCKDB_KILL -> lifecycle.killDuckDbProcesses();
       case SEQUENCER_KILL -> killProcesses(findSequencer());
       case SEQUENCER_DRAIN -> drainNode(findSequencer());
       case SEQUENCER_PAUSE -> pauseProcess(findSequencer());
@@ -101,10 +98,11 @@ final class FaultInjector {
       case STORE_ONE_WAY -> blockLinks(pickProcess(Role.STORE), everyone, pickDirection());
       case STORE_OLD_DISK -> restoreOldDisk(pickProcess(Role.STORE));
       case STORE_EMPTY_DISK -> wipeDisk(pickProcess(Role.STORE));
-      case STORE_503_BURST -> throttleStore();
-      case STORE_OUTAGE_AT_START -> restartDuringStoreOutage(pickOtherNode());
+      case CATALOG_RESTORE -> lifecycle.restoreCatalog(directory);
+      case STORE_OUTAGE_AT_START -> lifecycle.restartDuringStoreOutage(pickOtherNode());
       case EVERY_ROLE_KILL ->
           killProcesses(findSequencer(), findCatalogLeader(), pickProcess(Role.STORE));
+      default -> new RequestFaults(admin, random, duration).injectFault(kind);
     };
   }
 
@@ -143,13 +141,14 @@ final class FaultInjector {
   /** Copies the disk, lets the process acknowledge more writes, and restarts it from the copy. */
   private String restoreOldDisk(String name) throws IOException, InterruptedException {
     Path data = cluster.getDataDirectory(name);
+    Path snapshotDirectory = directory.resolve("old-disk");
     cluster.pauseProcess(name);
-    Subprocesses.runCommand("cp", "-a", data, snapshotDirectory);
+    Commands.runCommand("cp", "-a", data, snapshotDirectory);
     cluster.resumeProcess(name);
     Thread.sleep(duration);
     cluster.killProcess(name);
     cluster.wipeProcess(name);
-    Subprocesses.runCommand("cp", "-a", snapshotDirectory + "/.", data);
+    Commands.runCommand("cp", "-a", snapshotDirectory + "/.", data);
     MoreFiles.deleteRecursively(snapshotDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     cluster.startProcess(name);
     return name;
@@ -209,35 +208,21 @@ final class FaultInjector {
     return fileCount + " files";
   }
 
-  private String sendStatements(List<StatementFaults.FailingStatement> statements)
-      throws IOException, InterruptedException {
-    return StatementFaults.sendStatements(admin, pickNodeUrl(), statements, duration);
-  }
-
-  private String injectCompactionFault(FaultKind kind) throws IOException, InterruptedException {
-    try (CompactionFaults faults = new CompactionFaults(cluster, admin, random)) {
-      return switch (kind) {
-        case COMPACTION_LARGE_STRINGS -> faults.writeLargeStrings();
-        case COMPACTION_MANY_FILES -> faults.writeManyFiles();
-        default -> faults.removeFile();
-      };
+  private String exhaustSpillFiles() throws IOException, InterruptedException {
+    ProcessInfo node = admin.pickNode(random);
+    setDiskEnlarged(node, true);
+    try {
+      return StatementFaults.exhaustSpillFiles(admin, requireNonNull(node.url()));
+    } finally {
+      setDiskEnlarged(node, false);
     }
   }
 
-  private String throttleStore() throws IOException, InterruptedException {
-    double probability = pickElement(List.of(0.3, 0.7, 1.0));
-    admin.throttleStore(duration, probability);
-    Thread.sleep(duration);
-    return "probability " + probability;
-  }
-
-  private String restartDuringStoreOutage(String name) throws IOException, InterruptedException {
-    Duration outage = duration.plus(NODE_START_TIME);
-    cluster.killProcess(name);
-    admin.throttleStore(outage, 1.0);
-    cluster.startProcess(name);
-    Thread.sleep(outage);
-    return name;
+  private void setDiskEnlarged(ProcessInfo node, boolean isEnlarged)
+      throws IOException, InterruptedException {
+    if (namespaces != null) {
+      Namespaces.setDiskEnlarged(cluster.getDataDirectory(node.name()), isEnlarged);
+    }
   }
 
   private String findSequencer() throws IOException, InterruptedException {
@@ -259,10 +244,6 @@ final class FaultInjector {
     List<String> nodes = new ArrayList<>(cluster.getProcessNames(Role.NODE));
     nodes.remove(findSequencer());
     return pickElement(nodes);
-  }
-
-  private URI pickNodeUrl() {
-    return pickElement(cluster.readClusterFile().getNodeUrls());
   }
 
   private Direction pickDirection() {

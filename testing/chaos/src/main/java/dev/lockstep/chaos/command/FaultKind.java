@@ -9,14 +9,23 @@ enum FaultKind {
   NODE_OLD_DISK,
   NODE_EMPTY_DISK,
   NODE_PARTITION,
+  /** SIGTERM while a query runs. */
+  NODE_DRAIN,
+  NODE_WRONG_SECRET,
   CACHE_DISK_FULL,
   CACHE_CORRUPT,
   CACHE_TRUNCATE,
   DUCKDB_CRASH,
   DUCKDB_MEMORY,
+  DUCKDB_SPILL,
+  DUCKDB_KILL,
   /** Concurrent queries that would each fill the heap of a node. */
   QUERY_HEAP,
   QUERY_DISCONNECT,
+  QUERY_CANCEL,
+  QUERY_TIMEOUT,
+  TOKEN_REVOCATION,
+  MANY_TOKENS,
 
   COMPACTION_LARGE_STRINGS,
   COMPACTION_MANY_FILES,
@@ -37,6 +46,8 @@ enum FaultKind {
   CATALOG_ONE_WAY,
   CATALOG_OLD_DISK,
   CATALOG_EMPTY_DISK,
+  /** All catalog disks are lost under load, and {@code catalog restore} replaces them. */
+  CATALOG_RESTORE,
   WITNESS_KILL,
   WITNESS_PAUSE,
   /** The sequencer and the other nodes have only one witness in common. */
@@ -50,6 +61,7 @@ enum FaultKind {
   STORE_OLD_DISK,
   STORE_EMPTY_DISK,
   STORE_503_BURST,
+  STORE_EXPIRED_TOKEN,
   /** A node starts while the store refuses every request. */
   STORE_OUTAGE_AT_START,
   /** The sequencer, the catalog leader and a store member die at once. */

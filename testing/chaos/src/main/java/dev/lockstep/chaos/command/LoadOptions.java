@@ -2,7 +2,9 @@ package dev.lockstep.chaos.command;
 
 import dev.lockstep.chaos.record.RecorderConfig;
 import dev.lockstep.client.ClientConfig;
+import dev.lockstep.storage.S3Config;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of a recorder. */
@@ -22,8 +24,23 @@ final class LoadOptions {
   @Option(names = "--read-rate", description = "Pages per second. Default: 40.")
   double readsPerSecond = 40;
 
-  RecorderConfig createConfig(ClientConfig client, String runName, String recorderName) {
+  @Option(
+      names = "--python",
+      paramLabel = "PROGRAM",
+      description = "An interpreter that can import the Python client. Default: no such requests.")
+  private @Nullable String python;
+
+  RecorderConfig createConfig(
+      ClientConfig client, String runName, String recorderName, @Nullable S3Config importStore) {
     return new RecorderConfig(
-        client, runName, recorderName, seed, retention, commitsPerSecond, readsPerSecond);
+        client,
+        runName,
+        recorderName,
+        seed,
+        retention,
+        commitsPerSecond,
+        readsPerSecond,
+        importStore,
+        python);
   }
 }

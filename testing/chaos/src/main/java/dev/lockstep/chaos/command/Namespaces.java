@@ -1,6 +1,6 @@
 package dev.lockstep.chaos.command;
 
-import static dev.lockstep.chaos.command.Subprocesses.runCommand;
+import static dev.lockstep.chaos.command.Commands.runCommand;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cli.LockstepCommand;
@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +29,8 @@ final class Namespaces implements ProcessPlacement {
   /** From the range that RFC 2544 reserves for benchmarks, so that it is no real network's. */
   private static final String ROUTER_ADDRESS = "198.18.0.1";
 
-  private static final String NODE_DISK_SIZE = "512m";
+  private static final long NODE_DISK_BYTES = 512 << 20;
+  private static final Duration SPILL_DELETION_TIMEOUT = Duration.ofSeconds(30);
 
   private final Map<String, String> hosts;
 
@@ -79,11 +81,30 @@ final class Namespaces implements ProcessPlacement {
         createNetwork(name, host);
         if (role == Role.NODE) {
           Path data = Files.createDirectories(directory.resolve("data").resolve(name));
-          runCommand("mount", "-t", "tmpfs", "-o", "size=" + NODE_DISK_SIZE, "tmpfs", data);
+          runCommand("mount", "-t", "tmpfs", "-o", "size=" + NODE_DISK_BYTES, "tmpfs", data);
         }
       }
     }
     return new Namespaces(hosts);
+  }
+
+  /**
+   * Gives a node's file system room for DuckDB's spill limit, or takes it back once it is unused.
+   */
+  static void setDiskEnlarged(Path data, boolean isEnlarged)
+      throws IOException, InterruptedException {
+    if (!isEnlarged) {
+      Polling.waitUntil(
+          "the spill files are deleted",
+          SPILL_DELETION_TIMEOUT,
+          () -> data.toFile().getTotalSpace() - data.toFile().getFreeSpace() < NODE_DISK_BYTES);
+    }
+    runCommand(
+        "mount",
+        "--options-mode=ignore",
+        "-o",
+        "remount,size=" + (isEnlarged ? "6g" : NODE_DISK_BYTES),
+        data);
   }
 
   @Override

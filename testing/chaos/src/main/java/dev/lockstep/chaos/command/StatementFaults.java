@@ -10,7 +10,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
-/** Sends statements that crash DuckDB, exhaust memory or never end, and checks their outcomes. */
+/** Sends statements that crash DuckDB or exhaust a resource, and checks their outcomes. */
 final class StatementFaults {
   /** A statement, and the error that it must get. */
   record FailingStatement(String sql, ErrorCode expectedCode) {}
@@ -29,15 +28,9 @@ final class StatementFaults {
   private static final int CONCURRENT_QUERY_COUNT = 4;
   private static final Set<ErrorCode> REFUSAL_CODES =
       Set.of(ErrorCode.LIMIT_EXCEEDED, ErrorCode.OVERLOADED);
-  private static final Duration DISCONNECT_DELAY = Duration.ofSeconds(3);
-  private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** The first runs on the Java executor, the second on DuckDB. */
-  private static final List<String> UNBOUNDED_QUERIES =
-      List.of(
-          "SELECT sum(i % 7) FROM range(1000000000000) r(i)",
-          "SELECT max(md5(i::VARCHAR)) FROM range(1000000000000) r(i)");
+  /** The default timeout of a statement. */
+  private static final Duration SPILL_TIMEOUT = Duration.ofMinutes(5);
 
   static final List<FailingStatement> CRASHING =
       List.of(new FailingStatement("SELECT DISTINCT (1, [1]::INT[1])", ErrorCode.INTERNAL));
@@ -89,32 +82,21 @@ final class StatementFaults {
     return CONCURRENT_QUERY_COUNT * statements.size() + " statements to " + node;
   }
 
-  /**
-   * Disconnects during a query on each executor, and checks that it ends. Returns a description.
-   */
-  static String abandonQueries(ClusterAdmin admin, URI node)
+  /** Sorts incompressible rows until DuckDB's spill files reach their limit. Returns the error. */
+  static String exhaustSpillFiles(ClusterAdmin admin, URI node)
       throws IOException, InterruptedException {
-    for (String sql : UNBOUNDED_QUERIES) {
-      try {
-        JsonNode response = admin.sendQuery(node, sql, DISCONNECT_DELAY);
-        checkState(
-            response.at("/error/code").asText().equals(ErrorCode.OVERLOADED.name()),
-            "sql=%s got response=%s",
-            sql,
-            response);
-      } catch (HttpTimeoutException _) {
-        long startNanos = MonotonicClock.SYSTEM.getNanos();
-        while (admin.listRunningQueries(node).contains(sql)) {
-          checkState(
-              !MonotonicClock.SYSTEM.hasElapsed(startNanos, CANCELLATION_TIMEOUT),
-              "sql=%s still runs %s after its client disconnected",
-              sql,
-              CANCELLATION_TIMEOUT);
-          Thread.sleep(POLL_INTERVAL);
-        }
-      }
-    }
-    return UNBOUNDED_QUERIES.size() + " statements to " + node;
+    String sql =
+        IntStream.range(0, 32)
+            .mapToObj(index -> "hash(i * 32 + %d)".formatted(index))
+            .collect(joining(", ", "SELECT ", " FROM range(1000000000000) r(i) ORDER BY 1"));
+    JsonNode error = admin.sendQuery(node, sql, SPILL_TIMEOUT).path("error");
+    String message = error.path("message").asText();
+    checkState(
+        error.path("code").asText().equals(ErrorCode.LIMIT_EXCEEDED.name())
+            && message.contains("spill limit"),
+        "a sort beyond the spill limit got error=%s",
+        error);
+    return node + ": " + message;
   }
 
   /** Repeats {@code statements} on {@code node} for {@code duration}. Returns a description. */

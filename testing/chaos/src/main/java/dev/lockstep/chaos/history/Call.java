@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request and its response. Times are those of the recorder's {@link HistoryWriter}.
  *
+ * @param node a URL, or the name of a client library that chooses the node
  * @param errorCode null on success
  */
 public record Call(
@@ -19,6 +20,11 @@ public record Call(
 
   /** The error code of a response that does not have the documented form. */
   public static final String MALFORMED_RESPONSE = "MALFORMED_RESPONSE";
+
+  /** Returns the protocol or the client library. */
+  public String describeInterface() {
+    return node.replaceFirst("://.*", "");
+  }
 
   public boolean isSuccess() {
     return errorCode == null;

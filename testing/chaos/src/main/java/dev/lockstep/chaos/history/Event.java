@@ -3,6 +3,7 @@ package dev.lockstep.chaos.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lockstep.chaos.model.Commit;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One line of a history. The version of a failed call is 0. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -37,6 +38,9 @@ public sealed interface Event {
   record Send(String key, Call call, boolean altered, long version, boolean replayed)
       implements Event, Exchange {}
 
+  /** A PostgreSQL transaction failed with a conflict, which leaves its key unused. */
+  record SerializationFailure(Submission submission, Call call) implements Event {}
+
   /** {@code GET /v1/commits/{key}}. The state of a failed call is empty. */
   record Lookup(String key, Call call, String state, long version) implements Event, Exchange {}
 
@@ -47,15 +51,22 @@ public sealed interface Event {
   record LateCommit(String key, Call call, long version) implements Event, Exchange {}
 
   /** A page of statements. A failed call has no results. */
-  record Read(Call call, Selector selector, long version, List<ScanResult> results)
+  record Read(
+      Call call, Selector selector, Selector.Form form, long version, List<ScanResult> results)
       implements Event, Selection {}
 
   /** The creation of the pin or tag {@code name}, or the renewal of a pin. */
   record Hold(Call call, Selector selector, long version, String name)
       implements Event, Selection {}
 
-  /** A fault, from its injection until its target is ready again. */
-  record Fault(String kind, String target, long startMicros, long endMicros) implements Event {}
+  /**
+   * A fault, from its injection until its target is ready again.
+   *
+   * @param failure how the cluster's reaction differed from the documented one, or null
+   */
+  record Fault(
+      String kind, String target, long startMicros, long endMicros, @Nullable String failure)
+      implements Event {}
 
   /** An observation by whoever runs the cluster, such as the result of {@code verify}. */
   record Audit(String name, boolean passed, String detail) implements Event {}

@@ -19,6 +19,13 @@ public record Selector(Kind kind, long version, String argument) {
     TIMESTAMP
   }
 
+  /** Where a request states its selector. */
+  public enum Form {
+    FIELD,
+    COMMENT,
+    SETTING
+  }
+
   public static Selector forVersion(long version) {
     return new Selector(Kind.VERSION, version, "");
   }

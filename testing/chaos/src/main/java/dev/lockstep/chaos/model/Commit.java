@@ -4,8 +4,10 @@ import dev.lockstep.chaos.model.Operation.AddColumn;
 import dev.lockstep.chaos.model.Operation.Copy;
 import dev.lockstep.chaos.model.Operation.CreateTable;
 import dev.lockstep.chaos.model.Operation.Delete;
+import dev.lockstep.chaos.model.Operation.Import;
 import dev.lockstep.chaos.model.Operation.Increment;
 import dev.lockstep.chaos.model.Operation.Insert;
+import dev.lockstep.chaos.model.Operation.InsertRange;
 import dev.lockstep.chaos.model.Operation.Overwrite;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
 import dev.lockstep.chaos.model.Operation.ReplaceTable;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
 /**
  * The content of a commit request.
  *
- * @param baseVersion meaningful only if {@code base} is {@code NUMERIC}
+ * @param baseVersion meaningful only if {@link #hasNumericBase}
  * @param reads the declared reads
  */
 public record Commit(Base base, long baseVersion, List<Operation> operations, List<Scan> reads) {
@@ -26,7 +28,9 @@ public record Commit(Base base, long baseVersion, List<Operation> operations, Li
   public enum Base {
     NUMERIC,
     LATEST,
-    OMITTED
+    OMITTED,
+    /** The version of a PostgreSQL transaction, whose reads are queries. */
+    INTERACTIVE
   }
 
   public Commit {
@@ -36,6 +40,14 @@ public record Commit(Base base, long baseVersion, List<Operation> operations, Li
 
   public static Commit forLatest(List<Operation> operations) {
     return new Commit(Base.LATEST, 0, operations, List.of());
+  }
+
+  public boolean hasNumericBase() {
+    return base == Base.NUMERIC || base == Base.INTERACTIVE;
+  }
+
+  public Commit withBase(Base newBase, long newBaseVersion) {
+    return new Commit(newBase, newBaseVersion, operations, reads);
   }
 
   /** Returns the rows on which the commit depends: declared reads, predicates and written keys. */
@@ -51,7 +63,12 @@ public record Commit(Base base, long baseVersion, List<Operation> operations, Li
         case Delete(Table table, Filter filter) -> scans.add(new Scan(table, filter));
         case Increment(Table table, Filter filter, _) -> scans.add(new Scan(table, filter));
         case Copy(_, Scan source) -> scans.add(source);
-        case CreateTable _, AddColumn _, ReplaceColumn _, ReplaceTable _ -> {}
+        case CreateTable _,
+            Import _,
+            InsertRange _,
+            AddColumn _,
+            ReplaceColumn _,
+            ReplaceTable _ -> {}
       }
     }
     return scans;

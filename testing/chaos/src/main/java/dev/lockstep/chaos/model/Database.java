@@ -5,8 +5,10 @@ import dev.lockstep.chaos.model.Operation.AddColumn;
 import dev.lockstep.chaos.model.Operation.Copy;
 import dev.lockstep.chaos.model.Operation.CreateTable;
 import dev.lockstep.chaos.model.Operation.Delete;
+import dev.lockstep.chaos.model.Operation.Import;
 import dev.lockstep.chaos.model.Operation.Increment;
 import dev.lockstep.chaos.model.Operation.Insert;
+import dev.lockstep.chaos.model.Operation.InsertRange;
 import dev.lockstep.chaos.model.Operation.Overwrite;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
 import dev.lockstep.chaos.model.Operation.ReplaceTable;
@@ -39,6 +41,8 @@ public final class Database {
     switch (operation) {
       case CreateTable _ -> {}
       case Insert(_, List<Row> rows) -> state.insertRows(rows, change);
+      case Import(_, _, List<Row> rows) -> state.insertRows(rows, change);
+      case InsertRange range -> state.insertRows(range.listRows(), change);
       case Overwrite(_, Filter filter, List<Row> rows) -> {
         state.deleteRows(filter, change);
         state.insertRows(rows, change);

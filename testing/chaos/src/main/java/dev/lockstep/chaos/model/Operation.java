@@ -2,6 +2,7 @@ package dev.lockstep.chaos.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** One step of a commit. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "op")
@@ -13,6 +14,21 @@ public sealed interface Operation {
 
   /** An upsert if the table has a primary key, and an append otherwise. */
   record Insert(Table table, List<Row> rows) implements Operation {}
+
+  /** Adds the Parquet file {@code uri}, which holds {@code rows}, to a table without a key. */
+  record Import(Table table, String uri, List<Row> rows) implements Operation {}
+
+  /** Inserts computed rows, enough for a file that is read in parts. */
+  record InsertRange(Table table, int rowCount) implements Operation {
+    /** The columns of row {@code i}, as {@link #listRows} computes them. */
+    public static final String COLUMNS_SQL = "i, i % 24, i * i * 7919 % 549755813881, NULL";
+
+    public List<Row> listRows() {
+      return LongStream.range(0, rowCount)
+          .mapToObj(i -> new Row(i, i % 24, i * i * 7919 % 549_755_813_881L, null))
+          .toList();
+    }
+  }
 
   record Overwrite(Table table, Filter filter, List<Row> rows) implements Operation {}
 

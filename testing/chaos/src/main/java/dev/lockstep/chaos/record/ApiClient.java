@@ -2,7 +2,6 @@ package dev.lockstep.chaos.record;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.lockstep.chaos.history.Call;
 import dev.lockstep.chaos.history.HistoryWriter;
 import dev.lockstep.common.Futures;
@@ -18,17 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** Sends single HTTP requests, without retries or failover, so that the history shows each one. */
 final class ApiClient implements AutoCloseable {
   /** Longer than an injected pause, so that the answers of a resumed node are checked too. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final JsonMapper MAPPER = new JsonMapper();
-
-  /** A call and the body of its response, which is missing if the call failed. */
-  record Response(Call call, JsonNode body) {
-    long getVersion() {
-      return body.path("version").asLong();
-    }
-  }
 
   private final HttpClient http =
       HttpClient.newBuilder()
@@ -94,8 +86,7 @@ final class ApiClient implements AutoCloseable {
   }
 
   private Response createFailure(URI node, long startMicros, String code, String message) {
-    return new Response(
-        new Call(node.toString(), startMicros, history.getTimeMicros(), code, message),
-        MissingNode.getInstance());
+    return Response.forFailure(
+        new Call(node.toString(), startMicros, history.getTimeMicros(), code, message));
   }
 }

@@ -54,13 +54,13 @@ final class HttpWriter {
   /** Opens an attempt, stalls until it is discarded, and then tries to commit it. */
   void commitDiscardedAttempt(RandomGenerator random) {
     String key = session.generateName();
-    ApiClient.Response opened =
+    Response opened =
         session.sendRequest(random, "POST", "/v1/intents", key, Requests.createObject());
     session.recordEvent(new Abandonment(key, session.getTimeMicros()));
     if (opened.call().isSuccess() && waitUntilResolved(key, random).state().equals("absent")) {
       ObjectNode body = Requests.encodeCommit(workload.generateLedgerCommit(random));
       body.set("attempt", opened.body().required("attempt"));
-      ApiClient.Response response = session.sendRequest(random, "POST", "/v1/commits", key, body);
+      Response response = session.sendRequest(random, "POST", "/v1/commits", key, body);
       session.recordEvent(new LateCommit(key, response.call(), response.getVersion()));
     }
   }
@@ -91,17 +91,15 @@ final class HttpWriter {
 
   @CanIgnoreReturnValue
   private Send sendCommit(String key, Commit commit, boolean altered, RandomGenerator random) {
-    ApiClient.Response response =
+    Response response =
         session.sendRequest(random, "POST", "/v1/commits", key, Requests.encodeCommit(commit));
-    boolean replayed = response.body().path("replayed").asBoolean();
-    Send send = new Send(key, response.call(), altered, response.getVersion(), replayed);
+    Send send = response.toSend(key, altered);
     session.recordEvent(send);
     return send;
   }
 
   private Lookup lookUpKey(String key, RandomGenerator random) {
-    ApiClient.Response response =
-        session.sendRequest(random, "GET", "/v1/commits/" + key, null, null);
+    Response response = session.sendRequest(random, "GET", "/v1/commits/" + key, null, null);
     String state = response.body().path("state").asText();
     Lookup lookup = new Lookup(key, response.call(), state, response.getVersion());
     session.recordEvent(lookup);

@@ -1,34 +1,48 @@
 package dev.lockstep.chaos.record;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.chaos.history.Event.Read;
 import dev.lockstep.chaos.history.ScanResult;
 import dev.lockstep.chaos.history.Selector;
-import dev.lockstep.chaos.model.Digest;
+import dev.lockstep.chaos.history.Selector.Form;
 import dev.lockstep.chaos.model.Filter;
-import dev.lockstep.chaos.model.Row;
 import dev.lockstep.chaos.model.Scan;
-import dev.lockstep.chaos.model.Table;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Reads pages, and records a digest of each statement's rows. */
+/** Reads pages through every interface, and records a digest of each statement's rows. */
 final class PageReader {
-  private static final String DIGEST_COLUMNS = "count(*), coalesce(sum(" + Row.HASH_SQL + "), 0)";
+  private static final int PANEL_COUNT = 3;
+
+  /** Runs {@code statements} at one version. */
+  private interface PageClient {
+    Response readPage(Selector selector, List<String> statements, RandomGenerator random);
+  }
 
   private final Session session;
   private final Workload workload;
+  private final JavaClient java;
+  private final PostgresClient postgres;
+  private final @Nullable PythonClient python;
 
-  PageReader(Session session, Workload workload) {
+  PageReader(
+      Session session,
+      Workload workload,
+      JavaClient java,
+      PostgresClient postgres,
+      @Nullable PythonClient python) {
     this.session = session;
     this.workload = workload;
+    this.java = java;
+    this.postgres = postgres;
+    this.python = python;
   }
 
   /** Reads with any selector but a pin or tag. Some versions are old enough to have expired. */
@@ -42,14 +56,61 @@ final class PageReader {
           case 3, 4 -> Selector.forVersion(session.getKnownVersion(Duration.ZERO));
           case 5 -> Selector.forVersion(session.getKnownVersion(age));
           case 6 -> Selector.forVersion(session.getKnownVersion(age.multipliedBy(5)));
-          case 7 -> new Selector(Selector.Kind.TIMESTAMP, 0, Instant.now().minus(age).toString());
+          case 7 ->
+              new Selector(
+                  Selector.Kind.TIMESTAMP,
+                  0,
+                  Instant.now()
+                      .minus(random.nextBoolean() ? age : Duration.ZERO)
+                      .truncatedTo(ChronoUnit.MILLIS)
+                      .toString());
           default -> Selector.LATEST;
         };
-    readPage(selector, random);
+    // The panels of a dashboard share a timestamp, and must read one version.
+    int pageCount = selector.kind() == Selector.Kind.TIMESTAMP ? PANEL_COUNT : 1;
+    for (int index = 0; index < pageCount; index++) {
+      readPage(selector, random);
+    }
   }
 
   void readPage(Selector selector, RandomGenerator random) {
-    readScans(selector, workload.generatePage(random), random);
+    List<Scan> scans = workload.generatePage(random);
+    boolean hasSelector = selector.kind() != Selector.Kind.LATEST;
+    Form form = hasSelector && random.nextInt(3) == 0 ? Form.COMMENT : Form.FIELD;
+    int draw = random.nextInt(10);
+    if (draw < 2) {
+      if (hasSelector && form == Form.FIELD) {
+        form = selector.kind() == Selector.Kind.PIN ? Form.COMMENT : Form.SETTING;
+      }
+      readScans(postgres::readPage, selector, form, scans, random);
+    } else if (draw == 2) {
+      readScans(
+          (field, statements, _) -> java.readPage(field, statements),
+          selector,
+          form,
+          scans,
+          random);
+    } else if (draw == 3 && python != null) {
+      // An Arrow response holds one statement.
+      readScans(
+          (field, statements, _) -> requireNonNull(python).readPage(field, statements),
+          selector,
+          form,
+          List.of(Workload.pickElement(scans, random)),
+          random);
+    } else {
+      readScans(this::readOverHttp, selector, form, scans, random);
+    }
+  }
+
+  /** Reads in a transaction that is idle until nothing else can be retaining its version. */
+  void readInLongTransaction(RandomGenerator random, Runnable idleAction) {
+    readScans(
+        (setting, statements, _) -> postgres.readPage(setting, statements, random, idleAction),
+        new Selector(Selector.Kind.MIN_VERSION, session.getKnownVersion(Duration.ZERO), ""),
+        Form.SETTING,
+        workload.generatePage(random),
+        random);
   }
 
   void readAllTables(RandomGenerator random) {
@@ -57,54 +118,33 @@ final class PageReader {
         workload.listTables().stream().map(table -> new Scan(table, Filter.ALL)).toList();
     session.retryUntil(
         random,
-        () -> readScans(Selector.LATEST, scans, random),
+        () -> readScans(this::readOverHttp, Selector.LATEST, Form.FIELD, scans, random),
         read -> !read.call().isRetryable());
   }
 
+  private Response readOverHttp(
+      Selector selector, List<String> statements, RandomGenerator random) {
+    return session.sendRequest(
+        random, "POST", "/v1/query", null, Requests.encodePage(selector, statements));
+  }
+
   @CanIgnoreReturnValue
-  private Read readScans(Selector selector, List<Scan> scans, RandomGenerator random) {
-    // Aggregates and plain scans can take different paths through the engine.
-    List<Boolean> aggregated =
-        scans.stream()
-            .map(scan -> scan.table().kind() == Table.Kind.LEDGER || random.nextInt(3) == 0)
-            .toList();
-    ObjectNode body = Requests.encodeSelector(selector);
-    ArrayNode statements = body.putArray("statements");
-    for (int i = 0; i < scans.size(); i++) {
-      String columns = aggregated.get(i) ? DIGEST_COLUMNS : "*";
-      statements.addObject().put("sql", Requests.formatSelect(columns, scans.get(i)));
-    }
-    ApiClient.Response response = session.sendRequest(random, "POST", "/v1/query", null, body);
+  private Read readScans(
+      PageClient client, Selector selector, Form form, List<Scan> scans, RandomGenerator random) {
+    List<Select> selects = scans.stream().map(scan -> Select.generateSelect(scan, random)).toList();
+    String comment =
+        form == Form.COMMENT ? " /* lockstep " + Requests.formatSelector(selector) + " */" : "";
+    Response response =
+        client.readPage(
+            form == Form.COMMENT ? Selector.LATEST : selector,
+            selects.stream().map(select -> select.toSql() + comment).toList(),
+            random);
     List<ScanResult> results = new ArrayList<>();
-    for (int i = 0; response.call().isSuccess() && i < scans.size(); i++) {
-      JsonNode result = response.body().required("results").required(i);
-      Scan scan = scans.get(i);
-      results.add(aggregated.get(i) ? decodeAggregate(scan, result) : decodeRows(scan, result));
+    for (int i = 0; response.call().isSuccess() && i < selects.size(); i++) {
+      results.add(selects.get(i).decodeResult(response.body().required("results").required(i)));
     }
-    Read read = new Read(response.call(), selector, response.getVersion(), results);
+    Read read = new Read(response.call(), selector, form, response.getVersion(), results);
     session.recordEvent(read);
     return read;
-  }
-
-  private static ScanResult decodeAggregate(Scan scan, JsonNode result) {
-    JsonNode row = result.required("rows").required(0);
-    return new ScanResult(
-        scan, List.of(), new Digest(row.required(0).asLong(), row.required(1).asLong()));
-  }
-
-  private static ScanResult decodeRows(Scan scan, JsonNode result) {
-    List<String> columns =
-        result.required("columns").valueStream().map(c -> c.required("name").asText()).toList();
-    Stream<Row> rows = result.required("rows").valueStream().map(row -> decodeRow(columns, row));
-    return new ScanResult(scan, columns, Digest.summarizeRows(rows));
-  }
-
-  private static Row decodeRow(List<String> columns, JsonNode values) {
-    JsonNode note = values.path(columns.indexOf("note"));
-    return new Row(
-        values.path(columns.indexOf("id")).asLong(-1),
-        values.path(columns.indexOf("bucket")).asLong(-1),
-        values.path(columns.indexOf("amount")).asLong(-1),
-        note.isNull() ? null : Long.valueOf(note.asLong(-1)));
   }
 }

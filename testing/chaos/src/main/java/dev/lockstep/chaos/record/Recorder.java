@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the workload and writes its history. The load is open-loop, so clients that wait for a
@@ -50,19 +52,26 @@ public final class Recorder implements AutoCloseable {
   private final Session session;
   private final Workload workload;
   private final HttpWriter httpWriter;
-  private final JavaWriter javaWriter;
+  private final JavaClient javaClient;
+  private final PostgresClient postgresClient;
+  private final @Nullable PythonClient pythonClient;
+  private final @Nullable ImportFiles importFiles;
   private final PageReader reader;
   private final SplittableRandom rootRandom;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final ExecutorService streams = Executors.newVirtualThreadPerTaskExecutor();
 
-  public Recorder(RecorderConfig config, HistoryWriter history) {
+  public Recorder(RecorderConfig config, HistoryWriter history) throws IOException {
     this.config = config;
     this.session = new Session(config, history);
     this.workload = new Workload(config.runName());
     this.httpWriter = new HttpWriter(session, workload);
-    this.javaWriter = new JavaWriter(session, httpWriter);
-    this.reader = new PageReader(session, workload);
+    this.javaClient = new JavaClient(session, httpWriter);
+    this.postgresClient = new PostgresClient(session);
+    this.pythonClient = config.python() == null ? null : new PythonClient(session, config.python());
+    this.importFiles =
+        config.importStore() == null ? null : new ImportFiles(session, config.importStore());
+    this.reader = new PageReader(session, workload, javaClient, postgresClient, pythonClient);
     this.rootRandom = new SplittableRandom(config.seed() * 31 + config.recorderName().hashCode());
   }
 
@@ -82,7 +91,7 @@ public final class Recorder implements AutoCloseable {
     Duration retention = Duration.of(start.retentionMicros(), ChronoUnit.MICROS);
     // The load is not started, so its seed and rates have no effect.
     RecorderConfig config =
-        new RecorderConfig(client, runName, start.recorder(), 1, retention, 1, 1);
+        new RecorderConfig(client, runName, start.recorder(), 1, retention, 1, 1, null, null);
     long lastTimeMicros =
         history.listEvents(Exchange.class).stream()
             .mapToLong(exchange -> exchange.call().endMicros())
@@ -112,6 +121,7 @@ public final class Recorder implements AutoCloseable {
     startStream(config.readsPerSecond(), reader::readRandomPage);
     startStream(HOLDS_PER_SECOND * 0.8, holder::holdPin);
     startStream(HOLDS_PER_SECOND * 0.2, holder::holdTag);
+    startStream(HOLDS_PER_SECOND * 0.3, holder::holdTransaction);
   }
 
   /** Starts no more clients, and waits until those in progress have their outcomes. */
@@ -141,7 +151,10 @@ public final class Recorder implements AutoCloseable {
   public void close() {
     stopped.countDown();
     streams.shutdownNow();
-    javaWriter.close();
+    javaClient.close();
+    postgresClient.close();
+    Optional.ofNullable(pythonClient).ifPresent(PythonClient::close);
+    Optional.ofNullable(importFiles).ifPresent(ImportFiles::close);
     session.close();
   }
 
@@ -181,16 +194,27 @@ public final class Recorder implements AutoCloseable {
     } else if (draw < 16) {
       httpWriter.commitDiscardedAttempt(random);
     } else if (draw < 18) {
-      javaWriter.abandonAttempt(workload.generateLedgerCommit(random), commit, random);
+      javaClient.abandonAttempt(workload.generateLedgerCommit(random), commit, random);
     } else if (draw < 33 && !replacesSchema(commit)) {
-      javaWriter.submitCommit(commit, random);
+      javaClient.submitCommit(drawImports(commit, random), random);
+    } else if (draw >= 33 && draw < 45) {
+      new PostgresWriter(session, postgresClient, commit, random)
+          .submitCommit(workload.generateLedgerCommit(random));
+    } else if (draw >= 45 && draw < 55 && pythonClient != null) {
+      pythonClient.submitCommit(commit, random);
     } else {
-      httpWriter.submitCommit(session.generateName(), commit, random);
+      httpWriter.submitCommit(session.generateName(), drawImports(commit, random), random);
     }
     // A read right after an acknowledgement is the most likely one to be stale.
     if (random.nextInt(4) == 0) {
       reader.readPage(Selector.LATEST, random);
     }
+  }
+
+  private Commit drawImports(Commit commit, SplittableRandom random) {
+    return importFiles != null && random.nextInt(8) == 0
+        ? importFiles.convertAppends(commit)
+        : commit;
   }
 
   /** The Java client stages rows for the schema at the base, which these operations replace. */

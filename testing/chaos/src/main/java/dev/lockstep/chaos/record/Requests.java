@@ -1,5 +1,7 @@
 package dev.lockstep.chaos.record;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,20 +13,24 @@ import dev.lockstep.chaos.model.Operation.AddColumn;
 import dev.lockstep.chaos.model.Operation.Copy;
 import dev.lockstep.chaos.model.Operation.CreateTable;
 import dev.lockstep.chaos.model.Operation.Delete;
+import dev.lockstep.chaos.model.Operation.Import;
 import dev.lockstep.chaos.model.Operation.Increment;
 import dev.lockstep.chaos.model.Operation.Insert;
+import dev.lockstep.chaos.model.Operation.InsertRange;
 import dev.lockstep.chaos.model.Operation.Overwrite;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
 import dev.lockstep.chaos.model.Operation.ReplaceTable;
 import dev.lockstep.chaos.model.Row;
 import dev.lockstep.chaos.model.Scan;
 import dev.lockstep.chaos.model.Table;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 
 /** Encodes the workload as requests of the HTTP API. */
 final class Requests {
-  private static final String COLUMN_LIST = String.join(", ", Row.COLUMNS);
+  static final String COLUMN_LIST = String.join(", ", Row.COLUMNS);
 
   private Requests() {}
 
@@ -41,10 +47,23 @@ final class Requests {
     };
   }
 
+  /** Returns {@code name=value}, as a comment or a setting states a selector. */
+  static String formatSelector(Selector selector) {
+    return selector.kind().name().toLowerCase(Locale.ROOT)
+        + "="
+        + (selector.argument().isEmpty() ? selector.version() : "'" + selector.argument() + "'");
+  }
+
+  static ObjectNode encodePage(Selector selector, List<String> statements) {
+    ObjectNode body = encodeSelector(selector);
+    statements.forEach(sql -> body.withArrayProperty("statements").addObject().put("sql", sql));
+    return body;
+  }
+
   static ObjectNode encodeCommit(Commit commit) {
     ObjectNode body =
         switch (commit.base()) {
-          case NUMERIC -> createObject().put("base_version", commit.baseVersion());
+          case NUMERIC, INTERACTIVE -> createObject().put("base_version", commit.baseVersion());
           case LATEST -> createObject().put("base_version", "latest");
           case OMITTED -> createObject();
         };
@@ -63,7 +82,11 @@ final class Requests {
   static List<String> listStatements(Operation operation) {
     Table table = operation.table();
     return switch (operation) {
-      case Insert _, Overwrite _, Delete _ -> List.of();
+      case Insert _, Import _, Overwrite _, Delete _ -> List.of();
+      case InsertRange(_, int rowCount) ->
+          List.of(
+              "INSERT INTO %s SELECT %s FROM range(%d) r(i)"
+                  .formatted(table, InsertRange.COLUMNS_SQL, rowCount));
       case CreateTable _ ->
           List.of("CREATE SCHEMA IF NOT EXISTS " + table.dataset(), formatCreateTable(table));
       case Increment(_, Filter filter, long delta) ->
@@ -81,6 +104,13 @@ final class Requests {
     };
   }
 
+  /** Separates values with commas, and rows with {@code separator}. */
+  static String formatRows(Collection<Row> rows, String separator) {
+    return rows.stream()
+        .map(row -> Arrays.stream(row.toValues()).map(String::valueOf).collect(joining(",")))
+        .collect(joining(separator));
+  }
+
   static String formatSelect(String columns, Scan scan) {
     String where = scan.filter().equals(Filter.ALL) ? "" : " WHERE " + scan.filter().toSql();
     return "SELECT " + columns + " FROM " + scan.table() + where;
@@ -92,6 +122,8 @@ final class Requests {
           addRows(rows, addHeader(table.hasPrimaryKey() ? "upsert" : "append", table, operations));
       case Overwrite(Table table, Filter filter, List<Row> rows) ->
           addRows(rows, addHeader("overwrite", table, operations).put("where", filter.toSql()));
+      case Import(Table table, String uri, _) ->
+          addHeader("import", table, operations).putArray("uris").add(uri);
       case Delete(Table table, Filter filter) ->
           addHeader("delete", table, operations).put("where", filter.toSql());
       default ->

@@ -3,6 +3,7 @@ package dev.lockstep.chaos.record;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lockstep.chaos.history.Call;
 import dev.lockstep.chaos.history.Event;
 import dev.lockstep.chaos.history.Event.Abandonment;
 import dev.lockstep.chaos.history.Event.Exchange;
@@ -116,14 +117,28 @@ final class Session implements AutoCloseable {
     return !liveUrls.isEmpty();
   }
 
+  URI pickNode(RandomGenerator random) {
+    return Workload.pickElement(nodeUrls, random);
+  }
+
+  /** Returns a successful call that ends now. */
+  Call endCall(String node, long startMicros) {
+    return new Call(node, startMicros, getTimeMicros(), null, null);
+  }
+
+  /** Returns a failed call that ends now. */
+  Call failCall(String node, long startMicros, String code, @Nullable String message) {
+    return new Call(node, startMicros, getTimeMicros(), code, message);
+  }
+
   /** Sends one request to a random node. */
-  ApiClient.Response sendRequest(
+  Response sendRequest(
       RandomGenerator random,
       String method,
       String path,
       @Nullable String key,
       @Nullable JsonNode body) {
-    return api.sendRequest(Workload.pickElement(nodeUrls, random), method, path, key, body);
+    return api.sendRequest(pickNode(random), method, path, key, body);
   }
 
   /** Repeats {@code action} with backoff until its result is final, and returns the last result. */

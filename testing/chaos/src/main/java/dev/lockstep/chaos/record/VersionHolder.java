@@ -1,13 +1,14 @@
 package dev.lockstep.chaos.record;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.chaos.history.Event.Hold;
 import dev.lockstep.chaos.history.Selector;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.random.RandomGenerator;
 
-/** Holds a version with a pin or tag, and reads it when nothing else can be retaining it. */
+/** Holds a version with a pin, tag or transaction, and reads it when nothing else retains it. */
 final class VersionHolder {
   private static final int MAX_ROUND_COUNT = 6;
 
@@ -25,7 +26,7 @@ final class VersionHolder {
   /** Renews a pin several times without reading, since a read would also retain the version. */
   void holdPin(RandomGenerator random) {
     Selector target = generateTarget(random);
-    ApiClient.Response created =
+    Response created =
         session.sendRequest(random, "POST", "/v1/pins", null, Requests.encodeSelector(target));
     String id = created.body().path("pin").asText();
     session.recordEvent(new Hold(created.call(), target, created.getVersion(), id));
@@ -34,7 +35,7 @@ final class VersionHolder {
     }
     Selector pin = new Selector(Selector.Kind.PIN, created.getVersion(), id);
     for (int round = random.nextInt(MAX_ROUND_COUNT); waitForPeriods(0.8) && round > 0; round--) {
-      ApiClient.Response renewed = session.sendRequest(random, "PUT", "/v1/pins/" + id, null, null);
+      Response renewed = session.sendRequest(random, "PUT", "/v1/pins/" + id, null, null);
       session.recordEvent(new Hold(renewed.call(), pin, renewed.getVersion(), id));
     }
     reader.readPage(pin, random);
@@ -46,7 +47,7 @@ final class VersionHolder {
     String name = session.generateName();
     String path = "/v1/tags/" + name;
     Selector target = generateTarget(random);
-    ApiClient.Response created =
+    Response created =
         session.sendRequest(random, "PUT", path, null, Requests.encodeSelector(target));
     session.recordEvent(new Hold(created.call(), target, created.getVersion(), name));
     if (created.call().isSuccess()) {
@@ -64,6 +65,10 @@ final class VersionHolder {
         response -> !response.call().isRetryable());
   }
 
+  void holdTransaction(RandomGenerator random) {
+    reader.readInLongTransaction(random, () -> waitForPeriods(random.nextDouble(1, 4)));
+  }
+
   /** Returns the latest version, or one near its expiry, so that the request races with cleanup. */
   private Selector generateTarget(RandomGenerator random) {
     return random.nextBoolean()
@@ -72,6 +77,7 @@ final class VersionHolder {
   }
 
   /** Returns false if the load stopped first. */
+  @CanIgnoreReturnValue
   private boolean waitForPeriods(double periodCount) {
     return !Uninterruptibles.awaitUninterruptibly(stopped, scaleRetention(periodCount));
   }

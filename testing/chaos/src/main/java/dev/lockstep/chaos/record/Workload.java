@@ -9,6 +9,7 @@ import dev.lockstep.chaos.model.Operation.CreateTable;
 import dev.lockstep.chaos.model.Operation.Delete;
 import dev.lockstep.chaos.model.Operation.Increment;
 import dev.lockstep.chaos.model.Operation.Insert;
+import dev.lockstep.chaos.model.Operation.InsertRange;
 import dev.lockstep.chaos.model.Operation.Overwrite;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
 import dev.lockstep.chaos.model.Operation.ReplaceTable;
@@ -30,6 +31,7 @@ final class Workload {
   private static final int BUCKET_COUNT = 24;
   private static final int NOTE_COUNT = 40;
   private static final int COUNTER_COUNT = 8;
+  private static final int LARGE_FILE_ROW_COUNT = 200_000;
   private static final long VALUE_BOUND = 1L << 39;
 
   private final List<String> datasets;
@@ -50,6 +52,8 @@ final class Workload {
         LongStream.range(0, COUNTER_COUNT).mapToObj(id -> new Row(id, 0, 0, null)).toList();
     datasets.forEach(
         dataset -> operations.add(new Insert(new Table(dataset, Table.Kind.COUNTERS), counters)));
+    operations.add(
+        new InsertRange(new Table(datasets.getLast(), Table.Kind.LEDGER), LARGE_FILE_ROW_COUNT));
     return Commit.forLatest(operations);
   }
 

@@ -43,7 +43,7 @@ final class HistoryBuilder {
 
   static ScanResult createResult(Table table, Row... rows) {
     return new ScanResult(
-        new Scan(table, Filter.ALL), Row.COLUMNS, Digest.summarizeRows(Stream.of(rows)));
+        new Scan(table, Filter.ALL), Row.COLUMNS, Digest.summarizeRows(Stream.of(rows)), null);
   }
 
   void addEvent(Event event) {
@@ -84,11 +84,11 @@ final class HistoryBuilder {
   }
 
   void addRead(Selector selector, long version, ScanResult... results) {
-    addEvent(new Read(createCall(), selector, version, List.of(results)));
+    addEvent(new Read(createCall(), selector, Selector.Form.FIELD, version, List.of(results)));
   }
 
   void addFailedRead(Selector selector, String errorCode) {
-    addEvent(new Read(createCall(errorCode), selector, 0, List.of()));
+    addEvent(new Read(createCall(errorCode), selector, Selector.Form.FIELD, 0, List.of()));
   }
 
   History buildHistory() {

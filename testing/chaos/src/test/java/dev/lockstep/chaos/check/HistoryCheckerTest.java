@@ -15,6 +15,8 @@ import dev.lockstep.chaos.history.Event.Hold;
 import dev.lockstep.chaos.history.Event.LateCommit;
 import dev.lockstep.chaos.history.Event.Read;
 import dev.lockstep.chaos.history.Event.Send;
+import dev.lockstep.chaos.history.Event.SerializationFailure;
+import dev.lockstep.chaos.history.Event.Submission;
 import dev.lockstep.chaos.history.History;
 import dev.lockstep.chaos.history.HistoryWriter;
 import dev.lockstep.chaos.history.Selector;
@@ -135,7 +137,9 @@ final class HistoryCheckerTest {
     long startMicros = history.getTimeMicros();
     history.addCommit("second", 3, APPEND);
     Call call = new Call("node", startMicros, history.getTimeMicros(), null, null);
-    history.addEvent(new Read(call, Selector.LATEST, 2, List.of(createResult(EVENTS, EVENT))));
+    history.addEvent(
+        new Read(
+            call, Selector.LATEST, Selector.Form.FIELD, 2, List.of(createResult(EVENTS, EVENT))));
     history.addRead(Selector.LATEST, 3, createResult(EVENTS, EVENT, EVENT));
     assertViolations();
   }
@@ -241,6 +245,59 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsAcceptedCopyFromAlteredTable() {
+    history.addCommit("alter", 3, Commit.forLatest(List.of(new AddColumn(ACCOUNTS, "extra"))));
+    history.addCommit(
+        "copy",
+        4,
+        new Commit(Commit.Base.NUMERIC, 2, List.of(new Copy(EVENTS, BUCKET_3)), List.of()));
+
+    assertViolations(Promise.CONFLICT_REFUSAL, Promise.COMPLETE_HISTORY);
+  }
+
+  @Test
+  void detectsAcceptedAppendToTableWithReplacedColumn() {
+    history.addCommit("alter", 3, Commit.forLatest(List.of(new ReplaceColumn(EVENTS))));
+    history.addCommit("append", 4, APPEND.withBase(Commit.Base.NUMERIC, 2));
+
+    assertViolations(Promise.CONFLICT_REFUSAL, Promise.COMPLETE_HISTORY);
+  }
+
+  @Test
+  void acceptsSerializationFailureOnlyAfterConflictingCommit() {
+    addSerializationFailure(1);
+    assertViolations();
+
+    addSerializationFailure(2);
+    assertViolations(Promise.NO_FALSE_CONFLICT);
+  }
+
+  @Test
+  void detectsTimestampThatSelectsTwoVersions() {
+    addTimestampRead("2027-01-08T10:00:00Z", 1);
+    addTimestampRead("2027-01-08T10:00:00Z", 2);
+
+    assertViolations(Promise.TIMESTAMP_ORDER);
+  }
+
+  @Test
+  void detectsLaterTimestampThatSelectsEarlierVersion() {
+    addTimestampRead("2027-01-08T10:00:00.500Z", 2);
+    addTimestampRead("2027-01-08T10:00:00Z", 1);
+    assertViolations();
+
+    addTimestampRead("2027-01-08T10:00:01Z", 1);
+    assertViolations(Promise.TIMESTAMP_ORDER);
+  }
+
+  @Test
+  void detectsFaultWithUndocumentedOutcome() {
+    history.addEvent(new Fault("query-cancel", "", 0, 1, "the statement still runs"));
+
+    assertViolations(Promise.FAULT_CONTAINMENT);
+  }
+
+  @Test
   void detectsRefusalOfUnchangedKey() {
     history.addFailedCommit("second", createUpsert(1, EVENT), "CONFLICT", "refused");
     assertViolations(Promise.NO_FALSE_CONFLICT);
@@ -328,7 +385,7 @@ final class HistoryCheckerTest {
     history.addFailedRead(Selector.LATEST, "UNAVAILABLE");
     history.advanceTime(Duration.ofSeconds(3));
     history.addRead(Selector.LATEST, 2, createResult(EVENTS, EVENT));
-    history.addEvent(new Fault("node-kill", "node-0", startMicros, history.getTimeMicros()));
+    history.addEvent(new Fault("node-kill", "node-0", startMicros, history.getTimeMicros(), null));
 
     assertThat(HistoryChecker.checkHistories(List.of(history.buildHistory())).impacts())
         .filteredOn(impact -> impact.kind().equals("node-kill"))
@@ -344,6 +401,19 @@ final class HistoryCheckerTest {
       events.forEach(writer::writeEvent);
     }
     assertThat(History.readFile(file).events()).isEqualTo(events);
+  }
+
+  private void addTimestampRead(String timestamp, long version) {
+    history.addRead(new Selector(Selector.Kind.TIMESTAMP, 0, timestamp), version);
+  }
+
+  private void addSerializationFailure(long baseVersion) {
+    Commit commit =
+        new Commit(Commit.Base.INTERACTIVE, baseVersion, APPEND.operations(), List.of(BUCKET_3));
+    history.addEvent(
+        new SerializationFailure(
+            new Submission("transaction", history.getTimeMicros(), commit),
+            history.createCall("ATTEMPT_DISCARDED")));
   }
 
   private void addAbandonedAttempt(Duration pendingTime) {

@@ -2,8 +2,11 @@ package dev.lockstep.differential.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.differential.history.Statement;
 import dev.lockstep.differential.history.Step;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -11,18 +14,15 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.Set;
-import java.util.HashSet;
-import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import java.util.Properties;
 
 /** Plain tables in an in-memory DuckDB, which define the expected outcomes. */
 public final class ReferenceDatabase implements AutoCloseable {
@@ -74,8 +74,8 @@ public final class ReferenceDatabase implements AutoCloseable {
 
   /**
    * DuckDB reports a string constant that overflows its DECIMAL type only once a row reaches it. If
-   * that is the {@code failure} of {@code sql}, and the rows are the same with NULL, 0 and both bounds
-   * of the type as the constant, returns {@code sql} with NULL.
+   * that is the {@code failure} of {@code sql}, and the rows are the same with NULL, 0 and both
+   * bounds of the type as the constant, returns {@code sql} with NULL.
    */
   public Optional<String> removeUnneededConstant(String sql, Outcome.Failure failure) {
     Matcher overflow = DECIMAL_OVERFLOW.matcher(failure.message());

@@ -1,13 +1,16 @@
 package dev.lockstep.chaos.record;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.lockstep.chaos.history.Call;
 import dev.lockstep.chaos.history.Event.Abandonment;
 import dev.lockstep.chaos.history.Event.Send;
 import dev.lockstep.chaos.history.Event.Submission;
+import dev.lockstep.chaos.history.Selector;
 import dev.lockstep.chaos.model.Commit;
 import dev.lockstep.chaos.model.Filter;
 import dev.lockstep.chaos.model.Operation;
 import dev.lockstep.chaos.model.Operation.Delete;
+import dev.lockstep.chaos.model.Operation.Import;
 import dev.lockstep.chaos.model.Operation.Insert;
 import dev.lockstep.chaos.model.Operation.Overwrite;
 import dev.lockstep.chaos.model.Row;
@@ -16,25 +19,54 @@ import dev.lockstep.chaos.model.Table;
 import dev.lockstep.client.Committed;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Query;
+import dev.lockstep.client.QueryResult;
 import dev.lockstep.client.Transaction;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.staging.RowSource;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** Commits through the Java client, which uploads to the object store itself. */
-final class JavaWriter implements AutoCloseable {
+/** Reads and commits through the Java client, which uploads to the object store itself. */
+final class JavaClient implements AutoCloseable {
   private static final String NODE_NAME = "java-client";
+  private static final JsonMapper MAPPER = new JsonMapper();
 
   private final Session session;
   private final HttpWriter httpWriter;
   private final LockstepClient client;
 
-  JavaWriter(Session session, HttpWriter httpWriter) {
+  JavaClient(Session session, HttpWriter httpWriter) {
     this.session = session;
     this.httpWriter = httpWriter;
     this.client = LockstepClient.create(session.getConfig().client());
+  }
+
+  Response readPage(Selector selector, List<String> statements) {
+    Query query = Query.of(statements.getFirst());
+    for (String sql : statements.subList(1, statements.size())) {
+      query = query.withStatement(sql);
+    }
+    long startMicros = session.getTimeMicros();
+    try {
+      QueryResult result =
+          client.query(
+              switch (selector.kind()) {
+                case LATEST -> query;
+                case MIN_VERSION -> query.atMinVersion(selector.version());
+                case VERSION -> query.atVersion(selector.version());
+                case PIN -> query.atPin(selector.argument());
+                case TAG -> query.atTag(selector.argument());
+                case TIMESTAMP -> query.atTimestamp(Instant.parse(selector.argument()));
+              });
+      return new Response(
+          session.endCall(NODE_NAME, startMicros),
+          MAPPER.valueToTree(Map.of("version", result.version(), "results", result.results())));
+    } catch (LockstepException e) {
+      return createFailure(startMicros, e);
+    }
   }
 
   /** Commits {@code template}, with the base version that the client chooses. */
@@ -44,11 +76,7 @@ final class JavaWriter implements AutoCloseable {
     try (Transaction transaction = (Transaction) client.beginTransaction(key)) {
       Commit commit =
           template.base() == Commit.Base.NUMERIC
-              ? new Commit(
-                  Commit.Base.NUMERIC,
-                  transaction.getBaseVersion(),
-                  template.operations(),
-                  template.reads())
+              ? template.withBase(Commit.Base.NUMERIC, transaction.getBaseVersion())
               : Commit.forLatest(template.operations());
       session.recordEvent(new Submission(key, startMicros, commit));
       if (commit.base() == Commit.Base.LATEST) {
@@ -56,7 +84,7 @@ final class JavaWriter implements AutoCloseable {
       }
       stageCommit(commit, transaction);
       Committed committed = transaction.commit();
-      Call call = new Call(NODE_NAME, startMicros, session.getTimeMicros(), null, null);
+      Call call = session.endCall(NODE_NAME, startMicros);
       session.recordEvent(new Send(key, call, false, committed.version(), committed.replayed()));
     } catch (LockstepException e) {
       recordFailure(key, startMicros, e);
@@ -92,14 +120,12 @@ final class JavaWriter implements AutoCloseable {
   }
 
   private void recordFailure(String key, long startMicros, LockstepException error) {
-    Call call =
-        new Call(
-            NODE_NAME,
-            startMicros,
-            session.getTimeMicros(),
-            error.getCode().name(),
-            error.getMessage());
-    session.recordEvent(new Send(key, call, false, 0, false));
+    session.recordEvent(createFailure(startMicros, error).toSend(key, /* altered= */ false));
+  }
+
+  private Response createFailure(long startMicros, LockstepException error) {
+    return Response.forFailure(
+        session.failCall(NODE_NAME, startMicros, error.getCode().name(), error.getMessage()));
   }
 
   private static void stageCommit(Commit commit, Transaction transaction) {
@@ -114,6 +140,7 @@ final class JavaWriter implements AutoCloseable {
         case Insert(_, List<Row> rows) -> transaction.append(name, createSource(rows));
         case Overwrite(_, Filter filter, List<Row> rows) ->
             transaction.overwrite(name, filter.toSql(), createSource(rows));
+        case Import(_, String uri, _) -> transaction.importFiles(name, List.of(uri));
         case Delete(_, Filter filter) -> transaction.delete(name, filter.toSql());
         default -> Requests.listStatements(operation).forEach(transaction::executeSql);
       }
