@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import java.util.stream.IntStream;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -18,22 +19,14 @@ import java.util.stream.Stream;
 
 /**
  * Tables with a column of each {@link GeneratedType}, and a random history of upserts and deletes.
- * Each version is stored in one dataset per {@link FileLayout}, and in a schema of plain DuckDB.
+ * Each version is stored in a schema of plain DuckDB, and in several datasets with different file layouts, which decide the order of rows, the batches and what can be pruned. The first dataset is never compacted. The others are at random versions, the second into one file, and the rest into files that are sorted by random columns.
  */
 final class GeneratedTables {
   static final int VERSION_COUNT = 6;
   static final int LARGE_KEY_COUNT = Integer.getInteger("executor.rows", 7_000);
   private static final List<GeneratedType> TYPES = List.of(GeneratedType.values());
 
-  /** How a dataset stores the rows. It decides their order, the batches and what can be pruned. */
-  private enum FileLayout {
-    /** Every upsert and delete is pending. */
-    PENDING,
-    /** Some versions are compacted into one file. */
-    COMPACTED,
-    /** Sorted by a random column in several files and row groups, with the last delete pending. */
-    SORTED
-  }
+  private static final int LAYOUT_COUNT = Integer.getInteger("executor.layouts", 3);
 
   private record TableSpec(String name, int keyCount, boolean hasPrimaryKey, int weight) {}
 
@@ -48,6 +41,10 @@ final class GeneratedTables {
   private final QueryEngine engine;
   private final ReferenceResults reference;
   private final Random random;
+
+/** Separate, so that the rows and statements of a seed do not depend on the number of layouts. */
+private final Random layoutRandom;
+
   private final List<StatementGenerator.Source> sources;
   private final List<Snapshot> snapshots = new ArrayList<>();
 
@@ -58,16 +55,17 @@ final class GeneratedTables {
     this.engine = engine;
     this.reference = reference;
     this.random = random;
+this.layoutRandom = new Random(random.nextLong());
     this.sources = createTables();
     for (int version = 0; version < VERSION_COUNT; version++) {
       reference.execute("CREATE SCHEMA v" + version);
       for (TableSpec table : TABLES) {
         upsertRows(table);
-        sortFiles(table);
-        deleteRows(table);
-        if (random.nextInt(3) == 0) {
-          warehouse.compact(engine, FileLayout.COMPACTED + "." + table.name);
-        }
+        for (String name : listNames(table).subList(2, LAYOUT_COUNT)) {
+if (layoutRandom.nextBoolean()) { sortFiles(table, name); }
+}
+deleteRows(table);
+if (layoutRandom.nextInt(3) == 0) { warehouse.compact(engine, listNames(table).get(1)); }
         reference.execute("CREATE TABLE v%d.%2$s AS FROM main.%2$s".formatted(version, table.name));
       }
       snapshots.add(warehouse.getSnapshot());
@@ -81,14 +79,14 @@ final class GeneratedTables {
   /** Returns a context for each file layout. */
   List<QueryContext> listContexts(int version) {
     QueryContext context = QueryContext.of(snapshots.get(version), AccessPolicy.ALLOW_ALL);
-    return Stream.of(FileLayout.values())
-        .map(layout -> context.withDefaultDataset(layout.name()))
+    return listDatasets().map(context::withDefaultDataset)
         .toList();
   }
 
   private static List<String> listNames(TableSpec table) {
-    return Stream.of(FileLayout.values()).map(layout -> layout + "." + table.name).toList();
-  }
+    return listDatasets().map(dataset -> dataset + "." + table.name).toList(); }
+
+private static Stream<String> listDatasets() { return IntStream.range(0, LAYOUT_COUNT).mapToObj(index -> "layout_" + index); }
 
   private List<StatementGenerator.Source> createTables() throws SQLException {
     List<StatementGenerator.Term> columns =
@@ -163,26 +161,25 @@ final class GeneratedTables {
     reference.insertRows(table.name, rows);
   }
 
-  private void sortFiles(TableSpec table) throws SQLException {
-    String name = FileLayout.SORTED + "." + table.name;
+  private void sortFiles(TableSpec table, String name) throws SQLException {
     GeneratedType key =
-        random.nextBoolean() ? GeneratedType.EVENT_TIME : TYPES.get(random.nextInt(TYPES.size()));
+        layoutRandom.nextBoolean() ? GeneratedType.EVENT_TIME : TYPES.get(layoutRandom.nextInt(TYPES.size()));
     List<Object[]> rows =
         reference
             .queryRows(
                 "FROM %s ORDER BY %s%s_, COLUMNS(*)"
-                    .formatted(table.name, random.nextBoolean() ? "code_, " : "", key))
+                    .formatted(table.name, layoutRandom.nextBoolean() ? "code_, " : "", key))
             .rows()
             .stream()
             .map(List::toArray)
             .toList();
     TableSchema schema = warehouse.getTable(name).getSchema();
     List<EntryContent> files = new ArrayList<>();
-    for (List<Object[]> fileRows : Lists.partition(rows, 1 + rows.size() / random.nextInt(1, 4))) {
+    for (List<Object[]> fileRows : Lists.partition(rows, 1 + rows.size() / layoutRandom.nextInt(1, 4))) {
       files.add(
           new EntryContent.Rows(
               warehouse.stageFile(
-                  schema, schema.columns(), fileRows, 1 + fileRows.size() / random.nextInt(1, 3))));
+                  schema, schema.columns(), fileRows, 1 + fileRows.size() / layoutRandom.nextInt(1, 3))));
     }
     warehouse.replaceEntries(name, files);
   }
