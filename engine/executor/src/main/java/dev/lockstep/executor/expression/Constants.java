@@ -1,5 +1,8 @@
 package dev.lockstep.executor.expression;
 
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.Expression.Constant;
@@ -16,22 +19,47 @@ public final class Constants {
   private Constants() {}
 
   /**
-   * Substitutes {@code parameters}, cast to the types of their slots, and folds what is constant.
+   * Substitutes {@code parameters}, cast to the types of their slots, and folds what is constant. A
+   * parameter has several values if it stands for the elements of an IN list.
    */
-  public static Expression fold(Expression expression, List<Constant> parameters) {
+  public static Expression fold(Expression expression, List<List<Constant>> parameters) {
     return switch (expression) {
-      case Parameter(int index, ValueType type) -> cast(parameters.get(index), type);
+      case Parameter(int index, ValueType type) -> {
+        checkSupported(parameters.get(index).size() == 1, "list outside IN");
+        yield cast(parameters.get(index).getFirst(), type);
+      }
       case Call call -> {
         List<Expression> arguments = new ArrayList<>(call.arguments().size());
-        call.arguments().forEach(argument -> arguments.add(fold(argument, parameters)));
+        for (Expression argument : call.arguments()) {
+          if (!arguments.isEmpty() && call.name().equals("in")) {
+            arguments.addAll(foldElements(argument, parameters));
+          } else {
+            arguments.add(fold(argument, parameters));
+          }
+        }
         yield foldCall(new Call(call.name(), arguments, call.type()));
       }
       case ColumnRef _, Constant _ -> expression;
     };
   }
 
+  private static List<Expression> foldElements(
+      Expression element, List<List<Constant>> parameters) {
+    return switch (element) {
+      case Parameter(int index, ValueType type) ->
+          Lists.transform(parameters.get(index), value -> cast(value, type));
+      case Call call when call.name().equals("cast") ->
+          Lists.transform(
+              foldElements(call.arguments().getFirst(), parameters),
+              value -> foldCall(new Call("cast", List.of(value), call.type())));
+      default -> List.of(fold(element, parameters));
+    };
+  }
+
   public static Constant cast(Constant constant, ValueType type) {
-    return constant.value() == null || constant.type().equals(type)
+    return constant.value() == null
+            || Casts.keepsRepresentation(constant.type(), type)
+            || constant.type().equals(type)
         ? new Constant(constant.value(), type)
         : evaluate(new Call("cast", List.of(constant), type));
   }

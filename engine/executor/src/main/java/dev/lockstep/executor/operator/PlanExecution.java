@@ -34,14 +34,17 @@ public final class PlanExecution implements BatchSource {
 
   private final ExecutionContext context;
   private final List<Table> tables;
-  private final List<Constant> parameters;
+  private final List<List<Constant>> parameters;
   private final List<ScanOperator> scans = new ArrayList<>();
   private final Map<Integer, SharedRows> ctes = new HashMap<>();
   private final Operator root;
 
   /** {@code tables} are those for which the planner's stubs stood, in the same order. */
   public PlanExecution(
-      PlanNode plan, List<Table> tables, List<Constant> parameters, ExecutionContext context) {
+      PlanNode plan,
+      List<Table> tables,
+      List<List<Constant>> parameters,
+      ExecutionContext context) {
     this.context = context;
     this.tables = tables;
     this.parameters = parameters;

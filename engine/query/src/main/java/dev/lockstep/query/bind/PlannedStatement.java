@@ -8,7 +8,7 @@ import dev.lockstep.sql.ResultColumn;
 import java.util.List;
 
 /** A cached plan, with the tables and parameters of one statement. */
-public record PlannedStatement(Plan plan, List<Table> tables, List<Constant> parameters) {
+public record PlannedStatement(Plan plan, List<Table> tables, List<List<Constant>> parameters) {
   /**
    * What all statements of a shape share.
    *

@@ -3,6 +3,7 @@ package dev.lockstep.query.bind;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.TableName;
@@ -36,8 +37,8 @@ final class ResolvedStatement {
       List<@Nullable Query> views,
       List<Integer> tableIndexes) {}
 
-  /** The value of a variable, as SQL. */
-  record VariableValue(String sql, SlotLevel level) {}
+  /** The value of a variable, as SQL. Only one in an IN list has several, all of one type. */
+  record VariableValue(List<String> elements, SlotLevel level) {}
 
   /** The templates and table columns in order: everything but the values that decides the plan. */
   final List<Object> shapeKey = new ArrayList<>();
@@ -78,9 +79,12 @@ final class ResolvedStatement {
         new Query(template, arguments, values.size(), new ArrayList<>(), new ArrayList<>());
     shapeKey.add(template.slots());
     for (SlotAnalysis.Use use : template.slots().getUses()) {
-      String sql = use.variable().render(arguments);
-      checkSupported(!HexLiterals.occursIn(sql), "hexadecimal string");
-      values.add(new VariableValue(sql, use.level()));
+      List<String> elements = List.of(use.variable().render(arguments));
+      if (use.variable().source() == Variable.Source.LITERAL) {
+        elements = parsed.elementsByIndex().getOrDefault(use.variable().index(), elements);
+      }
+      checkSupported(!Iterables.any(elements, HexLiterals::occursIn), "hexadecimal string");
+      values.add(new VariableValue(elements, use.level()));
     }
     StatementBinder.prefetchTables(template, defaultDataset, context);
     for (Scan scan : template.scans()) {

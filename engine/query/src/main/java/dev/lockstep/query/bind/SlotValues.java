@@ -1,7 +1,5 @@
 package dev.lockstep.query.bind;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.Literals;
@@ -11,7 +9,6 @@ import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The values of one statement, divided into slots and text that is planned as it stands. */
 final class SlotValues {
@@ -21,11 +18,11 @@ final class SlotValues {
   /** For each value, the type of its slot or else its text. */
   final List<Object> key = new ArrayList<>();
 
-  private final List<@Nullable Constant> constants = new ArrayList<>();
+  private final List<List<Constant>> constants = new ArrayList<>();
 
   SlotValues(List<ResolvedStatement.VariableValue> values, SlotLevel minLevel) {
     for (ResolvedStatement.VariableValue value : values) {
-      String sql = value.sql();
+      String sql = value.elements().getFirst();
       boolean isTyped = sql.startsWith("CAST(") || sql.startsWith("unhex(");
       boolean isString = sql.startsWith("'");
       SlotLevel level =
@@ -33,11 +30,14 @@ final class SlotValues {
       if (level.compareTo(minLevel) >= 0
           && (isTyped || isString || Character.isDigit(sql.charAt(0)))) {
         Constant constant = Literals.parse(sql);
-        constants.add(constant);
+        constants.add(
+            value.elements().size() == 1
+                ? List.of(constant)
+                : List.copyOf(Lists.transform(value.elements(), Literals::parse)));
         key.add(isString ? UNTYPED : constant.type());
       } else {
-        constants.add(null);
-        key.add(sql);
+        constants.add(List.of());
+        key.add(value.elements().size() == 1 ? sql : String.join(", ", value.elements()));
       }
     }
   }
@@ -62,7 +62,7 @@ final class SlotValues {
     return "$" + valueIndexes.size();
   }
 
-  List<Constant> listParameters(List<Integer> valueIndexes) {
-    return Lists.transform(valueIndexes, index -> requireNonNull(constants.get(index)));
+  List<List<Constant>> listParameters(List<Integer> valueIndexes) {
+    return Lists.transform(valueIndexes, constants::get);
   }
 }

@@ -1,100 +1,108 @@
 package dev.lockstep.query.sql;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
 
 /**
- * Pads each {@code IN} list of literals to a power of four by repeating its last element. A
- * dashboard's filter has any length, and each length would otherwise be parsed and planned.
+ * Shortens each {@code IN} list of literals to one element per type, which stands for all elements
+ * of that type. A dashboard's filter has any length, and each would otherwise be parsed and
+ * planned.
  */
 final class InLists {
-  private static final int LENGTH_FACTOR = 4;
-  private static final int MAX_PADDED_LENGTH = 1024;
-
+  private final List<Token> tokens;
   private final List<Literal> literals;
-  private final IdentityHashMap<Literal, Integer> copyCounts = new IdentityHashMap<>(2);
 
-  /** The index of one element of each padded list, among the literals of the padded statement. */
-  private final List<Integer> paddedIndexes = new ArrayList<>();
+  /** The elements for which a literal stands, by its index, if there are several. */
+  private final Map<Integer, List<String>> elementsByIndex = new HashMap<>();
 
-  private InLists(List<Literal> literals) {
+  private InLists(List<Token> tokens, List<Literal> literals) {
+    this.tokens = tokens;
     this.literals = literals;
   }
 
-  static InLists padNone(List<Literal> literals) {
-    return new InLists(literals);
+  static InLists shortenNone(List<Token> tokens, List<Literal> literals) {
+    return new InLists(tokens, literals);
   }
 
   /** Guesses the lists from {@code tokens}; {@link #fitsTemplate} verifies the guess. */
-  static InLists padAll(List<Token> tokens, List<Literal> literals) {
-    InLists lists = new InLists(literals);
+  static InLists shortenAll(List<Token> tokens, List<Literal> literals) {
+    InLists lists = new InLists(new ArrayList<>(tokens.size()), new ArrayList<>());
     int literalIndex = 0;
-    int addedCount = 0;
-    int length = 0;
-    int lastElementIndex = 0;
-    for (int i = 0; i + 1 < tokens.size() && literalIndex < literals.size(); i++) {
-      Literal literal = literals.get(literalIndex);
-      if (literal.token().offset() != tokens.get(i).offset()) {
-        continue;
-      }
-      if (i >= 2 && tokens.get(i - 1).matches("(") && tokens.get(i - 2).matches("IN")) {
-        length = 1;
-      } else if (length > 0 && lastElementIndex == i - 2 && tokens.get(i - 1).matches(",")) {
-        length++;
+    for (int i = 0; i < tokens.size(); i++) {
+      int length =
+          i >= 2 && tokens.get(i - 1).matches("(") && tokens.get(i - 2).matches("IN")
+              ? measureList(
+                  tokens.subList(i, tokens.size()), literals.subList(literalIndex, literals.size()))
+              : 0;
+      if (length > 1) {
+        lists.addList(literals.subList(literalIndex, literalIndex + length), tokens.get(i + 1));
+        literalIndex += length;
+        i += 2 * (length - 1);
       } else {
-        length = 0;
+        lists.tokens.add(tokens.get(i));
+        if (literalIndex < literals.size()
+            && literals.get(literalIndex).token().offset() == tokens.get(i).offset()) {
+          lists.literals.add(literals.get(literalIndex++));
+        }
       }
-      lastElementIndex = i;
-      int paddingCount = tokens.get(i + 1).matches(")") ? computePaddingCount(length) : 0;
-      if (paddingCount > 0) {
-        lists.copyCounts.put(literal, 1 + paddingCount);
-        lists.paddedIndexes.add(literalIndex + addedCount);
-        addedCount += paddingCount;
-      }
-      literalIndex++;
     }
     return lists;
   }
 
-  private static int computePaddingCount(int length) {
-    if (length == 0 || length > MAX_PADDED_LENGTH) {
-      return 0;
+  /** Returns the number of literals before the closing parenthesis, or 0 if there is more. */
+  private static int measureList(List<Token> tokens, List<Literal> literals) {
+    for (int i = 0;
+        i < literals.size()
+            && 2 * i + 1 < tokens.size()
+            && literals.get(i).token().offset() == tokens.get(2 * i).offset();
+        i++) {
+      if (!tokens.get(2 * i + 1).matches(",")) {
+        return tokens.get(2 * i + 1).matches(")") ? i + 1 : 0;
+      }
     }
-    int paddedLength = 1;
-    while (paddedLength < length) {
-      paddedLength *= LENGTH_FACTOR;
-    }
-    return paddedLength - length;
+    return 0;
   }
 
-  /** Returns the text that replaces {@code literal}: that of {@code toText}, once for each copy. */
-  String renderCopies(Literal literal, Function<Literal, String> toText) {
-    String text = toText.apply(literal);
-    Integer copyCount = copyCounts.get(literal);
-    return copyCount == null
-        ? text
-        : text + ("," + literal.token().separator() + text).repeat(copyCount - 1);
-  }
-
-  /** Returns the literals of the padded statement. */
-  List<String> listLiteralTexts() {
-    List<String> texts = new ArrayList<>(literals.size());
-    for (Literal literal : literals) {
-      texts.addAll(
-          Collections.nCopies(copyCounts.getOrDefault(literal, 1), literal.token().text()));
+  private void addList(List<Literal> elements, Token comma) {
+    Map<String, Integer> indexesByType = new HashMap<>();
+    for (Literal element : elements) {
+      Integer index = indexesByType.putIfAbsent(element.getTypeKey(), literals.size());
+      if (index != null) {
+        elementsByIndex
+            .computeIfAbsent(
+                index, _ -> new ArrayList<>(List.of(literals.get(index).token().text())))
+            .add(element.token().text());
+      } else {
+        if (indexesByType.size() > 1) {
+          tokens.add(comma);
+        }
+        tokens.add(element.token());
+        literals.add(element);
+      }
     }
-    return texts;
   }
 
-  /**
-   * Returns false if a padded list is part of a column name or a PIVOT, where copies would show.
-   */
-  boolean fitsTemplate(Template padded) {
-    return paddedIndexes.stream()
-        .allMatch(index -> padded.slots().canBeSlot(new Variable(Variable.Source.LITERAL, index)));
+  /** Returns the tokens of the shortened statement. */
+  List<Token> getTokens() {
+    return tokens;
+  }
+
+  List<Literal> getLiterals() {
+    return literals;
+  }
+
+  Map<Integer, List<String>> getElementsByIndex() {
+    return elementsByIndex;
+  }
+
+  /** Returns false if a shortened list is part of a column name or a PIVOT. */
+  boolean fitsTemplate(Template shortened) {
+    return Iterables.all(
+        elementsByIndex.keySet(),
+        index -> shortened.slots().canBeSlot(new Variable(Variable.Source.LITERAL, index)));
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.query.sql;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Longs;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
@@ -42,6 +43,19 @@ record Literal(Kind kind, Token token) {
       case STRING -> "\0S";
       case INTEGER -> "\0I";
       case DECIMAL -> "\0D";
+    };
+  }
+
+  /** Returns a text that is equal only for literals to which DuckDB gives the same type. */
+  String getTypeKey() {
+    String text = token.text();
+    return switch (kind) {
+      case STRING -> "VARCHAR";
+      case DECIMAL -> text.indexOf('.') + "." + text.length();
+      case INTEGER -> {
+        Long value = Longs.tryParse(text);
+        yield value == null ? text : value <= Integer.MAX_VALUE ? "INTEGER" : "BIGINT";
+      }
     };
   }
 

@@ -33,8 +33,15 @@ public final class StatementParser {
    * A template, and the literals of one statement that fits it.
    *
    * @param shape the text without its literals
+   * @param elementsByIndex for a literal that stands for several elements of an IN list, all of
+   *     them
    */
-  public record Parsed(String sql, String shape, Template template, List<String> literals) {}
+  public record Parsed(
+      String sql,
+      String shape,
+      Template template,
+      List<String> literals,
+      Map<Integer, List<String>> elementsByIndex) {}
 
   /** Keyed by the text without its literals, or by the whole text if they cannot be separated. */
   private final Cache<String, Template> templates = createCache();
@@ -63,23 +70,18 @@ public final class StatementParser {
   public Parsed parseForPlanning(Supplier<Execution> execution, String sql) {
     checkText(sql);
     List<Token> tokens = Lexer.tokenize(sql);
-    TablePlaceholders names = new TablePlaceholders(tokens);
-
     List<Literal> literals = Literal.findAll(sql, tokens);
+    InLists shortened = InLists.shortenAll(tokens, literals);
+    TablePlaceholders names = new TablePlaceholders(shortened.getTokens());
     Optional<Parsed> shared =
-        parseShared(execution, sql, names, literals, InLists.padAll(tokens, literals))
-            .or(() -> parseShared(execution, sql, names, literals, InLists.padNone(literals)));
+        parseShared(execution, sql, names, shortened)
+            .or(() -> parseShared(execution, sql, names, InLists.shortenNone(tokens, literals)));
     return shared.isPresent() ? shared.get() : parse(execution, sql);
   }
 
   private Optional<Parsed> parseShared(
-      Supplier<Execution> execution,
-      String sql,
-      TablePlaceholders names,
-      List<Literal> literals,
-      InLists lists) {
-    String key =
-        names.renameAll(literals, literal -> lists.renderCopies(literal, Literal::getMarker));
+      Supplier<Execution> execution, String sql, TablePlaceholders names, InLists lists) {
+    String key = names.renameAll(lists, Literal::getMarker);
     Optional<Template> shared =
         Objects.requireNonNullElseGet(
             sharedTemplates.getIfPresent(key),
@@ -88,11 +90,8 @@ public final class StatementParser {
                     key,
                     execution.get(),
                     () -> {
-                      execution.get().setShape(createShape(sql, literals));
-                      String renamedSql =
-                          names.renameAll(
-                              literals,
-                              literal -> lists.renderCopies(literal, StatementParser::getText));
+                      execution.get().setShape(createShape(sql));
+                      String renamedSql = names.renameAll(lists, StatementParser::getText);
                       Optional<Template> compiled = compileShared(execution, renamedSql);
                       sharedTemplates.put(key, compiled);
                       return compiled;
@@ -101,7 +100,12 @@ public final class StatementParser {
         .filter(lists::fitsTemplate)
         .map(
             template ->
-                new Parsed(sql, key, names.restoreNames(template), lists.listLiteralTexts()));
+                new Parsed(
+                    sql,
+                    key,
+                    names.restoreNames(template),
+                    Lists.transform(lists.getLiterals(), StatementParser::getText),
+                    lists.getElementsByIndex()));
   }
 
   private Optional<Template> compileShared(Supplier<Execution> execution, String renamedSql) {
@@ -146,7 +150,8 @@ public final class StatementParser {
       opened.setShape(key);
       template = loads.loadValue(key, opened, () -> compileTemplate(opened, sql, key, literals));
     }
-    return new Parsed(sql, key, template, Lists.transform(literals, StatementParser::getText));
+    return new Parsed(
+        sql, key, template, Lists.transform(literals, StatementParser::getText), Map.of());
   }
 
   private Template compileTemplate(

@@ -26,8 +26,6 @@ final class TablePlaceholders {
 
   private static final int TYPICAL_TOKEN_LENGTH = 8;
 
-  private final List<Token> all;
-
   /** The tokens to rename, in order. */
   private final List<Token> tokens = new ArrayList<>();
 
@@ -35,7 +33,7 @@ final class TablePlaceholders {
 
   /** Selects the names that occur only in {@code dataset.table}, with that dataset after a FROM. */
   TablePlaceholders(List<Token> all) {
-    this.all = all;
+
     List<String> datasets = new ArrayList<>();
     for (int i = 1; i < all.size(); i++) {
       if (isQualifier(all, i)
@@ -101,11 +99,12 @@ final class TablePlaceholders {
    * Returns the statement with placeholders for the names, with each literal replaced, and without
    * comments, in which tools put request ids.
    */
-  String renameAll(List<Literal> literals, Function<Literal, String> toReplacement) {
-    StringBuilder renamed = new StringBuilder(TYPICAL_TOKEN_LENGTH * all.size());
+  String renameAll(InLists statement, Function<Literal, String> toReplacement) {
+    List<Literal> literals = statement.getLiterals();
+    StringBuilder renamed = new StringBuilder(TYPICAL_TOKEN_LENGTH * statement.getTokens().size());
     int nameIndex = 0;
     int literalIndex = 0;
-    for (Token token : all) {
+    for (Token token : statement.getTokens()) {
       renamed.append(token.separator());
       if (nameIndex < tokens.size() && tokens.get(nameIndex).offset() == token.offset()) {
         renamed.append('"').append(placeholders.get(nameIndex++)).append('"');

@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import java.util.stream.IntStream;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -15,11 +14,15 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Tables with a column of each {@link GeneratedType}, and a random history of upserts and deletes.
- * Each version is stored in a schema of plain DuckDB, and in several datasets with different file layouts, which decide the order of rows, the batches and what can be pruned. The first dataset is never compacted. The others are at random versions, the second into one file, and the rest into files that are sorted by random columns.
+ * Each version is stored in a schema of plain DuckDB, and in several datasets with different file
+ * layouts, which decide the order of rows, the batches and what can be pruned. The first dataset is
+ * never compacted. The others are at random versions, the second into one file, and the rest into
+ * files that are sorted by random columns.
  */
 final class GeneratedTables {
   static final int VERSION_COUNT = 6;
@@ -42,8 +45,8 @@ final class GeneratedTables {
   private final ReferenceResults reference;
   private final Random random;
 
-/** Separate, so that the rows and statements of a seed do not depend on the number of layouts. */
-private final Random layoutRandom;
+  /** Separate, so that the rows and statements of a seed do not depend on the number of layouts. */
+  private final Random layoutRandom;
 
   private final List<StatementGenerator.Source> sources;
   private final List<Snapshot> snapshots = new ArrayList<>();
@@ -55,17 +58,21 @@ private final Random layoutRandom;
     this.engine = engine;
     this.reference = reference;
     this.random = random;
-this.layoutRandom = new Random(random.nextLong());
+    this.layoutRandom = new Random(random.nextLong());
     this.sources = createTables();
     for (int version = 0; version < VERSION_COUNT; version++) {
       reference.execute("CREATE SCHEMA v" + version);
       for (TableSpec table : TABLES) {
         upsertRows(table);
         for (String name : listNames(table).subList(2, LAYOUT_COUNT)) {
-if (layoutRandom.nextBoolean()) { sortFiles(table, name); }
-}
-deleteRows(table);
-if (layoutRandom.nextInt(3) == 0) { warehouse.compact(engine, listNames(table).get(1)); }
+          if (layoutRandom.nextBoolean()) {
+            sortFiles(table, name);
+          }
+        }
+        deleteRows(table);
+        if (layoutRandom.nextInt(3) == 0) {
+          warehouse.compact(engine, listNames(table).get(1));
+        }
         reference.execute("CREATE TABLE v%d.%2$s AS FROM main.%2$s".formatted(version, table.name));
       }
       snapshots.add(warehouse.getSnapshot());
@@ -79,14 +86,16 @@ if (layoutRandom.nextInt(3) == 0) { warehouse.compact(engine, listNames(table).g
   /** Returns a context for each file layout. */
   List<QueryContext> listContexts(int version) {
     QueryContext context = QueryContext.of(snapshots.get(version), AccessPolicy.ALLOW_ALL);
-    return listDatasets().map(context::withDefaultDataset)
-        .toList();
+    return listDatasets().map(context::withDefaultDataset).toList();
   }
 
   private static List<String> listNames(TableSpec table) {
-    return listDatasets().map(dataset -> dataset + "." + table.name).toList(); }
+    return listDatasets().map(dataset -> dataset + "." + table.name).toList();
+  }
 
-private static Stream<String> listDatasets() { return IntStream.range(0, LAYOUT_COUNT).mapToObj(index -> "layout_" + index); }
+  private static Stream<String> listDatasets() {
+    return IntStream.range(0, LAYOUT_COUNT).mapToObj(index -> "layout_" + index);
+  }
 
   private List<StatementGenerator.Source> createTables() throws SQLException {
     List<StatementGenerator.Term> columns =
@@ -163,7 +172,9 @@ private static Stream<String> listDatasets() { return IntStream.range(0, LAYOUT_
 
   private void sortFiles(TableSpec table, String name) throws SQLException {
     GeneratedType key =
-        layoutRandom.nextBoolean() ? GeneratedType.EVENT_TIME : TYPES.get(layoutRandom.nextInt(TYPES.size()));
+        layoutRandom.nextBoolean()
+            ? GeneratedType.EVENT_TIME
+            : TYPES.get(layoutRandom.nextInt(TYPES.size()));
     List<Object[]> rows =
         reference
             .queryRows(
@@ -175,11 +186,15 @@ private static Stream<String> listDatasets() { return IntStream.range(0, LAYOUT_
             .toList();
     TableSchema schema = warehouse.getTable(name).getSchema();
     List<EntryContent> files = new ArrayList<>();
-    for (List<Object[]> fileRows : Lists.partition(rows, 1 + rows.size() / layoutRandom.nextInt(1, 4))) {
+    for (List<Object[]> fileRows :
+        Lists.partition(rows, 1 + rows.size() / layoutRandom.nextInt(1, 4))) {
       files.add(
           new EntryContent.Rows(
               warehouse.stageFile(
-                  schema, schema.columns(), fileRows, 1 + fileRows.size() / layoutRandom.nextInt(1, 3))));
+                  schema,
+                  schema.columns(),
+                  fileRows,
+                  1 + fileRows.size() / layoutRandom.nextInt(1, 3))));
     }
     warehouse.replaceEntries(name, files);
   }

@@ -63,14 +63,33 @@ final class JavaExecutorTest extends EngineTestBase {
   }
 
   @Test
-  void sharesOnePlanAmongListsOfSimilarLengths() {
-    for (int length = 5; length <= 16; length++) {
+  void sharesOnePlanAmongListsOfAnyLength() {
+    for (int length : List.of(1, 2, 3, 16, 17, 2_000)) {
       String sql =
           "SELECT v FROM f.t WHERE k IN (%s%d) AND v NOT IN (%s'3') AND k < 4"
-              .formatted("3, ".repeat(length - 1), 1 + length % 2, "'z',".repeat(1 + length % 3));
+              .formatted("3, ".repeat(length - 1), 1 + length % 2, "'z',".repeat(length % 3));
       assertThat(queryInJava(sql)).isEqualTo(length % 2 == 0 ? "a" : "b");
     }
     assertThat(engine.getMetrics().planCount()).isOne();
+  }
+
+  @Test
+  void keepsTheTypesAndNamesOfListElements() {
+    assertThat(
+            queryInJava(
+                "SELECT k FROM f.t WHERE k IN (7, 0.5, 3000000000, 1, 2.4, 3.0) ORDER BY k"))
+        .isEqualTo("1;3");
+    assertThat(
+            queryInJava(
+                "SELECT k IN (1, 2) AS b, count(*) FROM f.t GROUP BY k IN (1, 2) ORDER BY b"))
+        .isEqualTo("false,1;true,2");
+    assertFails(
+        ErrorCode.INVALID_SQL,
+        () -> query("SELECT k IN (1, 2) AS b, count(*) FROM f.t GROUP BY k IN (1, 3) ORDER BY b"));
+    assertFails(ErrorCode.INVALID_SQL, () -> query("FROM f.t WHERE k IN ('1', 'x')"));
+    try (QueryResult result = execute("SELECT k IN (1, 2) FROM f.t")) {
+      assertThat(result.getColumns().getFirst().name()).isEqualTo("(k IN (1, 2))");
+    }
   }
 
   @Test

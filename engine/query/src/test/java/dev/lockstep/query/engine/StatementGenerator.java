@@ -1,8 +1,8 @@
 package dev.lockstep.query.engine;
 
-import com.google.common.base.Ascii;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
@@ -63,8 +63,12 @@ final class StatementGenerator {
   /** Aggregates the largest table, which may be joined with small ones, as a dashboard does. */
   private Source generateStarQuery() {
     Source large = choose(tables.stream().filter(table -> table.sql.equals("large")).toList());
-List<Term> factColumns = Stream.of("code", "quantity", "amount", "name", "varchar", "event_time", "double").map(name -> new Term(name + "_", GeneratedType.valueOf(Ascii.toUpperCase(name)))).toList();
-Source input = createAlias(hasChance(3) ? large : new Source(large.sql, factColumns, large.rowCount));
+    List<Term> factColumns =
+        Stream.of("code", "quantity", "amount", "name", "varchar", "event_time", "double")
+            .map(name -> new Term(name + "_", GeneratedType.valueOf(Ascii.toUpperCase(name))))
+            .toList();
+    Source input =
+        createAlias(hasChance(3) ? large : new Source(large.sql, factColumns, large.rowCount));
     Source facts = input;
     for (int i = 0; i < 2 && hasChance(2 + i); i++) {
       Source dimension =
