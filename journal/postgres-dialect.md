@@ -34,14 +34,7 @@ by text, parameters, zone, search path and grants.
   cold manifest reads to every query. Instead the entry node uses the schemas that it saw last and sends
   their fingerprints. The executing node refuses a mismatch, and the entry node translates again.
 
-## Numeric
-
-DuckDB's DECIMAL has a static scale, and its quotient is a DOUBLE. `DECIMAL(38,18)` for every bare
-`numeric` would overflow on the first product and print 18 decimals. So a numeric without a scale is a
-DOUBLE that the translator knows to be numeric. Two corrections keep `floor` and `round` right. The operands
-of a division are scaled to whole numbers, since `0.3 / 0.1` is 2.9999999999999996 in binary. Later
-arithmetic is rounded to 15 digits, since `0.29 * 100` is 28.999999999999996. That alone left
-`100000.1 / 1 - 100000` at 0.100000000005821, so a difference is rounded at its operand's 15th digit.
+[postgres-numeric.md](postgres-numeric.md) covers a `numeric` without a fixed scale.
 
 ## Wrong guesses
 
@@ -62,8 +55,8 @@ The differential test first had a list of accepted differences. It hid wrong val
   average does not, as for 1e200 and -1e200. Finding that would take a second aggregate for each row.
 - Refusing `varchar(n)` columns would break most schemas of ORMs, so the schema stores the length.
 
-## Differences that other seeds still find
+## Regression
 
-- After cancellation, `regr_intercept`, `regr_sxy` and a difference of numeric powers show rounding errors
-  in other digits: `regr_sxy` gave -1.2e-7 instead of 0 for inputs near 1.8e9.
-- `smallint_column + 7::smallint = 12` is false for 32767, where PostgreSQL reports the overflow.
+DuckDB and PostgreSQL accumulate covariances with different updates, so after cancellation `regr_intercept`
+differed by a relative 1.2e-14. Replaying PostgreSQL's update over a list of all rows would take memory for
+each row. The Java executor now uses that update itself.

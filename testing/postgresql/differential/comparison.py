@@ -11,6 +11,7 @@ from differential.session import Failure, Result, Row, get_type_name
 INTEGER_TYPES = {"int2", "int4", "int8"}
 NUMBER_TYPES = INTEGER_TYPES | {"numeric", "float4", "float8"}
 DOUBLE_TOLERANCE = Decimal("1e-14")
+NUMERIC_TOLERANCE = Decimal(2) ** -52
 
 # The operations for which PostgreSQL itself rounds a numeric result.
 INEXACT_OPERATION = re.compile(r"(?<!\*)/(?!\*)|\^|\b(avg|sqrt|ln|log|exp|pow|stddev|var)\w*\(")
@@ -97,7 +98,8 @@ def is_same_value(
             is_same_number(*pair, expected_type, sql) for pair in zip(left, right, strict=True)
         )
     if {expected_type, actual_type} <= {"json", "jsonb"}:
-        return expected == actual or parse_json(expected) == parse_json(actual)
+        is_rounded = bool(INEXACT_OPERATION.search(sql))
+        return parse_json(expected, is_rounded) == parse_json(actual, is_rounded)
     if types <= {"json", "jsonb"}:
         return parse_json_array(expected) == parse_json_array(actual)
     # A client converts these types, so the same text in another type is another value.
@@ -109,16 +111,10 @@ def is_same_number(expected_text: str, actual_text: str, type_name: str, sql: st
     if {expected_text, actual_text} & {"", "NULL", "NaN", "Infinity", "-Infinity"}:
         return expected_text == actual_text
     expected, actual = Decimal(expected_text), Decimal(actual_text)
-    is_numeric = "numeric" in type_name
-    if (
-        is_numeric
-        and "stddev" in sql
-        and actual.quantize(expected, context=Context(99)) == expected
-    ):
-        # PostgreSQL rounds a standard deviation to the scale of the variance: about ten digits.
-        return True
-    is_rounded = "float8" in type_name or (is_numeric and INEXACT_OPERATION.search(sql))
-    return abs(expected - actual) <= (abs(expected) * DOUBLE_TOLERANCE if is_rounded else 0)
+    tolerance = DOUBLE_TOLERANCE if "float8" in type_name else Decimal(0)
+    if "numeric" in type_name and INEXACT_OPERATION.search(sql):
+        tolerance = NUMERIC_TOLERANCE
+    return abs(expected - actual) <= abs(expected) * tolerance
 
 
 def parse_json_array(text: bytes) -> list[object]:
@@ -126,10 +122,10 @@ def parse_json_array(text: bytes) -> list[object]:
     return [parse_json(element.encode()) for element in elements]
 
 
-def parse_json(text: bytes) -> object:
-    def parse_number(digits: str) -> tuple[Decimal]:
+def parse_json(text: bytes, has_double_precision: bool = False) -> object:
+    def parse_number(digits: str) -> tuple[Decimal | float]:
         # In a tuple, because True == 1.
-        return (Decimal(digits),)
+        return (float(digits) if has_double_precision else Decimal(digits),)
 
     try:
         return json.loads(text, parse_float=parse_number, parse_int=parse_number)

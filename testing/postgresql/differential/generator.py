@@ -22,6 +22,7 @@ from differential.values import (
 SOURCES = {"f": "functions", "a": "aggregates", "w": "aggregates", "o": "operators", "c": "casts"}
 NULL_PROBABILITY = 0.06
 UNTYPED_PROBABILITY = 0.1
+UNSCALED_PROBABILITIES = {"numeric": 0.4, "float8": 0.1}
 MIN_CASES_PER_NAME = 12
 NESTED_CASE_COUNT = 1500
 
@@ -174,9 +175,18 @@ class Generator:
         return None if self._random.random() < NULL_PROBABILITY else self._random.choice(values)
 
     def _render_random_literal(self, type_name: str) -> str:
-        return f"{quote_text(self._choose_value(EDGE_VALUES[type_name]))}::{type_name}"
+        literal = f"{quote_text(self._choose_value(EDGE_VALUES[type_name]))}::{type_name}"
+        is_unscaled = type_name == "numeric" and self._draw_unscaled(type_name)
+        return f"((SELECT {literal}) / 1)" if is_unscaled else literal
+
+    def _draw_unscaled(self, type_name: str) -> bool:
+        """Decides whether an operand becomes a numeric without a fixed scale."""
+        return self._random.random() < UNSCALED_PROBABILITIES.get(type_name, 0)
 
     def _render_operand(self, type_name: str, value: str | None, query: Query) -> str:
+        if self._draw_unscaled(type_name):
+            number = quote_text(self._choose_value(SMALL_VALUES["numeric"] + ["1.0049", "52.1"]))
+            return f"((SELECT {number}::numeric) / {self._random.choice(['1', '3', '0.7'])})"
         form = self._random.choice(["plain", "plain", "cast", "column", "column", "text", "binary"])
         if form == "column" and type_name in COLUMN_TYPES:
             stored_values = list_stored_values(type_name)

@@ -15,7 +15,11 @@ FAULTS = {
     Verdict.MISSING_ERROR,
     Verdict.INTERNAL_ERROR,
 }
-REQUIRED_VERDICTS = {"dashboards.sql": Verdict.SAME, "errors.sql": Verdict.SAME_ERROR}
+REQUIRED_VERDICTS = {
+    "dashboards.sql": Verdict.SAME,
+    "quotients.sql": Verdict.SAME,
+    "errors.sql": Verdict.SAME_ERROR,
+}
 
 
 def is_failure(outcome: Outcome) -> bool:

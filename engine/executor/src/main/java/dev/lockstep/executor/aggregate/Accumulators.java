@@ -42,6 +42,18 @@ public final class Accumulators {
           case 1 -> createUnaryFunction(call, call.arguments().getFirst().type(), memory);
           case 2 ->
               switch (call.name()) {
+                case "corr",
+                    "covar_pop",
+                    "covar_samp",
+                    "regr_avgx",
+                    "regr_avgy",
+                    "regr_intercept",
+                    "regr_r2",
+                    "regr_slope",
+                    "regr_sxx",
+                    "regr_sxy",
+                    "regr_syy" ->
+                    new RegressionAccumulator(call.name());
                 case "arg_min", "argmin", "min_by" ->
                     createChoice(call, ChoiceAccumulator.Rule.LEAST_KEY, memory);
                 case "arg_max", "argmax", "max_by" ->
@@ -100,6 +112,9 @@ public final class Accumulators {
     boolean isAverage = average != null;
     if (input.kind() == Kind.DOUBLE) {
       return new DoubleSumAccumulator(isAverage);
+    }
+    if (input.kind() == Kind.BIGNUM && !isAverage) {
+      return new BignumSumAccumulator();
     }
     boolean hasExpectedResult =
         isAverage

@@ -164,7 +164,7 @@ public final class ExpressionReader {
     if (name.endsWith("cast") && arguments.getFirst().type().equals(type)) {
       return arguments.getFirst();
     }
-    Call call = new Call(name, arguments, type);
+    Call call = NumericCalls.rewriteCall(new Call(name, arguments, type));
     if (hasParameter(call)) {
       checkSupported(
           Conditionals.isConditional(name) || Functions.isDefined(name), "function " + name);

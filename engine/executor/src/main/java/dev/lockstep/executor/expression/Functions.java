@@ -18,6 +18,7 @@ final class Functions {
     DateParts.register(ALL);
     JsonFunctions.register(ALL);
     MathFunctions.register(ALL);
+    NumericCalls.register(ALL);
     PatternFunctions.register(ALL);
     TextFunctions.register(ALL);
     TimeFunctions.register(ALL);

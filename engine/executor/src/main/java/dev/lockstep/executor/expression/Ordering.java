@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
+import java.math.BigDecimal;
 import java.util.UUID;
 
 /** DuckDB's order of values. */
@@ -31,6 +32,7 @@ public final class Ordering {
       case Long number when right instanceof Long other -> number.compareTo(other);
       case Double number -> compareDoubles(number, (Double) right);
       case ByteString bytes -> Value.compareBytes(bytes, (ByteString) right);
+      case BigDecimal number -> number.compareTo((BigDecimal) right);
       case UUID uuid -> compareUuids(uuid, (UUID) right);
       case Interval interval -> Long.compare(getSortKey(interval), getSortKey((Interval) right));
       default -> ValueType.toBigInteger(left).compareTo(ValueType.toBigInteger(right));

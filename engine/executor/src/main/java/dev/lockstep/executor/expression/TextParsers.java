@@ -47,7 +47,7 @@ final class TextParsers {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> text -> parseTemporal(text, type.kind());
       case INTERVAL -> Interval::parse;
       case JSON -> JsonFunctions::checkDocument;
-      case VARCHAR, BLOB -> throw new UnsupportedPlanException("cast of text to " + type);
+      case VARCHAR, BLOB, BIGNUM -> throw new UnsupportedPlanException("cast of text to " + type);
     };
   }
 
@@ -59,7 +59,7 @@ final class TextParsers {
     };
   }
 
-  private static double checkFinite(double value) {
+  static double checkFinite(double value) {
     checkSupported(Double.isFinite(value), "floating-point overflow");
     return value;
   }

@@ -38,6 +38,8 @@ public record ValueType(Kind kind, int precision, int scale) {
     INTEGER,
     BIGINT,
     HUGEINT,
+    /** A value is a BigDecimal without trailing zeros. */
+    BIGNUM,
     DECIMAL,
     FLOAT,
     DOUBLE,
@@ -85,7 +87,7 @@ public record ValueType(Kind kind, int precision, int scale) {
   public Layout getLayout() {
     return switch (kind) {
       case FLOAT, DOUBLE -> Layout.DOUBLES;
-      case VARCHAR, JSON, BLOB, UUID, INTERVAL -> Layout.OBJECTS;
+      case VARCHAR, JSON, BLOB, UUID, INTERVAL, BIGNUM -> Layout.OBJECTS;
       default -> Layout.LONGS;
     };
   }
@@ -159,6 +161,7 @@ public record ValueType(Kind kind, int precision, int scale) {
       case SMALLINT -> Short.valueOf(((Long) value).shortValue());
       case INTEGER -> Integer.valueOf(((Long) value).intValue());
       case HUGEINT -> toBigInteger(value);
+      case BIGNUM -> ((BigDecimal) value).toPlainString();
       case DECIMAL ->
           value instanceof Long unscaled
               ? BigDecimal.valueOf(unscaled, scale)

@@ -1,11 +1,8 @@
 package dev.lockstep.sql.postgres;
 
+import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.SqlType.Kind;
-import dev.lockstep.sql.postgres.function.Templates;
-import java.math.BigDecimal;
 import java.util.List;
-import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Translates {@code + - * / %} on numbers. */
@@ -13,13 +10,8 @@ final class Arithmetic {
   /** DuckDB keeps the product of two DECIMALs of at most this precision in 64 bits. */
   private static final int MAX_NARROW_PRECISION = 18;
 
-  /** A product with a larger scale would leave too few digits before the point. */
-  private static final int MAX_PRODUCT_SCALE = 28;
-
-  private static final Pattern WHOLE_NUMBER_CALL = Pattern.compile("(floor|ceil|ceiling)\\(");
-
-  private static final Pattern IRRATIONAL_CALL =
-      Pattern.compile("\\b(pow|sqrt|exp|ln|log|log10)\\((?!10,)");
+  /** A product that needs more than 38 digits keeps at least 26 of them before the point. */
+  private static final int MAX_PRODUCT_SCALE = 12;
 
   private Arithmetic() {}
 
@@ -78,32 +70,26 @@ final class Arithmetic {
     return needsCheck ? "//" : operator;
   }
 
-  private static Expression applyFloat(
-      Context context, String operator, Expression left, Expression right) {
-    return Operators.renderOperator(context, chooseFloatOperator(operator, right), left, right);
-  }
-
   private static Expression applyNumeric(
       Context context, String operator, Expression left, Expression right) {
     SqlType first = left.getType();
     SqlType second = right.getType();
-    if (first.isInexact()
-        || second.isInexact()
-        || (operator.equals("*")
-            && first.getScale() + second.getScale() > MAX_PRODUCT_SCALE
-            && first.getScale() > 0
-            && second.getScale() > 0)) {
-      return applyInexact(context, operator, left, right);
-    }
     if (operator.equals("/")) {
-      // The quotient of two whole numbers is correctly rounded, so 0.3 / 0.1 is exactly 3.
-      int scale = Math.max(first.getScale(), second.getScale());
-      return applyFloat(
-              context,
-              operator,
-              scaleToWhole(context, left, scale),
-              scaleToWhole(context, right, scale))
-          .withType(SqlType.INEXACT_NUMERIC);
+      return Numerics.divide(context, left, right);
+    }
+    boolean isWideProduct =
+        operator.equals("*")
+            && first.getPrecision() + second.getPrecision() > SqlType.MAX_PRECISION
+            && first.getScale() + second.getScale() > MAX_PRODUCT_SCALE;
+    if (first.isUnscaled() || second.isUnscaled() || isWideProduct) {
+      NumericFunction function =
+          switch (operator) {
+            case "+" -> NumericFunction.ADD;
+            case "-" -> NumericFunction.SUBTRACT;
+            case "*" -> NumericFunction.MULTIPLY;
+            default -> NumericFunction.MOD;
+          };
+      return Numerics.callFunction(context, function, left, right);
     }
     boolean canOverflow =
         operator.equals("*")
@@ -116,64 +102,5 @@ final class Arithmetic {
             ? context.cast(left, SqlType.ofDecimal(MAX_NARROW_PRECISION + 1, first.getScale()))
             : left,
         right);
-  }
-
-  private static Expression applyInexact(
-      Context context, String operator, Expression left, Expression right) {
-    if (operator.equals("%") && !isWhole(right)) {
-      throw DialectException.createUnsupported(
-          "% on a numeric without a fixed scale, such as a quotient,", "cast it to numeric(p,s)");
-    }
-    SqlType type = SqlType.INEXACT_NUMERIC;
-    Expression result =
-        applyFloat(context, operator, context.cast(left, type), context.cast(right, type))
-            .withType(type);
-    if (isWhole(right) && (isWhole(left) || operator.equals("/"))) {
-      return result;
-    }
-    boolean canCancel = !operator.equals("*") && !operator.equals("/");
-    if (canCancel && (isIrrational(left) || isIrrational(right))) {
-      result =
-          Templates.expandTemplate(
-              type,
-              Templates.failIf(
-                  "%1$s <> 0 AND abs(%1$s) < abs(%2$s) / 16",
-                  "0A000: this difference needs a numeric power, root or logarithm beyond double precision; round that first, or cast its argument to double precision",
-                  "%1$s"),
-              result,
-              context.cast(left, type));
-    } else if (canCancel) {
-      // After cancellation, the significant digits end where those of the operands do.
-      result =
-          Templates.expandTemplate(
-              type,
-              "CASE WHEN abs(%1$s) < abs(%2$s) / 2 THEN round(%1$s, CAST(14 - floor(log10(abs(%2$s))) AS INTEGER)) + 0 ELSE %1$s END",
-              result,
-              context.cast(left, type));
-    }
-    return Numbers.roundInexact(result);
-  }
-
-  private static boolean isIrrational(Expression value) {
-    return value.getType().isInexact() && IRRATIONAL_CALL.matcher(value.getSql()).find();
-  }
-
-  private static boolean isWhole(Expression value) {
-    return value.getType().isInexact()
-        ? WHOLE_NUMBER_CALL.matcher(value.getSql()).lookingAt()
-        : value.getType().getScale() == 0;
-  }
-
-  private static Expression scaleToWhole(Context context, Expression value, int scale) {
-    Optional<BigDecimal> number = value.findNumber();
-    if (number.isPresent()) {
-      return context.cast(
-          Numbers.createNumeric(number.get().movePointRight(scale)), SqlType.DOUBLE);
-    }
-    Expression inexact = context.cast(value, SqlType.DOUBLE);
-    return scale == 0
-        ? inexact
-        : context.format(
-            SqlType.DOUBLE, (isWhole(value) ? "" : "round") + "(%s * 1e" + scale + ")", inexact);
   }
 }

@@ -28,7 +28,7 @@ final class ArrayOperators {
             : target.getElementType();
     UnaryOperator<Expression> cast =
         element ->
-            elementType.equals(SqlType.INEXACT_NUMERIC)
+            elementType.equals(SqlType.UNSCALED_NUMERIC)
                 ? context.castToNumeric(element)
                 : context.cast(element, elementType);
     if (!array.getElements().isEmpty()) {

@@ -82,6 +82,7 @@ final class CallParser {
 
   private Expression readArgument() {
     if (cursor.accept("lambda")) {
+      context.markOpaqueSyntax();
       List<String> names = cursor.readList(cursor::readName);
       cursor.expect(":");
       Scope body = new Scope(scope);
@@ -107,7 +108,8 @@ final class CallParser {
       if (!cursor.accept("=>")) {
         cursor.expect(":", "=");
       }
-      return Expression.ofNamedArgument(name, expressions.readExpression());
+      return Expression.ofNamedArgument(
+          name, Numerics.replaceKeys(context, expressions.readExpression()));
     }
     return expressions.readExpression();
   }

@@ -13,17 +13,17 @@ final class Calls {
   static Expression translateCall(Call call) {
     Context context = call.context();
     return switch (call.name()) {
-      case "coalesce", "greatest", "least" -> {
+      case "coalesce" ->
+          context.selectValue(call.arguments(), values -> call.render("coalesce", values));
+      case "greatest", "least" -> {
         List<Expression> values = context.unifyTypes(call.arguments());
         SqlType type = Coercions.findCommonType(values);
-        if (!call.name().equals("coalesce")) {
-          Comparisons.checkComparable(type);
-          if (type.equals(SqlType.INTERVAL)) {
-            yield selectInterval(call.name(), values);
-          }
-        }
-        yield call.render(call.name(), values).withType(type);
+        Comparisons.checkComparable(type);
+        yield type.equals(SqlType.INTERVAL)
+            ? selectInterval(call.name(), values)
+            : call.render(call.name(), values).withType(type);
       }
+      case "grouping" -> call.render();
       case "nullif" -> {
         List<Expression> values =
             Comparisons.coerceOperands(context, List.of(call.getArgument(0), call.getArgument(1)));
@@ -35,6 +35,14 @@ final class Calls {
               values.getFirst(),
               values.getLast(),
               call.getArgument(0));
+        }
+        if (type.isUnscaled()) {
+          yield context.selectValue(
+              List.of(values.getFirst()),
+              texts ->
+                  context.format(
+                      "CASE WHEN %s = %s THEN NULL ELSE %s END",
+                      values.getFirst(), values.getLast(), texts.getFirst()));
         }
         // Only integers, floats, and dates and timestamps have an equality across types.
         boolean isPromoted =
@@ -58,7 +66,11 @@ final class Calls {
         yield TypeName.fromInternalName(call.name()).castValue(context, call.getArgument(0));
       }
       case "generate_series" -> SetFunctions.translateSeries(call);
-      default -> FunctionRules.findRule(call.name()).orElse(Call::render).translate(call);
+      default ->
+          FunctionRules.findRule(call.name())
+              .orElse(Call::render)
+              .translate(
+                  FunctionRules.acceptsUnscaledNumeric(call.name()) ? call : replaceKeys(call));
     };
   }
 
@@ -71,5 +83,15 @@ final class Calls {
             + values.stream().map(" WHEN epoch_us(%1$s) THEN %1$s"::formatted).collect(joining())
             + " END",
         SqlType.INTERVAL);
+  }
+
+  private static Call replaceKeys(Call call) {
+    return new Call(
+        call.context(),
+        call.name(),
+        call.arguments().stream()
+            .map(value -> Numerics.replaceKeys(call.context(), value))
+            .toList(),
+        call.clauses());
   }
 }

@@ -1,9 +1,26 @@
 package dev.lockstep.sql.postgres;
 
+import static dev.lockstep.sql.postgres.SqlType.BIGINT;
+import static dev.lockstep.sql.postgres.SqlType.BOOLEAN;
+import static dev.lockstep.sql.postgres.SqlType.BYTEA;
+import static dev.lockstep.sql.postgres.SqlType.DATE;
+import static dev.lockstep.sql.postgres.SqlType.DOUBLE;
+import static dev.lockstep.sql.postgres.SqlType.INTEGER;
+import static dev.lockstep.sql.postgres.SqlType.INTERVAL;
+import static dev.lockstep.sql.postgres.SqlType.JSON;
+import static dev.lockstep.sql.postgres.SqlType.JSONB;
+import static dev.lockstep.sql.postgres.SqlType.REAL;
+import static dev.lockstep.sql.postgres.SqlType.TEXT;
+import static dev.lockstep.sql.postgres.SqlType.TIME;
+import static dev.lockstep.sql.postgres.SqlType.TIMESTAMP;
+import static dev.lockstep.sql.postgres.SqlType.TIMESTAMPTZ;
+
+import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.Templates;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,7 +68,16 @@ final class Casts {
       if (value.isRow() && target.kind() == Kind.TEXT) {
         throw DialectException.createUnsupported("a row as text", "concatenate its fields");
       }
-      return renderCast(value, target);
+      return renderCast(Numerics.replaceKeys(context, value), target);
+    }
+    if (target.isUnscaled()) {
+      context.recordParameterType(value, target);
+      return Numerics.fromText(
+          context,
+          source.isNumber()
+              ? Numerics.toText(context, value)
+              : Numerics.renderCall(
+                  NumericFunction.PARSE, List.of(renderCast(value, SqlType.TEXT))));
     }
     Optional<String> text = value.findConstant();
     if (text.isPresent()
@@ -87,7 +113,7 @@ final class Casts {
               ? context.format(target, "(TIME '00:00:00' + %s)", value)
               : renderCast(value, target);
       case ARRAY -> ArrayOperators.castArray(context, value, target);
-      default -> renderCast(value, target);
+      default -> renderCast(Numerics.replaceKeys(context, value), target);
     };
   }
 
@@ -110,7 +136,7 @@ final class Casts {
         return context.parseLiteral(number.get().toString(), target);
       }
       BigDecimal rounded =
-          target.isInexact()
+          target.isFloat()
               ? number.get()
               : number.get().setScale(target.getScale(), RoundingMode.HALF_UP);
       return renderConstantCast(
@@ -120,29 +146,13 @@ final class Casts {
           target);
     }
     if (source.isFloat() && target.kind() == Kind.NUMERIC) {
-      return renderCast(Numbers.formatSignificantDigits(context, value), target);
+      return renderCast(Numerics.toText(context, value), target);
     }
-    if (source.equals(SqlType.INEXACT_NUMERIC) && !target.isFloat()) {
-      if (target.kind() == Kind.BIGINT) {
-        return context.format(
-            target,
-            "CASE WHEN abs(%1$s) >= 9007199254740992 THEN %2$s ELSE CAST(round(%1$s) AS BIGINT) END",
-            value,
-            context.raiseError(
-                "22003", "a quotient of 2^53 or more is not exact; divide integers instead"));
-      }
-      // A numeric rounds its decimal digits half away from zero, and a DOUBLE half to even.
-      return renderCast(
-          target.isInteger()
-              ? context.format(source, "round(%s)", value)
-              : renderCast(value, SqlType.TEXT),
-          target);
-    }
-    if (source.engineName().equals(target.engineName())) {
-      return value.withType(target);
+    if (source.isUnscaled()) {
+      return Numerics.castValue(context, value, target);
     }
     Expression result = renderCast(value, target);
-    if (target.kind() == Kind.REAL && source.isInexact()) {
+    if (target.kind() == Kind.REAL && source.isFloat()) {
       return Templates.expandTemplate(
           target,
           Templates.failIf(
@@ -227,28 +237,17 @@ final class Casts {
     };
   }
 
-  /** DuckDB would read a number that {@code target} cannot hold as infinity, zero or a neighbor. */
+  /** DuckDB would read a number that {@code target} cannot hold as infinity or zero. */
   private static Expression parseNumber(Context context, Expression text, SqlType target) {
     Expression number = renderCast(text, target);
-    if (!target.isInexact()) {
-      return number;
-    }
-    String losesDigits =
-        target.isFloat()
-            ? ""
-            : " OR TRY_CAST(%1$s AS DECIMAL(38,18)) <> TRY_CAST(CAST(%2$s AS VARCHAR) AS DECIMAL(38,18))";
-    return context.format(
-        target,
-        "CASE WHEN ((isinf(%2$s) OR %2$s = 0) AND regexp_matches(%1$s, '^[^eE]*[1-9]'))"
-            + losesDigits
-            + " THEN %3$s ELSE %2$s END",
-        text,
-        number,
-        context.raiseError(
-            "22003",
-            target.isFloat()
-                ? "value out of range for type " + target.getDisplayName()
-                : "the text has more digits than a numeric without a precision holds; cast it to numeric(p,s)"));
+    return target.isFloat()
+        ? context.format(
+            target,
+            "CASE WHEN (isinf(%2$s) OR %2$s = 0) AND regexp_matches(%1$s, '^[^eE]*[1-9]') THEN %3$s ELSE %2$s END",
+            text,
+            number,
+            context.raiseError("22003", "value out of range for type " + target.getDisplayName()))
+        : number;
   }
 
   private static Expression checkFormat(

@@ -25,15 +25,22 @@ final class Coercions {
       if (wider.kind() != Kind.NUMERIC) {
         return wider;
       }
-      if (left.isInexact() || right.isInexact()) {
-        return SqlType.INEXACT_NUMERIC;
+      if (left.isUnscaled() || right.isUnscaled()) {
+        return SqlType.UNSCALED_NUMERIC;
       }
       int scale = Math.max(left.getScale(), right.getScale());
       int integerDigits =
           Math.max(left.getPrecision() - left.getScale(), right.getPrecision() - right.getScale());
-      return left.isDecimal() || right.isDecimal()
-          ? SqlType.ofDecimal(Math.min(SqlType.MAX_PRECISION, integerDigits + scale), scale)
-          : wider;
+      if (!left.isDecimal() && !right.isDecimal()) {
+        return wider;
+      }
+      SqlType type =
+          SqlType.ofDecimal(Math.min(SqlType.MAX_PRECISION, integerDigits + scale), scale);
+      return left.getScale() != right.getScale()
+              || left.hasVariableScale()
+              || right.hasVariableScale()
+          ? type.withVariableScale()
+          : type;
     }
     if (left.kind() == Kind.ARRAY && right.kind() == Kind.ARRAY) {
       return widenType(left.getElementType(), right.getElementType()).toArrayType();
@@ -60,9 +67,7 @@ final class Coercions {
   /** Converts {@code value} to the result of {@link #findCommonType}. */
   static Expression coerceValue(Context context, Expression value, SqlType type) {
     Expression operand = coerceOperand(context, value, type);
-    if (type.equals(SqlType.INEXACT_NUMERIC)) {
-      return Numbers.checkDoublePrecision(operand);
-    }
+
     // At the maximum precision DuckDB would round the values with the larger scale.
     boolean needsCast = type.isDecimal() && type.getPrecision() == SqlType.MAX_PRECISION;
     return needsCast ? context.cast(operand, type) : operand;
@@ -70,6 +75,12 @@ final class Coercions {
 
   /** Converts {@code value} for a comparison of values whose common type is {@code type}. */
   static Expression coerceOperand(Context context, Expression value, SqlType type) {
+    if (type.holdsNumericKeys()) {
+      return context.cast(resolveUnknown(context, value, type), type);
+    }
+    if (value.getType().holdsNumericKeys()) {
+      return Numerics.replaceKeys(context, context.cast(value, type));
+    }
     return type.kind() == Kind.TIMESTAMPTZ && !context.isUtc()
         ? context.cast(value, type)
         : resolveUnknown(context, value, type);
@@ -78,7 +89,8 @@ final class Coercions {
   /** Converts {@code value} for a column of {@code type}. */
   static Expression assignValue(Context context, Expression value, SqlType type) {
     boolean isSame = value.isNull() || (value.getType().isInteger() && type.isNumber());
-    Expression converted = isSame ? value : context.cast(value, type);
+    Expression converted =
+        isSame ? value : Numerics.replaceKeys(context, context.cast(value, type));
     boolean isImplicit =
         converted.getSql().equals(Casts.renderCast(value, type).getSql())
             && value.getKind() == Kind.UNKNOWN

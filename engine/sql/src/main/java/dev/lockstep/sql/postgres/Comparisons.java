@@ -60,15 +60,7 @@ final class Comparisons {
       return compareRows(context, operator, left.getElements(), right.getElements());
     }
     List<Expression> operands = coerceOperands(context, List.of(left, right));
-    if ((operator.equals("=") || operator.equals("<>") || operator.startsWith("IS"))
-        && Coercions.findCommonType(operands).equals(SqlType.INEXACT_NUMERIC)) {
-      if (operands.stream().anyMatch(Numbers::isRounded)) {
-        throw DialectException.createUnsupported(
-            "equality of arithmetic on a quotient, which depends on digits beyond double precision,",
-            "round it first");
-      }
-      operands = operands.stream().map(Numbers::checkDoublePrecision).toList();
-    }
+
     return Expression.ofPredicate(operands.getFirst() + " " + operator + " " + operands.getLast());
   }
 
@@ -186,7 +178,7 @@ final class Comparisons {
 
   static Expression compareWithArray(
       Context context, Expression value, String operator, boolean isAll, Expression operand) {
-    SqlType valueType = value.getKind() == Kind.NUMERIC ? Numbers.WIDE_DECIMAL : value.getType();
+    SqlType valueType = value.getKind() == Kind.NUMERIC ? SqlType.STORED_NUMERIC : value.getType();
     Expression array = context.resolveUnknown(operand, valueType.toArrayType());
     List<Expression> elements = array.getElements();
     if (array.getKind() == Kind.ARRAY && array.getType().getElementType().kind() == Kind.ARRAY) {

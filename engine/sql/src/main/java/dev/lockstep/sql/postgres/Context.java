@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The state of one translation, and the operations from which rules build expressions. */
@@ -23,11 +24,16 @@ public final class Context {
   private final Map<Integer, SqlType> parameterTypes = new HashMap<>();
   private final FloatArithmetic floatArithmetic = new FloatArithmetic();
   private List<String> defaultQualifier = List.of();
+  private final NumericUsage numericUsage;
   private int recursiveTableCount;
   private boolean isInView;
 
   Context(
-      Environment environment, Cache<String, SqlType> probedTypes, List<Expression> parameters) {
+      Environment environment,
+      Cache<String, SqlType> probedTypes,
+      List<Expression> parameters,
+      NumericUsage numericUsage) {
+    this.numericUsage = numericUsage;
     this.parameters = parameters;
     this.environment = environment;
     this.probedTypes = probedTypes;
@@ -97,6 +103,15 @@ public final class Context {
     return values.stream().map(value -> Coercions.coerceValue(this, value, type)).toList();
   }
 
+  /**
+   * Converts {@code values} to their common type, and applies {@code selector}, which returns one
+   * of them for each row, as CASE does. A numeric keeps its scale.
+   */
+  public Expression selectValue(
+      List<Expression> values, Function<List<Expression>, Expression> selector) {
+    return Numerics.selectValue(this, values, selector);
+  }
+
   /** Returns the fields of a struct type. */
   public List<Column> describeFields(SqlType type) {
     return environment.describeQuery("SELECT unnest(CAST(NULL AS " + type.engineName() + "))");
@@ -149,6 +164,9 @@ public final class Context {
   Expression parseLiteral(String text, SqlType type) {
     if (type.isDecimal()) {
       return cast(castToNumeric(Expression.ofString(text)), type);
+    }
+    if (type.holdsNumericKeys()) {
+      return cast(environment.parseLiteral(text, SqlType.STORED_NUMERIC.toArrayType()), type);
     }
     return type.kind() == SqlType.Kind.TEXT
         ? Casts.renderConstantCast(Expression.ofString(text), type)
@@ -228,6 +246,24 @@ public final class Context {
         .toList();
   }
 
+  /** Returns whether a numeric without a fixed scale can be a key, or must be a DOUBLE. */
+  boolean requestNumericKey() {
+    return numericUsage.requestKey();
+  }
+
+  /** Records DuckDB syntax through which types are not tracked. */
+  void markOpaqueSyntax() {
+    numericUsage.markOpaqueSyntax();
+  }
+
+  void addGroupKey(Expression key) {
+    numericUsage.addGroupKey(key);
+  }
+
+  boolean isGroupKey(Expression value) {
+    return numericUsage.isGroupKey(value);
+  }
+
   void countRecursiveTable() {
     if (++recursiveTableCount > MAX_RECURSIVE_TABLE_COUNT) {
       throw new DialectException(
@@ -245,6 +281,6 @@ public final class Context {
       type = environment.describeQuery(probe.renderQuery(operation)).getFirst().type();
       probedTypes.put(key, type);
     }
-    return type;
+    return probe.hasVariableScale() ? type.withVariableScale() : type;
   }
 }

@@ -57,17 +57,17 @@ final class DdlParser {
   /** Each numeric column becomes a DECIMAL, so that later statements read it as a numeric. */
   private String readStoredQuery() {
     Query query = new QueryParser(cursor, context).readQuery(new Scope(null));
-    return query.isValues()
-        ? query.render()
-        : query.render(
-            (_, value) ->
-                value.getKind() != Kind.NUMERIC || value.getType().isDecimal()
-                    ? value
-                    : context.cast(
-                        value,
-                        value.getType().isInexact()
-                            ? Numbers.WIDE_DECIMAL
-                            : SqlType.ofDecimal(SqlType.MAX_PRECISION, 0)));
+    if (query.isValues()) {
+      String sql = query.render();
+      query = new Query(_ -> sql, query.outputs(), false);
+    }
+    return query.render(
+        (_, value) ->
+            value.getKind() != Kind.NUMERIC || value.getType().isDecimal()
+                ? Numerics.replaceKeys(context, value)
+                : value.getType().isUnscaled()
+                    ? Numbers.storeNumeric(context, value)
+                    : context.cast(value, SqlType.ofDecimal(SqlType.MAX_PRECISION, 0)));
   }
 
   private String readAlteration() {
@@ -103,7 +103,7 @@ final class DdlParser {
   private String readColumnType() {
     TypeName name = TypeName.read(cursor);
     SqlType type = name.type();
-    if (type.equals(SqlType.INEXACT_NUMERIC)) {
+    if (type.equals(SqlType.UNSCALED_NUMERIC)) {
       throw DialectException.createUnsupported(
           "a numeric column without a precision",
           "write numeric(p,s) with p up to 38, or double precision");

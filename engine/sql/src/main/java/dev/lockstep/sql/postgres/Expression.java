@@ -3,6 +3,7 @@ package dev.lockstep.sql.postgres;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -83,9 +84,11 @@ public final class Expression {
     return new Expression(sql, () -> SqlType.BOOLEAN, null, Form.PREDICATE);
   }
 
-  static Expression ofRow(List<Expression> fields) {
+  static Expression ofRow(Context context, List<Expression> fields) {
     return new Expression(
-        "row(" + joinSql(fields) + ")",
+        "row("
+            + joinSql(Lists.transform(fields, field -> Numerics.replaceKeys(context, field)))
+            + ")",
         () -> SqlType.OPAQUE,
         null,
         Form.ROW,

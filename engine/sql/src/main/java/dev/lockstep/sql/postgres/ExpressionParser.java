@@ -127,9 +127,16 @@ final class ExpressionParser {
         parts.add(cursor.readToken().text());
       } else {
         SqlType keyType = isRange ? keys.getFirst().expression().getType() : SqlType.BIGINT;
+        if (keyType.isUnscaled()) {
+          throw DialectException.createUnsupported(
+              "a RANGE offset on a numeric without a fixed scale",
+              "cast the sort key to numeric(p,s)");
+        }
         parts.add(
             Coercions.resolveUnknown(
-                    context, readOperand(), keyType.isNumber() ? keyType : SqlType.INTERVAL)
+                    context,
+                    Numerics.replaceKeys(context, readOperand()),
+                    keyType.isNumber() ? keyType : SqlType.INTERVAL)
                 .getSql());
       }
     }

@@ -110,6 +110,11 @@ final class FromParser {
         throw DialectException.createUnsupported(
             "USING on a timestamptz and a column of another type", "write the condition with ON");
       }
+      if (pair.stream().filter(column -> column.getType().holdsNumericKeys()).count() == 1) {
+        throw DialectException.createUnsupported(
+            "USING on a numeric without a fixed scale and another number",
+            "write the condition with ON");
+      }
       columns.add(
           Expression.of(Cursor.quoteName(name), () -> Coercions.findCommonType(pair))
               .withLabel(name));
@@ -162,6 +167,7 @@ final class FromParser {
     Call call = new ExpressionParser(cursor, context, scope.copyScope()).readCall();
     boolean hasOrdinality = cursor.accept("with", "ordinality");
     if (ENGINE_TABLE_FUNCTIONS.contains(name)) {
+      context.markOpaqueSyntax();
       Expression list = call.render();
       Expression column =
           name.equals("range") && !hasOrdinality
@@ -192,6 +198,7 @@ final class FromParser {
       relation = original.withAlias(alias, columnNames);
     }
     if (cursor.isAt("pivot") || cursor.isAt("unpivot")) {
+      context.markOpaqueSyntax();
       String pivot = sql + cursor.copyUntil(Set.of("(")) + cursor.copyItem();
       return cursor.readNested(
           () -> readAlias(pivot, new Scope.Relation("", () -> List.of(Scope.OPAQUE_COLUMNS))));

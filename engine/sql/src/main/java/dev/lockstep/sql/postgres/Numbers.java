@@ -6,16 +6,19 @@ import dev.lockstep.sql.postgres.function.Templates;
 import java.math.BigDecimal;
 import java.util.Optional;
 
-/** Number literals, and PostgreSQL's numeric type in DuckDB's DECIMAL and DOUBLE. */
+/** Number literals, and PostgreSQL's numeric type in DuckDB's DECIMAL. */
 final class Numbers {
-  /** Substitutes for a numeric without a scale where a DOUBLE would be read back as a float. */
-  static final SqlType WIDE_DECIMAL = SqlType.ofDecimal(SqlType.MAX_PRECISION, 18);
 
   private static final int MAX_LITERAL_LENGTH = 1_000;
-  private static final int DOUBLE_DIGITS = 15;
-  private static final String ROUNDING_PREFIX = "printf('%.15g', ";
 
   private Numbers() {}
+
+  /** Reads a literal in a statement, which unlike a parameter can exceed every DECIMAL. */
+  static Expression parseLiteral(Context context, String text) {
+    return fitsDecimal(parseDecimal(text.replace("_", "")))
+        ? parseLiteral(text)
+        : Numerics.fromText(context, Expression.ofString(text).withType(SqlType.TEXT));
+  }
 
   static Expression parseLiteral(String text) {
     BigDecimal value = parseDecimal(text.replace("_", ""));
@@ -45,15 +48,9 @@ final class Numbers {
 
   /** Returns a constant with the smallest DECIMAL type that holds {@code number}. */
   static Expression createNumeric(BigDecimal number) {
-    BigDecimal value =
-        countDigits(number) > SqlType.MAX_PRECISION ? number.stripTrailingZeros() : number;
-    if (countDigits(value) > SqlType.MAX_PRECISION) {
-      if (Double.isInfinite(value.doubleValue())
-          || BigDecimal.valueOf(value.doubleValue()).compareTo(value) != 0) {
-        throw createRangeError();
-      }
-      return Casts.renderConstantCast(
-          Expression.ofString(value.toString()), SqlType.INEXACT_NUMERIC);
+    BigDecimal value = fitsDecimal(number) ? number : number.stripTrailingZeros();
+    if (!fitsDecimal(value)) {
+      throw createRangeError();
     }
     String text = value.toPlainString();
     int scale = Math.max(0, value.scale());
@@ -64,6 +61,10 @@ final class Numbers {
         : Casts.renderConstantCast(
             Expression.ofString(text),
             SqlType.ofDecimal(Math.min(precision, SqlType.MAX_PRECISION), scale));
+  }
+
+  static boolean fitsDecimal(BigDecimal value) {
+    return countDigits(value) <= SqlType.MAX_PRECISION;
   }
 
   private static long countDigits(BigDecimal value) {
@@ -82,61 +83,24 @@ final class Numbers {
             .filter(constant -> !constant.matches("(?i)\\s*([-+]?inf(inity)?|nan)\\s*"));
     if (text.isPresent()
         && (type.kind() == Kind.UNKNOWN || type.kind() == Kind.TEXT || type.isInteger())) {
-      return createNumeric(parseDecimal(text.get()));
+      BigDecimal number = parseDecimal(text.get());
+      return fitsDecimal(number) ? createNumeric(number) : parseLiteral(context, text.get());
     }
     return context.cast(
         value,
-        type.isInteger() ? SqlType.ofDecimal(type.getPrecision(), 0) : SqlType.INEXACT_NUMERIC);
+        type.isInteger() ? SqlType.ofDecimal(type.getPrecision(), 0) : SqlType.UNSCALED_NUMERIC);
   }
 
-  /** Returns the digits of a float that PostgreSQL keeps when it casts to numeric, as text. */
-  static Expression formatSignificantDigits(Context context, Expression value) {
-    return context.format(
-        SqlType.TEXT,
-        value.getKind() == Kind.REAL ? "printf('%%.6g', %s)" : "printf('%%.15g', %s)",
-        value);
-  }
-
-  /** Removes the binary rounding error of a DOUBLE that holds a numeric, so 0.29 * 100 is 29. */
-  static Expression roundInexact(Expression value) {
-    return Expression.of(ROUNDING_PREFIX + value + ")::DOUBLE", SqlType.INEXACT_NUMERIC);
-  }
-
-  /** Returns whether {@code value} is a result of {@link #roundInexact}. */
-  static boolean isRounded(Expression value) {
-    return value.getType().equals(SqlType.INEXACT_NUMERIC)
-        && value.getSql().startsWith(ROUNDING_PREFIX);
-  }
-
-  /**
-   * Makes an exact number fail where a numeric without a scale could not hold its integer digits.
-   */
-  static Expression checkDoublePrecision(Expression value) {
-    SqlType type = value.getType();
-    if (!type.isInexact()
-        && value
-            .findNumber()
-            .filter(number -> BigDecimal.valueOf(number.doubleValue()).compareTo(number) != 0)
-            .isPresent()) {
-      throw DialectException.createUnsupported(
-          "a number of more than 15 digits beside a numeric without a fixed scale",
-          "cast that to numeric(p,s)");
-    }
-    if (!type.isNumber()
-        || type.isInexact()
-        || value
-                .findNumber()
-                .map(Numbers::countDigits)
-                .orElse((long) type.getPrecision() - type.getScale())
-            <= DOUBLE_DIGITS) {
-      return value;
-    }
+  /** Casts a numeric without a fixed scale for a view or a table, or fails if that loses digits. */
+  static Expression storeNumeric(Context context, Expression value) {
+    Expression stored = context.cast(value, SqlType.STORED_NUMERIC);
     return Templates.expandTemplate(
-        type,
+        SqlType.STORED_NUMERIC,
         Templates.failIf(
-            "abs(CAST(%1$s AS DOUBLE)) >= 9007199254740992",
-            "22003: a number of 2^53 or more cannot be combined with a numeric without a fixed scale; cast that to numeric(p,s)",
+            "abs(%1$s) < 0.0000001 AND %2$s",
+            "22003: a stored numeric has at most 22 decimals; round the value, or cast it to double precision",
             "%1$s"),
-        value);
+        stored,
+        context.applyOperator("<>", stored, value));
   }
 }

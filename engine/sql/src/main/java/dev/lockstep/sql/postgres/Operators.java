@@ -1,5 +1,6 @@
 package dev.lockstep.sql.postgres;
 
+import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.FunctionRules;
 import java.math.BigDecimal;
@@ -65,6 +66,9 @@ final class Operators {
         return Numbers.parseLiteral(negated.toPlainString());
       }
     }
+    if (operator.equals("-") && operand.getType().isUnscaled()) {
+      return Numerics.callFunction(context, NumericFunction.NEGATE, operand);
+    }
     return switch (operator) {
       case "+" -> operand;
       // DuckDB widens the negation of a type's minimum if that is a constant.
@@ -127,7 +131,10 @@ final class Operators {
   /** Returns DuckDB's own operator. */
   static Expression renderOperator(
       Context context, String operator, Expression left, Expression right) {
-    return context.format("(%s " + operator.replace("%", "%%") + " %s)", left, right);
+    return context.format(
+        "(%s " + operator.replace("%", "%%") + " %s)",
+        Numerics.replaceKeys(context, left),
+        Numerics.replaceKeys(context, right));
   }
 
   private static Expression concatenateValues(Context context, Expression left, Expression right) {

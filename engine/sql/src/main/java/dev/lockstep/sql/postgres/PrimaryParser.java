@@ -37,6 +37,7 @@ final class PrimaryParser {
     } else if (cursor.accept("[")) {
       result = readSubscript(value).withDefaultLabel(value, value.getLabel());
     } else if (cursor.accept(".", "*")) {
+      context.markOpaqueSyntax();
       scope.countExpansion();
       result = Expression.of(value + ".*", SqlType.OPAQUE);
     } else if (cursor.accept(".")) {
@@ -63,7 +64,7 @@ final class PrimaryParser {
   private Expression readAtom() {
     return switch (cursor.peekToken(0).kind()) {
       case STRING, OPAQUE_LITERAL -> Expression.ofString(cursor.readToken().getUnquotedText());
-      case NUMBER -> Numbers.parseLiteral(cursor.readToken().text());
+      case NUMBER -> Numbers.parseLiteral(context, cursor.readToken().text());
       case PARAMETER -> context.getParameter(cursor.readToken().text());
       case SYMBOL -> readBracketed();
       case WORD -> readKeywordForm();
@@ -77,8 +78,10 @@ final class PrimaryParser {
     } else if (cursor.isAt("{")) {
       return readStruct("");
     } else if (cursor.accept("#")) {
+      context.markOpaqueSyntax();
       return Expression.of("#" + cursor.readToken().text(), SqlType.OPAQUE);
     } else if (cursor.isAt("*")) {
+      context.markOpaqueSyntax();
       return Expression.of(cursor.copyUntil(Set.of(",")), SqlType.OPAQUE);
     }
     cursor.expect("(");
@@ -90,7 +93,7 @@ final class PrimaryParser {
     }
     List<Expression> fields = cursor.readList(expressions::readExpression);
     cursor.expect(")");
-    return fields.size() == 1 ? fields.getFirst() : Expression.ofRow(fields);
+    return fields.size() == 1 ? fields.getFirst() : Expression.ofRow(context, fields);
   }
 
   private Query readSubquery() {
@@ -115,7 +118,12 @@ final class PrimaryParser {
       return keyword.equals("cast")
           ? name.castValue(context, value)
           : Expression.of(
-                  "TRY_CAST(" + value + " AS " + name.type().engineName() + ")", name.type())
+                  "TRY_CAST("
+                      + Numerics.replaceKeys(context, value)
+                      + " AS "
+                      + name.type().engineName()
+                      + ")",
+                  name.type())
               .withLabel(value.getLabel());
     } else if (cursor.accept("exists", "(")) {
       return Expression.ofPredicate("EXISTS (" + readSubquery().render() + ")").withLabel(keyword);
@@ -133,10 +141,11 @@ final class PrimaryParser {
       }
       return array;
     } else if (cursor.accept("row", "(")) {
-      return Expression.ofRow(cursor.readListUntil(")", expressions::readExpression));
+      return Expression.ofRow(context, cursor.readListUntil(")", expressions::readExpression));
     } else if (cursor.isAt("map", "{")) {
       return readStruct(cursor.copyItem());
     } else if (cursor.isAt("columns", "(")) {
+      context.markOpaqueSyntax();
       scope.countExpansion();
       return Expression.of(cursor.copyItem() + cursor.copyItem(), SqlType.OPAQUE);
     } else if (SessionKeywords.NAMES.contains(keyword) && !cursor.peekKeyword(1).equals("(")) {
@@ -246,7 +255,7 @@ final class PrimaryParser {
     Expression fallback = cursor.accept("else") ? expressions.readExpression() : Expression.NULL;
     cursor.expect("end");
     results.add(fallback);
-    List<Expression> values = context.unifyTypes(results);
+
     StringBuilder sql = new StringBuilder("CASE");
     String suffix = " END";
     if (subject != null && subject.isRow()) {
@@ -263,15 +272,24 @@ final class PrimaryParser {
       }
       sql.append(' ').append(subjectSql);
     }
+    List<Expression> tests = conditions;
+    String end = suffix;
+    return context
+        .selectValue(
+            results,
+            values -> Expression.of(sql + renderBranches(tests, values) + end, SqlType.OPAQUE))
+        .withDefaultLabel(fallback, "case");
+  }
+
+  private static String renderBranches(List<Expression> conditions, List<Expression> values) {
+    StringBuilder sql = new StringBuilder();
     for (int index = 0; index < conditions.size(); index++) {
       sql.append(" WHEN ")
           .append(conditions.get(index).getBareSql())
           .append(" THEN ")
           .append(values.get(index));
     }
-    return Expression.of(
-            sql + " ELSE " + values.getLast() + suffix, Coercions.findCommonType(values))
-        .withDefaultLabel(fallback, "case");
+    return sql + " ELSE " + values.getLast();
   }
 
   private Expression readArray() {
@@ -281,6 +299,7 @@ final class PrimaryParser {
     boolean isComprehension = cursor.isAt("for");
     cursor.setPosition(start);
     if (isComprehension) {
+      context.markOpaqueSyntax();
       return Expression.of(cursor.copyItem(), SqlType.OPAQUE);
     }
     cursor.expect("[");
@@ -290,6 +309,7 @@ final class PrimaryParser {
   }
 
   private Expression readStruct(String prefix) {
+    context.markOpaqueSyntax();
     cursor.expect("{");
     List<Expression> values = new ArrayList<>();
     List<String> entries =

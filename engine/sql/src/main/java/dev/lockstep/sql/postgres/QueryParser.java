@@ -140,8 +140,9 @@ final class QueryParser {
   private static void checkRecursiveColumn(Expression anchor, Expression result) {
     SqlType type = result.getType();
     if (anchor.getType().isNumber()
-        && !anchor.getType().isInexact()
-        && (type.isInexact() || type.getScale() > anchor.getType().getScale())) {
+        && !anchor.getType().isFloat()
+        && !anchor.getType().isUnscaled()
+        && (type.isFloat() || type.isUnscaled() || type.getScale() > anchor.getType().getScale())) {
       throw DialectException.createUnsupported(
           "a recursive column whose scale grows",
           "cast it to the same numeric(p,s) or to double precision in both operands of the UNION");
@@ -171,6 +172,7 @@ final class QueryParser {
         || first.size() != second.size()
         || first.contains(Scope.OPAQUE_COLUMNS)
         || second.contains(Scope.OPAQUE_COLUMNS)) {
+      context.markOpaqueSyntax();
       String sql = left.render() + operator + right.render();
       return new Query(_ -> sql, () -> List.of(Scope.OPAQUE_COLUMNS), false);
     }
@@ -208,6 +210,7 @@ final class QueryParser {
       return new Query(_ -> "SELECT * FROM " + source.sql(), source.columns(), false);
     }
     if (cursor.isAtAny(ENGINE_QUERY_KEYWORDS)) {
+      context.markOpaqueSyntax();
       String keyword = cursor.copyItem().strip();
       String sql =
           keyword

@@ -21,6 +21,7 @@ final class SelectParser {
   private final Context context;
   private final Scope scope;
   private final ExpressionParser expressions;
+  private List<Item> items = List.of();
   private Supplier<List<Expression>> inputColumns = () -> List.of(Scope.OPAQUE_COLUMNS);
 
   SelectParser(Cursor cursor, Context context, Scope scope) {
@@ -44,7 +45,7 @@ final class SelectParser {
     int fromEnd = cursor.getPosition();
     cursor.setPosition(listStart);
     String prefix = "SELECT" + readQuantifier() + " ";
-    List<Item> items = cursor.readList(this::readItem);
+    items = cursor.readList(this::readItem);
     if (cursor.getPosition() != listEnd) {
       throw cursor.createSyntaxError();
     }
@@ -164,6 +165,7 @@ final class SelectParser {
     StringBuilder sql = new StringBuilder(cursor.copyFrom(start).strip());
     int excludeStart = cursor.getPosition();
     if (cursor.accept("exclude")) {
+      context.markOpaqueSyntax();
       List<List<String>> names =
           cursor.accept("(")
               ? cursor.readListUntil(")", cursor::readQualifiedName)
@@ -180,6 +182,7 @@ final class SelectParser {
       sql.append(cursor.copyFrom(excludeStart));
     }
     while (cursor.isAtAny(STAR_MODIFIERS)) {
+      context.markOpaqueSyntax();
       columns = opaque;
       if (cursor.accept("replace", "(")) {
         sql.append(" REPLACE (")
@@ -252,6 +255,19 @@ final class SelectParser {
           + ")";
     }
     Expression key = expressions.readExpression();
+    (key.isRow() ? key.getElements() : List.of(key)).forEach(this::recordGroupKey);
     return key.isRow() ? "(" + Expression.joinSql(key.getElements()) + ")" : key.getSql();
+  }
+
+  /** {@code key} can be the position or the name of an item. */
+  private void recordGroupKey(Expression key) {
+    context.addGroupKey(key);
+    for (int index = 0; index < items.size(); index++) {
+      Expression item = items.get(index).value();
+      if (key.getSql().equals(Integer.toString(index + 1))
+          || key.getSql().equals(Cursor.quoteName(item.getLabel()))) {
+        context.addGroupKey(item);
+      }
+    }
   }
 }

@@ -123,8 +123,8 @@ final class SetFunctions {
     return new Series(
         context.format(
             SqlType.BIGINT.toArrayType(),
-            "generate_series(0, CAST(floor(%s) AS BIGINT))",
-            stepCount),
+            "generate_series(0, %s)",
+            context.cast(context.callFunction("floor", stepCount), SqlType.BIGINT)),
         index -> context.applyOperator("+", start, context.applyOperator("*", index, step)));
   }
 

@@ -1,14 +1,16 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
+import java.util.UUID;
 
 /**
  * The type of an expression in both dialects.
  *
  * @param kind the type in PostgreSQL
  * @param engineName the DuckDB type that holds the values
+ * @param hasVariableScale whether this is a numeric whose values can differ in scale in PostgreSQL
  */
-public record SqlType(Kind kind, String engineName) {
+public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
   public static final int MAX_PRECISION = 38;
 
   /** The type of a string literal, a NULL or a parameter, until its context gives it one. */
@@ -23,8 +25,11 @@ public record SqlType(Kind kind, String engineName) {
   public static final SqlType BIGINT = new SqlType(Kind.BIGINT, "BIGINT");
   public static final SqlType HUGEINT = new SqlType(Kind.NUMERIC, "HUGEINT");
 
-  /** A numeric without a static scale, such as a quotient. It has double precision. */
-  public static final SqlType INEXACT_NUMERIC = new SqlType(Kind.NUMERIC, "DOUBLE");
+  /** A numeric without a fixed scale, such as a quotient; see {@link Numerics}. */
+  public static final SqlType UNSCALED_NUMERIC = new SqlType(Kind.NUMERIC, "BIGNUM", true);
+
+  /** Substitutes for {@link #UNSCALED_NUMERIC} in a column that other dialects can read. */
+  public static final SqlType STORED_NUMERIC = new SqlType(Kind.NUMERIC, "DECIMAL(38,22)", true);
 
   public static final SqlType REAL = new SqlType(Kind.REAL, "FLOAT");
   public static final SqlType DOUBLE = new SqlType(Kind.DOUBLE, "DOUBLE");
@@ -64,6 +69,10 @@ public record SqlType(Kind kind, String engineName) {
     OTHER
   }
 
+  public SqlType(Kind kind, String engineName) {
+    this(kind, engineName, false);
+  }
+
   /** Returns the type that DuckDB spells {@code name}. */
   public static SqlType fromEngineName(String name) {
     if (name.endsWith("]")) {
@@ -75,6 +84,8 @@ public record SqlType(Kind kind, String engineName) {
       case "USMALLINT", "INTEGER" -> new SqlType(Kind.INTEGER, name);
       case "UINTEGER", "BIGINT" -> new SqlType(Kind.BIGINT, name);
       case "UBIGINT", "UHUGEINT", "HUGEINT" -> new SqlType(Kind.NUMERIC, name);
+      case "BIGNUM" -> UNSCALED_NUMERIC;
+      case "DECIMAL(38,22)" -> STORED_NUMERIC;
       case "FLOAT" -> REAL;
       case "DOUBLE" -> DOUBLE;
       case "VARCHAR" -> TEXT;
@@ -129,9 +140,17 @@ public record SqlType(Kind kind, String engineName) {
     return kind == Kind.DATE || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
   }
 
-  /** Returns whether DuckDB holds the values in binary floating point. */
-  public boolean isInexact() {
-    return isFloat() || equals(INEXACT_NUMERIC);
+  public boolean isUnscaled() {
+    return equals(UNSCALED_NUMERIC);
+  }
+
+  /** Returns whether this is {@link #UNSCALED_NUMERIC} or an array of it. */
+  public boolean holdsNumericKeys() {
+    return engineName.startsWith(UNSCALED_NUMERIC.engineName);
+  }
+
+  SqlType withVariableScale() {
+    return isDecimal() ? new SqlType(kind, engineName, true) : this;
   }
 
   /** Returns the number of decimal digits that an exact number type can have. */

@@ -1,5 +1,15 @@
 package dev.lockstep.sql.postgres;
 
+import static dev.lockstep.sql.postgres.SqlType.BYTEA;
+import static dev.lockstep.sql.postgres.SqlType.DATE;
+import static dev.lockstep.sql.postgres.SqlType.DOUBLE;
+import static dev.lockstep.sql.postgres.SqlType.INTERVAL;
+import static dev.lockstep.sql.postgres.SqlType.JSON;
+import static dev.lockstep.sql.postgres.SqlType.JSONB;
+import static dev.lockstep.sql.postgres.SqlType.REAL;
+import static dev.lockstep.sql.postgres.SqlType.TIMESTAMP;
+import static dev.lockstep.sql.postgres.SqlType.TIMESTAMPTZ;
+
 import dev.lockstep.sql.postgres.SqlType.Kind;
 
 /** Casts values to the text that PostgreSQL prints for them. */
@@ -12,10 +22,8 @@ final class TextOutput {
     return switch (type.kind()) {
       case REAL, DOUBLE -> formatFloat(context, value);
       case NUMERIC -> {
-        if (type.isInexact()) {
-          throw DialectException.createUnsupported(
-              "the text of a numeric without a fixed scale, such as a quotient,",
-              "round it first, or cast it to numeric(p,s)");
+        if (type.hasVariableScale()) {
+          yield Numerics.formatValue(context, value);
         }
         yield type.getScale() < type.getPrecision()
             ? text

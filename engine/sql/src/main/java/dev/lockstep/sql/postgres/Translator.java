@@ -4,9 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * Translates statements in one pass over their tokens. Thread-safe.
+ * Translates statements as it reads their tokens. Thread-safe.
  *
  * <p>It asks DuckDB only for the result type of an operation on given operand types, and caches the
  * answer. So a statement with known operations needs no call, whatever its literals and tables.
@@ -26,8 +27,16 @@ public final class Translator {
    * @param parameters what substitutes for $1, $2 and so on: constants, or unbound parameters
    */
   public Translation translate(String sql, List<Expression> parameters, Environment environment) {
-    Cursor cursor = new Cursor(sql);
-    Context context = new Context(environment, probedTypes, parameters);
+    NumericUsage numericUsage = new NumericUsage();
+    Supplier<Translation> pass =
+        () ->
+            readStatement(
+                new Cursor(sql), new Context(environment, probedTypes, parameters, numericUsage));
+    Translation translation = pass.get();
+    return numericUsage.needsSecondPass() ? pass.get() : translation;
+  }
+
+  private static Translation readStatement(Cursor cursor, Context context) {
     QueryParser queries = new QueryParser(cursor, context);
     Scope scope = new Scope(null);
     StringBuilder output = new StringBuilder();

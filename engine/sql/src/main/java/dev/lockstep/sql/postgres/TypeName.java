@@ -14,7 +14,7 @@ import java.util.Set;
  * A type as a statement spells it.
  *
  * @param name PostgreSQL's internal name, which labels a cast
- * @param type for a numeric without a precision, {@link SqlType#INEXACT_NUMERIC}
+ * @param type for a numeric without a precision, {@link SqlType#UNSCALED_NUMERIC}
  */
 record TypeName(String name, SqlType type, List<Integer> modifiers) {
   private static final int MAX_REAL_PRECISION = 24;
@@ -49,7 +49,7 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
     addType(SqlType.INTEGER, "int4", "integer", "int", "int32");
     addType(SqlType.BIGINT, "int8", "bigint", "int64", "long");
     addType(SqlType.BIGINT, "oid");
-    addType(SqlType.INEXACT_NUMERIC, "numeric", "decimal", "dec");
+    addType(SqlType.UNSCALED_NUMERIC, "numeric", "decimal", "dec");
     addType(SqlType.REAL, "float4", "real");
     addType(SqlType.DOUBLE, "float8", "float", "double");
     addType(SqlType.TEXT, "text", "string");
@@ -171,16 +171,19 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
       throw DialectException.createUnsupported("a cast to character", "use left(value, 1)");
     }
     Expression result;
-    if (type.equals(SqlType.INEXACT_NUMERIC)) {
+    if (type.equals(SqlType.UNSCALED_NUMERIC)) {
       result = context.castToNumeric(value);
     } else if (name.equals("numeric") && modifiers.isEmpty()) {
       result =
           value.getElements().isEmpty()
-              ? context.cast(value, Numbers.WIDE_DECIMAL.toArrayType())
+              ? context.cast(value, SqlType.STORED_NUMERIC.toArrayType())
               : ArrayOperators.createArray(
                   context, value.getElements().stream().map(context::castToNumeric).toList());
     } else if (!TYPES.containsKey(name)) {
-      result = Casts.renderCast(value, type);
+      if (name.equals("bignum") || name.equals("varint")) {
+        throw DialectException.createUnsupported("type " + name, "use numeric");
+      }
+      result = Casts.renderCast(Numerics.replaceKeys(context, value), type);
     } else {
       result = applyModifier(context, context.cast(value, type));
     }

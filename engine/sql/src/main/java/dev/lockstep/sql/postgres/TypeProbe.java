@@ -18,6 +18,7 @@ final class TypeProbe {
   private final List<String> columns = new ArrayList<>();
   private final List<String> constants = new ArrayList<>();
   private boolean hasOpaqueOperand;
+  private boolean hasVariableScale;
 
   TypeProbe(boolean dependsOnValues) {
     this.dependsOnValues = dependsOnValues;
@@ -27,6 +28,7 @@ final class TypeProbe {
   String addOperand(Expression operand) {
     SqlType type = operand.getType();
     hasOpaqueOperand |= type.equals(SqlType.OPAQUE);
+    hasVariableScale |= type.hasVariableScale() && !dependsOnValues;
     if (operand.findConstant().isPresent()) {
       constants.add(operand.getSql());
       return dependsOnValues ? operand.getSql() : "\0" + (constants.size() - 1) + type + "\0";
@@ -57,5 +59,10 @@ final class TypeProbe {
 
   boolean hasOpaqueOperand() {
     return hasOpaqueOperand;
+  }
+
+  /** Returns whether the scale of a DECIMAL result follows that of an operand, which varies. */
+  boolean hasVariableScale() {
+    return hasVariableScale;
   }
 }

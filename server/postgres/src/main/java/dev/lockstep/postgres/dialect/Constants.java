@@ -26,7 +26,7 @@ public final class Constants {
     }
     SqlType scalar =
         switch (type.scalar()) {
-          case NUMERIC -> SqlType.INEXACT_NUMERIC;
+          case NUMERIC -> SqlType.UNSCALED_NUMERIC;
           case JSONB -> SqlType.JSONB;
           default ->
               SqlType.fromEngineName(new PostgresType(type.scalar(), false, -1).getEngineName());
@@ -34,9 +34,10 @@ public final class Constants {
     return type.isArray() ? scalar.toArrayType() : scalar;
   }
 
-  /** Returns the DuckDB name of a type that clients see as {@code type}. */
-  public static String getWireTypeName(SqlType type) {
-    return type.equals(SqlType.INEXACT_NUMERIC) ? "DECIMAL" : type.engineName();
+  /** Returns the DuckDB name of the type that clients see for the values of {@code engineName}. */
+  public static String getWireTypeName(String engineName) {
+    String keyName = SqlType.UNSCALED_NUMERIC.engineName();
+    return engineName.startsWith(keyName) ? engineName.replace(keyName, "DECIMAL") : engineName;
   }
 
   static Expression parseLiteral(String text, SqlType type, ZoneId zone) {

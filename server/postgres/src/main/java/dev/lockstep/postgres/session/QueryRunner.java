@@ -24,7 +24,6 @@ import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
 import dev.lockstep.server.query.SqlStatement;
-import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.Translation;
 import java.time.ZoneId;
@@ -152,10 +151,15 @@ final class QueryRunner {
         QueryContext context = openContext(cancellation);
         InternalSession session = services.engine().openReadSession(context);
         try {
+          query.createObjects(session, createEnvironment(context));
           yield calls.executeCalls(
               query,
-              recordRead(
-                  runSystemQuery(query, statement.parameters(), context, session), session::close));
+              runSystemQuery(
+                  query,
+                  statement.parameters(),
+                  context,
+                  session,
+                  result -> block.openTransaction().recordScans(result.getScans())));
         } catch (RuntimeException e) {
           session.close();
           throw e;
@@ -197,27 +201,25 @@ final class QueryRunner {
   }
 
   /** The query is as untrusted as any other, and reaches only the objects that it exposes. */
-  private QueryResult runSystemQuery(
+  private Rows runSystemQuery(
       CatalogQuery query,
       List<Expression> parameters,
       QueryContext context,
-      InternalSession session) {
-    query.createObjects(session, createEnvironment(context));
+      InternalSession session,
+      Consumer<QueryResult> scanRecorder) {
     Translation translation =
         dialect.translateInSession(
             createStatement(query.sql(), parameters), context, session, query.objectNames());
-    return session.query(session.bindSelect(translation.sql(), List.of()));
-  }
-
-  private Rows recordRead(QueryResult result, Runnable closer) {
-    block.openTransaction().recordScans(result.getScans());
+    QueryResult result = session.query(session.bindSelect(translation.sql(), List.of()));
+    scanRecorder.accept(result);
     return new Rows(
-        Lists.transform(result.getColumns(), CatalogQuery::restoreColumn),
-        result::readRow,
-        () -> {
-          result.close();
-          closer.run();
-        });
+            Lists.transform(result.getColumns(), CatalogQuery::restoreColumn),
+            result::readRow,
+            () -> {
+              result.close();
+              session.close();
+            })
+        .restoreResult(translation);
   }
 
   private Rows showSettings(@Nullable String name) {
@@ -259,14 +261,7 @@ final class QueryRunner {
     List<Expression> nulls =
         statement.bindParameters(Arrays.asList(new Object[statement.getParameterCount()]));
     try (InternalSession session = services.engine().openReadSession(context)) {
-      List<ResultColumn> columns;
-      try (QueryResult result = runSystemQuery(query, nulls, context, session)) {
-        columns =
-            result.getColumns().stream()
-                .map(CatalogQuery::restoreColumn)
-                .map(SessionCalls::describeColumn)
-                .toList();
-      }
+      query.createObjects(session, createEnvironment(context));
       List<String> parameterTypes = List.of();
       if (statement.hasUntypedParameter()) {
         parameterTypes =
@@ -282,7 +277,12 @@ final class QueryRunner {
           parameterTypes.set(entry.getKey() - 1, entry.getValue());
         }
       }
-      return new StatementDescription(columns, parameterTypes, Set.of());
+      Rows rows = runSystemQuery(query, nulls, context, session, _ -> {});
+      rows.closer().run();
+      return new StatementDescription(
+          rows.columns().stream().map(SessionCalls::describeColumn).toList(),
+          parameterTypes,
+          Set.of());
     }
   }
 
@@ -292,7 +292,8 @@ final class QueryRunner {
     types.addAll(Collections.nCopies(statement.getParameterCount() - types.size(), "VARCHAR"));
     translation
         .parameterTypes()
-        .forEach((number, type) -> types.set(number - 1, Constants.getWireTypeName(type)));
+        .forEach(
+            (number, type) -> types.set(number - 1, Constants.getWireTypeName(type.engineName())));
     return types;
   }
 

@@ -1,16 +1,15 @@
 package dev.lockstep.postgres.session;
 
-import com.google.common.collect.Streams;
 import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.Expression;
-import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.Translation;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,42 +34,50 @@ record Rows(
   /** Returns {@code columns} with the names and types that they have in PostgreSQL. */
   static List<ResultColumn> restoreColumns(List<ResultColumn> columns, Translation translation) {
     List<Expression> outputs = translation.outputs();
-    return outputs.size() != columns.size()
-        ? columns
-        : Streams.zip(columns.stream(), outputs.stream(), Rows::restoreColumn).toList();
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            index -> {
+              ResultColumn column = columns.get(index);
+              // DuckDB numbers the duplicate names of a subquery.
+              String label =
+                  outputs.size() == columns.size() ? outputs.get(index).getLabel() : column.name();
+              return new ResultColumn(
+                  column.name().startsWith(label + "_") ? label : column.name(),
+                  Constants.getWireTypeName(column.type()));
+            })
+        .toList();
   }
 
-  /** DuckDB numbers the duplicate names of a subquery, and holds some numerics in a DOUBLE. */
-  private static ResultColumn restoreColumn(ResultColumn column, Expression output) {
-    boolean isNumeric =
-        column.type().equals("DOUBLE") && output.getType().equals(SqlType.INEXACT_NUMERIC);
-    return new ResultColumn(
-        column.name().startsWith(output.getLabel() + "_") ? output.getLabel() : column.name(),
-        isNumeric ? Constants.getWireTypeName(output.getType()) : column.type());
-  }
-
-  /** Returns this result with the types of {@link #restoreColumns}. */
+  /** Returns this result with the names and types of {@link #restoreColumns}. */
   Rows restoreResult(Translation translation) {
     List<ResultColumn> restored = restoreColumns(columns, translation);
-    return restored.equals(columns)
-        ? this
-        : new Rows(restored, () -> convertRow(reader.get(), restored), closer);
+    int[] keyIndexes =
+        IntStream.range(0, columns.size())
+            .filter(index -> !restored.get(index).type().equals(columns.get(index).type()))
+            .toArray();
+    return new Rows(
+        restored,
+        keyIndexes.length == 0 ? reader : () -> decodeKeys(reader.get(), keyIndexes),
+        closer);
   }
 
-  private @Nullable List<@Nullable Object> convertRow(
-      @Nullable List<@Nullable Object> row, List<ResultColumn> restored) {
+  private static @Nullable List<@Nullable Object> decodeKeys(
+      @Nullable List<@Nullable Object> row, int[] keyIndexes) {
     if (row == null) {
       return null;
     }
-    List<@Nullable Object> converted = new ArrayList<>(row);
-    for (int index = 0; index < row.size(); index++) {
-      if (row.get(index) instanceof Double number
-          && Double.isFinite(number)
-          && !restored.get(index).type().equals(columns.get(index).type())) {
-        BigDecimal value = BigDecimal.valueOf(number).stripTrailingZeros();
-        converted.set(index, value.setScale(Math.max(0, value.scale())));
-      }
+    List<@Nullable Object> decoded = new ArrayList<>(row);
+    for (int index : keyIndexes) {
+      decoded.set(index, decodeKey(row.get(index)));
     }
-    return converted;
+    return decoded;
+  }
+
+  private static @Nullable Object decodeKey(@Nullable Object value) {
+    return switch (value) {
+      case null -> null;
+      case List<?> elements -> elements.stream().<@Nullable Object>map(Rows::decodeKey).toList();
+      default -> NumericFunction.decodeKey((String) value);
+    };
   }
 }

@@ -66,7 +66,8 @@ public final class Errors {
           new Rule("the statement exceeded its timeout", SqlState.QUERY_CANCELED));
 
   /** The message of a call such as {@code error('22012: division by zero')} in translated SQL. */
-  private static final Pattern RAISED_ERROR = Pattern.compile("Invalid Input Error: (\\w{5}): ");
+  private static final Pattern RAISED_ERROR =
+      Pattern.compile("Invalid Input Error: (?:java.lang.ArithmeticException: )?(\\w{5}): ");
 
   private Errors() {}
 

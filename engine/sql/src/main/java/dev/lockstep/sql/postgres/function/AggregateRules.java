@@ -4,7 +4,6 @@ import static dev.lockstep.sql.postgres.Expression.ofString;
 import static dev.lockstep.sql.postgres.SqlType.BIGINT;
 import static dev.lockstep.sql.postgres.SqlType.BOOLEAN;
 import static dev.lockstep.sql.postgres.SqlType.DOUBLE;
-import static dev.lockstep.sql.postgres.SqlType.INEXACT_NUMERIC;
 import static dev.lockstep.sql.postgres.SqlType.INTEGER;
 import static dev.lockstep.sql.postgres.SqlType.INTERVAL;
 import static dev.lockstep.sql.postgres.SqlType.REAL;
@@ -16,9 +15,11 @@ import static dev.lockstep.sql.postgres.function.Templates.failIf;
 import static dev.lockstep.sql.postgres.function.Templates.renderResolved;
 import static dev.lockstep.sql.postgres.function.Templates.resolveArgument;
 
+import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.Numerics;
 import dev.lockstep.sql.postgres.SortKey;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
@@ -39,7 +40,14 @@ final class AggregateRules {
     StatisticRules.addRules(rules);
     rules.addWithResultCast("ntile", INTEGER, INTEGER);
     rules.addRule(
-        "min max first_value last_value",
+        "first_value last_value",
+        call ->
+            call.arguments().size() == 1
+                ? call.context()
+                    .selectValue(call.arguments(), values -> call.render(call.name(), values))
+                : call.render());
+    rules.addRule(
+        "min max",
         call -> call.arguments().size() == 1 ? renderWithArgumentType(call) : call.render());
     rules.addRule("nth_value", AggregateRules::translateNthValue);
     rules.addRule("lag lead", AggregateRules::translateOffset);
@@ -120,7 +128,14 @@ final class AggregateRules {
   /** DuckDB casts the default to the type of the value, and PostgreSQL both to a common type. */
   private static Expression translateOffset(Call call) {
     if (call.arguments().size() != 3) {
-      return renderWithArgumentType(call);
+      List<Expression> offset =
+          Templates.resolveArguments(call, TEXT, INTEGER).stream().skip(1).toList();
+      return call.context()
+          .selectValue(
+              List.of(call.getArgument(0)),
+              values ->
+                  call.render(
+                      call.name(), Stream.concat(values.stream(), offset.stream()).toList()));
     }
     SqlType type =
         call.context().callFunction("coalesce", call.getArgument(0), call.getArgument(2)).getType();
@@ -139,16 +154,8 @@ final class AggregateRules {
       case REAL -> castResult(call.render(), REAL);
       case DOUBLE -> checkOverflow(call.render(), call.render());
       case INTERVAL -> sumIntervals(call);
-      default -> type.equals(INEXACT_NUMERIC) ? sumInexact(call) : call.render();
+      default -> call.render();
     };
-  }
-
-  /** A compensated sum, rounded to 15 digits, does not accumulate binary rounding errors. */
-  private static Expression sumInexact(Call call) {
-    return expandTemplate(
-        INEXACT_NUMERIC,
-        "CASE WHEN abs(%1$s) < 1e13 THEN CAST(printf('%%.15g', %1$s) AS DOUBLE) ELSE %1$s END",
-        call.render("fsum", call.arguments()));
   }
 
   private static Expression sumIntervals(Call call) {
@@ -183,8 +190,12 @@ final class AggregateRules {
           call.render("min", expandTemplate(DOUBLE, "(- abs(%s))", call.getArgument(0)));
       return checkOverflow(call.render(), expandTemplate(DOUBLE, "(%s * 1e168)", magnitude));
     }
-    return type.isNumber()
-        ? call.render().withType(type.isFloat() ? DOUBLE : INEXACT_NUMERIC)
+    return type.isNumber() && !type.isFloat()
+        ? Numerics.callFunction(
+            call.context(),
+            NumericFunction.DIVIDE,
+            call.render("sum", call.arguments()),
+            call.render("count", call.arguments()))
         : call.render();
   }
 

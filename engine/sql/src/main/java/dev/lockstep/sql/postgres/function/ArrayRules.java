@@ -6,6 +6,7 @@ import static dev.lockstep.sql.postgres.function.Templates.expandTemplate;
 import static dev.lockstep.sql.postgres.function.Templates.resolveArgument;
 
 import dev.lockstep.sql.postgres.Call;
+import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
@@ -88,6 +89,14 @@ final class ArrayRules {
 
   private static Expression resolveElement(Call call, int arrayIndex, int elementIndex) {
     SqlType type = call.getArgumentType(arrayIndex);
+    if (type.holdsNumericKeys()) {
+      return Templates.castArgument(call, elementIndex, type.getElementType());
+    }
+    if (call.getArgumentType(elementIndex).isUnscaled()) {
+      throw DialectException.createUnsupported(
+          call.name() + " with a numeric without a fixed scale",
+          "cast it to the type of the elements");
+    }
     return resolveArgument(
         call, elementIndex, type.kind() == Kind.ARRAY ? type.getElementType() : TEXT);
   }

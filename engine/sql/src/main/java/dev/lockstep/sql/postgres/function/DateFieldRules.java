@@ -2,9 +2,10 @@ package dev.lockstep.sql.postgres.function;
 
 import static dev.lockstep.sql.postgres.Expression.ofString;
 import static dev.lockstep.sql.postgres.SqlType.BIGINT;
+import static dev.lockstep.sql.postgres.SqlType.DATE;
 import static dev.lockstep.sql.postgres.SqlType.DOUBLE;
-import static dev.lockstep.sql.postgres.SqlType.INEXACT_NUMERIC;
 import static dev.lockstep.sql.postgres.SqlType.INTERVAL;
+import static dev.lockstep.sql.postgres.SqlType.TIME;
 import static dev.lockstep.sql.postgres.SqlType.TIMESTAMP;
 import static dev.lockstep.sql.postgres.SqlType.TIMESTAMPTZ;
 import static dev.lockstep.sql.postgres.function.Templates.castResult;
@@ -114,7 +115,9 @@ final class DateFieldRules {
     Expression local =
         kind == Kind.TIMESTAMPTZ ? context.toLocal(value, context.getTimeZone()) : value;
     if (field.equals("julian")) {
-      return expandTemplate(isNumeric ? INEXACT_NUMERIC : DOUBLE, "julian(%s)", local);
+      return castResult(
+          expandTemplate(DOUBLE, "julian(%s)", local),
+          isNumeric ? SqlType.ofDecimal(18, 0) : DOUBLE);
     }
     // A difference of timestamps has no years, so its epoch needs no correction.
     boolean isElapsedTime =

@@ -3,12 +3,26 @@ package dev.lockstep.sql.postgres.function;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.sql.postgres.FunctionRule;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** The rules by lower-case function name or operator symbol. A call without one is unchanged. */
 public final class FunctionRules {
   private static final ImmutableMap<String, FunctionRule> RULES = createRules();
 
+  private static final Pattern UNSCALED_NUMERIC_FUNCTIONS =
+      Pattern.compile(
+          """
+          abs|sign|sqrt|exp|ln|log(10)?|pow(er)?|ceil(ing)?|floor|round|trunc|trim_scale|mod|div|width_bucket\
+          |count|min|max|sum|avg|stddev(_pop|_samp)?|var(iance|_pop|_samp)|lag|lead|(first|last|nth)_value\
+          |to_char|concat(_ws)?|format|quote_\\w+|pg_typeof|pg_size_pretty|\\w*to_jsonb?|jsonb?_(build_\\w+|(object_)?agg)\
+          |array_(agg|append|prepend|cat|position|remove|to_string)|unnest""");
+
   private FunctionRules() {}
+
+  /** Returns false if such an argument must be cast to double precision first. */
+  public static boolean acceptsUnscaledNumeric(String name) {
+    return UNSCALED_NUMERIC_FUNCTIONS.matcher(name).matches();
+  }
 
   public static Optional<FunctionRule> findRule(String name) {
     return Optional.ofNullable(RULES.get(name));

@@ -1,11 +1,16 @@
 package dev.lockstep.sql.postgres.function;
 
 import static dev.lockstep.sql.postgres.Expression.ofString;
+import static dev.lockstep.sql.postgres.SqlType.BYTEA;
+import static dev.lockstep.sql.postgres.SqlType.DATE;
 import static dev.lockstep.sql.postgres.SqlType.DOUBLE;
-import static dev.lockstep.sql.postgres.SqlType.INEXACT_NUMERIC;
+import static dev.lockstep.sql.postgres.SqlType.INTERVAL;
 import static dev.lockstep.sql.postgres.SqlType.JSON;
 import static dev.lockstep.sql.postgres.SqlType.JSONB;
+import static dev.lockstep.sql.postgres.SqlType.REAL;
 import static dev.lockstep.sql.postgres.SqlType.TEXT;
+import static dev.lockstep.sql.postgres.SqlType.TIMESTAMP;
+import static dev.lockstep.sql.postgres.SqlType.TIMESTAMPTZ;
 import static dev.lockstep.sql.postgres.function.Templates.castArgument;
 import static dev.lockstep.sql.postgres.function.Templates.castResult;
 import static dev.lockstep.sql.postgres.function.Templates.expandTemplate;
@@ -23,6 +28,9 @@ import java.util.stream.IntStream;
 
 /** Functions and aggregates that construct JSON. */
 final class JsonConstructorRules {
+  private static final String TOO_MANY_DIGITS =
+      "0A000: a numeric with more than 15 digits in JSON is not supported; round it, or cast it to text";
+
   private JsonConstructorRules() {}
 
   static void addRules(RuleTable rules) {
@@ -80,14 +88,18 @@ final class JsonConstructorRules {
               value,
               context.cast(value, TEXT));
       case NUMERIC ->
-          value.getType().equals(INEXACT_NUMERIC)
-              ? convertValue(context, value.withType(DOUBLE))
+          value.getType().isUnscaled() || value.getType().equals(SqlType.STORED_NUMERIC)
+              ? convertValue(
+                  context,
+                  expandTemplate(
+                      DOUBLE,
+                      failIf("abs(%1$s) >= 1e15", TOO_MANY_DIGITS, "%1$s"),
+                      context.cast(value, DOUBLE)))
               : expandTemplate(
                   JSON,
                   failIf(
                       "length(trim(replace(%1$s, '.', ''), '-0')) > if(contains(%1$s, '.'), 15, 18)",
-                      "0A000: a numeric with more than 15 digits in JSON is not supported; round it, or cast it to text",
-                      "CAST(%1$s AS JSON)"),
+                      TOO_MANY_DIGITS, "CAST(%1$s AS JSON)"),
                   context.cast(value, TEXT));
       case ARRAY -> {
         Expression element =

@@ -2,14 +2,17 @@ package dev.lockstep.sql.postgres.function;
 
 import static dev.lockstep.sql.postgres.SqlType.BIGINT;
 import static dev.lockstep.sql.postgres.SqlType.DOUBLE;
-import static dev.lockstep.sql.postgres.SqlType.INEXACT_NUMERIC;
 import static dev.lockstep.sql.postgres.function.Templates.expandTemplate;
 import static dev.lockstep.sql.postgres.function.Templates.failIf;
 import static dev.lockstep.sql.postgres.function.Templates.resolveArguments;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.Call;
+import dev.lockstep.sql.postgres.Context;
+import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.Numerics;
 import java.util.List;
 
 /** Aggregates that sum squares or products. */
@@ -36,9 +39,36 @@ final class StatisticRules {
     rules.addWithResultCast("regr_count", BIGINT, DOUBLE, DOUBLE);
     rules.addRule(
         "stddev stddev_pop stddev_samp var_pop var_samp variance",
-        call ->
-            renderChecked(call)
-                .withType(call.getArgumentType(0).isFloat() ? DOUBLE : INEXACT_NUMERIC));
+        StatisticRules::translateVariance);
+  }
+
+  private static Expression translateVariance(Call call) {
+    if (!call.getArgumentType(0).isNumber() || call.getArgumentType(0).isFloat()) {
+      return renderChecked(call);
+    }
+    if (call.clauses().isDistinct()) {
+      throw DialectException.createUnsupported(
+          call.name() + "(DISTINCT) of integers or numerics",
+          "select the distinct values in a subquery");
+    }
+    Context context = call.context();
+    Expression value = context.castToNumeric(call.getArgument(0));
+    Expression count = call.render("count", value);
+    Expression sum = call.render("sum", value);
+    Expression sumOfSquares = call.render("sum", context.applyOperator("*", value, value));
+    Expression dividend =
+        Numerics.callFunction(
+            context,
+            NumericFunction.SUBTRACT,
+            Numerics.callFunction(context, NumericFunction.MULTIPLY, count, sumOfSquares),
+            Numerics.callFunction(context, NumericFunction.MULTIPLY, sum, sum));
+    Expression degreesOfFreedom =
+        call.name().endsWith("_pop") ? count : expandTemplate(BIGINT, "nullif(%s - 1, 0)", count);
+    return Numerics.callFunction(
+        context,
+        call.name().startsWith("stddev") ? NumericFunction.DEVIATION : NumericFunction.VARIANCE,
+        dividend,
+        Numerics.callFunction(context, NumericFunction.MULTIPLY, count, degreesOfFreedom));
   }
 
   private static Expression translateCovariance(Call call) {

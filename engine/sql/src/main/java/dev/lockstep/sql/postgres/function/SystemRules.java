@@ -4,6 +4,7 @@ import static dev.lockstep.sql.postgres.Expression.ofString;
 import static dev.lockstep.sql.postgres.SqlType.BIGINT;
 import static dev.lockstep.sql.postgres.SqlType.TEXT;
 
+import dev.lockstep.sql.postgres.DialectException;
 import java.util.List;
 
 /** Functions that describe the server or the session. */
@@ -33,7 +34,16 @@ final class SystemRules {
                 .orElse(call.render()));
     // Connection pools call this. No session can hold an advisory lock.
     rules.addTemplate("pg_advisory_unlock_all", TEXT, "''");
-    rules.addTemplate("pg_size_pretty", TEXT, createSizeTemplate(), BIGINT);
+    rules.addRule(
+        "pg_size_pretty",
+        call -> {
+          if (call.getArgumentType(0).isUnscaled() || call.getArgumentType(0).getScale() > 0) {
+            throw DialectException.createUnsupported(
+                "pg_size_pretty of a fraction", "cast it to bigint");
+          }
+          return Templates.expandTemplate(
+              TEXT, createSizeTemplate(), Templates.resolveArgument(call, 0, BIGINT));
+        });
     rules.addRefusal(
         "has_column_privilege has_database_privilege has_foreign_data_wrapper_privilege has_function_privilege has_language_privilege has_sequence_privilege has_server_privilege has_tablespace_privilege pg_has_role",
         "use has_table_privilege or has_schema_privilege");

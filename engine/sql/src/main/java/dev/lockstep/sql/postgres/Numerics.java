@@ -1,0 +1,213 @@
+package dev.lockstep.sql.postgres;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import dev.lockstep.sql.numeric.NumericFunction;
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.Templates;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Translates operations on a numeric without a fixed scale; see journal/postgres-numeric.md.
+ *
+ * <p>Such a value has two forms. Its <em>key</em> is a BIGNUM, which DuckDB can compare, group and
+ * sum, and is the SQL of its {@link Expression}. Its <em>text</em> also has the scale, and is what
+ * a {@link NumericFunction} takes. An expression whose text is known has that as its first element.
+ */
+public final class Numerics {
+  /** PostgreSQL rounds no quotient of a dividend with this many digits up to an integer. */
+  private static final int EXACT_QUOTIENT_DIGITS = 16;
+
+  private Numerics() {}
+
+  /** Returns a call of {@code function}, or its result if the arguments are constants. */
+  public static Expression callFunction(
+      Context context, NumericFunction function, Expression... arguments) {
+    Optional<Expression> constant = foldConstants(function, arguments);
+    return constant.isPresent()
+        ? constant.get()
+        : fromText(context, renderCall(function, toTexts(context, List.of(arguments))));
+  }
+
+  private static Optional<Expression> foldConstants(
+      NumericFunction function, Expression... arguments) {
+    if (!Stream.of(arguments)
+        .allMatch(value -> value.findNumber().isPresent() && !value.getType().isFloat())) {
+      return Optional.empty();
+    }
+    try {
+      BigDecimal result =
+          function.apply(
+              Stream.of(arguments)
+                  .map(value -> NumericFunction.parseArgument(value.findConstant().orElseThrow()))
+                  .toArray(BigDecimal[]::new));
+      return Optional.of(result).filter(Numbers::fitsDecimal).map(Numbers::createNumeric);
+    } catch (ArithmeticException _) {
+      return Optional.empty(); // The call may be in a branch that no row takes.
+    }
+  }
+
+  static Expression renderCall(NumericFunction function, List<Expression> texts) {
+    return Expression.of(
+        function.getSqlName() + "(" + Expression.joinSql(texts) + ")", SqlType.TEXT);
+  }
+
+  static Expression fromText(Context context, Expression text) {
+    return context.requestNumericKey()
+        ? Casts.renderCast(
+                renderCall(NumericFunction.TO_KEY, List.of(text)), SqlType.UNSCALED_NUMERIC)
+            .withElements(List.of(text))
+        : Casts.renderCast(text, SqlType.DOUBLE);
+  }
+
+  private static List<Expression> toTexts(Context context, List<Expression> values) {
+    return values.stream().map(value -> toText(context, value)).toList();
+  }
+
+  /**
+   * Returns the digits of {@code value::numeric}, without trailing zeros if its scale is unknown.
+   */
+  static Expression toText(Context context, Expression value) {
+    SqlType type = value.getType();
+    if (value.isNull()) {
+      return Casts.renderCast(Expression.NULL, SqlType.TEXT);
+    }
+    if (type.isFloat()) {
+      return context.format(
+          SqlType.TEXT,
+          type.kind() == Kind.REAL ? "printf('%%.6g', %s)" : "printf('%%.15g', %s)",
+          value);
+    }
+    if (type.kind() == Kind.UNKNOWN) {
+      return toText(context, context.castToNumeric(value));
+    }
+    if (value.findNumber().isPresent()) {
+      return Expression.ofString(value.findConstant().orElseThrow()).withType(SqlType.TEXT);
+    }
+    // An expression on a group key must contain the SQL of that key.
+    if (type.kind() == Kind.NUMERIC
+        && !value.getElements().isEmpty()
+        && !context.isGroupKey(value)) {
+      return value.getElements().getFirst();
+    }
+    Expression text = Casts.renderCast(value, SqlType.TEXT);
+    return type.hasVariableScale()
+        ? renderCall(
+            NumericFunction.RESCALE,
+            List.of(
+                text,
+                Expression.ofString(
+                    Integer.toString(type.isUnscaled() ? NumericFunction.KEY_SCALE : 0))))
+        : text;
+  }
+
+  /** Returns the text that PostgreSQL prints for a value whose type has a variable scale. */
+  static Expression formatValue(Context context, Expression value) {
+    Expression text = toText(context, value);
+    if (text.getSql().contains(NumericFunction.RESCALE.getSqlName())
+        && !text.getSql().startsWith(NumericFunction.TRIM_SCALE.getSqlName())) {
+      throw DialectException.createUnsupported(
+          "the text of this numeric, whose values can differ in scale,",
+          "apply round(x, 2) or trim_scale(x) first");
+    }
+    return renderCall(NumericFunction.PARSE, List.of(text));
+  }
+
+  /** Implements {@link Context#selectValue}. */
+  static Expression selectValue(
+      Context context,
+      List<Expression> candidates,
+      Function<List<Expression>, Expression> selector) {
+    SqlType knownType = Coercions.findCommonType(candidates);
+    List<Expression> values =
+        candidates.stream()
+            .map(value -> Coercions.resolveUnknown(context, value, knownType))
+            .toList();
+    SqlType type = Coercions.findCommonType(values);
+    if (type.isUnscaled()) {
+      return fromText(context, selector.apply(toTexts(context, values)).withType(SqlType.TEXT));
+    }
+    Expression result =
+        selector
+            .apply(Lists.transform(values, value -> Coercions.coerceValue(context, value, type)))
+            .withType(type);
+    return type.hasVariableScale()
+        ? result.withElements(
+            List.of(selector.apply(toTexts(context, values)).withType(SqlType.TEXT)))
+        : result;
+  }
+
+  /** Casts a numeric without a fixed scale to another number type. */
+  static Expression castValue(Context context, Expression value, SqlType target) {
+    Expression text = toText(context, value);
+    if (target.isFloat()) {
+      NumericFunction check =
+          target.kind() == Kind.REAL ? NumericFunction.CHECK_REAL : NumericFunction.CHECK_DOUBLE;
+      return Casts.renderCast(renderCall(check, List.of(text)), target);
+    }
+    return Casts.renderCast(
+        target.isDecimal()
+            ? text
+            : Casts.renderCast(text, SqlType.ofDecimal(SqlType.MAX_PRECISION, 0)),
+        target);
+  }
+
+  /** Returns {@code value} for an operation that would take a key for an integer. */
+  public static Expression replaceKeys(Context context, Expression value) {
+    SqlType type = value.getType();
+    return type.holdsNumericKeys()
+        ? context.cast(value, SqlType.fromEngineName(type.engineName().replace("BIGNUM", "DOUBLE")))
+        : value;
+  }
+
+  /** A quotient also has its operands as elements, for {@link #roundToInteger}. */
+  static Expression divide(Context context, Expression dividend, Expression divisor) {
+    Expression quotient = callFunction(context, NumericFunction.DIVIDE, dividend, divisor);
+    return quotient.getType().isUnscaled()
+        ? quotient.withElements(List.of(quotient.getElements().getFirst(), dividend, divisor))
+        : quotient;
+  }
+
+  /**
+   * Applies FLOOR or CEIL. A time bucket such as {@code floor(epoch / 300)} is computed for every
+   * row, so it becomes an integer division where that has the same result.
+   */
+  public static Expression roundToInteger(
+      Context context, NumericFunction function, Expression value) {
+    SqlType type = SqlType.ofDecimal(SqlType.MAX_PRECISION, 0);
+    Expression result = context.cast(callFunction(context, function, value), type);
+    if (function != NumericFunction.FLOOR
+        || value.getElements().size() < 3
+        || context.isGroupKey(value)) {
+      return result;
+    }
+    Expression dividend = value.getElements().get(1);
+    int integerDigits = EXACT_QUOTIENT_DIGITS - dividend.getType().getScale();
+    Optional<BigDecimal> divisor =
+        value
+            .getElements()
+            .getLast()
+            .findNumber()
+            .filter(
+                number ->
+                    number.signum() > 0
+                        && number.compareTo(BigDecimal.valueOf(number.intValue())) == 0);
+    if (divisor.isEmpty()
+        || dividend.getType().isUnscaled()
+        || integerDigits <= 0
+        || Templates.isVolatile(dividend.getSql())) {
+      return result;
+    }
+    return context.format(
+        type,
+        "CASE WHEN %1$s BETWEEN 0 AND %2$s THEN CAST(CAST(floor(%1$s) AS BIGINT) // %3$s AS DECIMAL(38,0)) ELSE %4$s END",
+        context.castToNumeric(dividend),
+        Expression.ofInteger(LongMath.pow(10, integerDigits)),
+        Expression.ofInteger(divisor.get().intValue()),
+        result);
+  }
+}
