@@ -47,7 +47,7 @@ record Dependencies(
         attempt,
         changeSet,
         stager.sealPack(changeSet.toBytes()),
-        new ExactConflictChecker(engine, resolver, packedFiles),
+        new ExactConflictChecker(engine, resolver, packedFiles, config.scheduler()),
         recording);
   }
 

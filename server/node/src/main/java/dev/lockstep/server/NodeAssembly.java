@@ -156,7 +156,7 @@ final class NodeAssembly {
     Retention retention = Retention.open(catalog, store, heads, nodePolicy, SCHEDULER);
     SnapshotResolver resolver =
         shutdown.add(SnapshotResolver.start(retention, commits, nodeCache, SCHEDULER));
-    recoveryChecker.complete(new ExactConflictChecker(engine, resolver, Map.of()));
+    recoveryChecker.complete(new ExactConflictChecker(engine, resolver, Map.of(), SCHEDULER));
     SnapshotSource snapshots = new SnapshotSource(resolver, followFeed(heads), nodeCache);
     Path uploadDirectory = createEmptyDirectory("uploads");
     TransactionManager transactions =

@@ -1,5 +1,8 @@
 package dev.lockstep.commit.request;
 
+import java.util.List;
+import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.change.ReadSet;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
@@ -84,7 +87,7 @@ public final class ValidationLoop {
       RootPointer pointer = RootPointer.fromBytes(response.getNeedsValidation());
       try {
         checker
-            .findConflict(changeSet, getCheckedVersion(submit), Snapshot.open(nodeReader, pointer))
+            .findConflict(keepRowReads(changeSet, response.getUndecidedTableIdsList()), getCheckedVersion(submit), Snapshot.open(nodeReader, pointer))
             .ifPresent(submit::setConflictMessage);
       } catch (LockstepException e) {
         return discardAttempt(attempt, e.getCode(), e.getMessage());
@@ -96,6 +99,18 @@ public final class ValidationLoop {
         ErrorCode.OVERLOADED,
         "the tables kept changing during MAX_VALIDATION_COUNT=%d conflict checks; retry later"
             .formatted(MAX_VALIDATION_COUNT));
+  }
+
+  /** Keeps the row reads of {@code tableIds}. Other tables remain read for their definitions. */
+  private static ChangeSet keepRowReads(ChangeSet changeSet, List<Long> tableIds) {
+    ReadSet readSet = changeSet.readSet();
+    List<TableRead> reads =
+        readSet.reads().stream()
+            .map(read -> tableIds.isEmpty() || tableIds.contains(read.target().tableId())
+                        ? read : new TableRead(read.target(), List.of(), false))
+            .toList();
+    return new ChangeSet(
+        changeSet.changes(), new ReadSet(readSet.baseVersion(), reads, readSet.definitions()), changeSet.message());
   }
 
   /** Returns the version up to which {@code submit} is known to have no row conflict. */

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.runtime;
 
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
@@ -60,5 +62,11 @@ public interface Scheduler extends MonotonicClock, Executor {
     List<CompletableFuture<R>> futures =
         inputs.stream().map(input -> startTask(() -> function.apply(input))).toList();
     return futures.stream().map(future -> getResult(future)).toList();
+  }
+
+  /** Tests all {@code inputs} concurrently and returns those that match, in order. */
+  default <T> List<T> filterConcurrently(List<T> inputs, Predicate<T> predicate) {
+    List<Boolean> matches = mapConcurrently(inputs, predicate::test);
+    return IntStream.range(0, inputs.size()).filter(matches::get).mapToObj(inputs::get).toList();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.format.change.TableTarget;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
 
@@ -90,7 +91,7 @@ final class CommitHandler {
     RootPointer published = publisher.getPublishedPointer();
     if (!request.hasScreenedVersion()
         && request.getValidatedVersion() == changeSet.readSet().baseVersion()) {
-      throttle.checkWrite(Snapshot.open(nodeCache, published), changeSet);
+      checkThrottle(published, changeSet);
     }
     return switch (screen.checkReads(published, changeSet, getCheckedVersion(request))) {
       case Verdict.Clear(long version) ->
@@ -98,11 +99,22 @@ final class CommitHandler {
               ? Responses.createScreened(version)
               : submitCommit(intent, changeSet, request, version);
       case Verdict.Conflict(String message) -> submitConflict(intent, changeSet, request, message);
-      case Verdict.Undecided _ -> {
+      case Verdict.Undecided undecided -> {
         reservations.recordRound(intent.getIntent(), changeSet, request.getValidatedVersion());
-        yield Responses.createNeedsValidation(published);
+        yield createNeedsValidation(published, undecided);
       }
     };
+  }
+
+  private void checkThrottle(RootPointer published, ChangeSet changeSet) {
+    try {
+      throttle.checkWrite(Snapshot.open(nodeCache.getCachedOnlyReader(), published), changeSet);
+    } catch (NodeNotCachedException _) {
+      // The throttle would fetch one table at a time.
+      Snapshot snapshot = Snapshot.open(nodeCache, published);
+      snapshot.prefetchTables(changeSet.listTargets().stream().map(TableTarget::name).toList());
+      throttle.checkWrite(snapshot, changeSet);
+    }
   }
 
   private SequencerResponse submitCommit(
@@ -111,12 +123,19 @@ final class CommitHandler {
     if (response.hasNeedsValidation()) {
       // The commits that left it undecided have been published since, so they can prove a conflict.
       RootPointer published = RootPointer.fromBytes(response.getNeedsValidation());
-      if (screen.checkReads(published, changeSet, screenedVersion)
-          instanceof Verdict.Conflict(String message)) {
-        return submitConflict(intent, changeSet, request, message);
-      }
+      return switch (screen.checkReads(published, changeSet, screenedVersion)) {
+        case Verdict.Conflict(String message) -> submitConflict(intent, changeSet, request, message);
+        case Verdict.Undecided undecided -> createNeedsValidation(published, undecided);
+        case Verdict.Clear _ -> response;
+      };
     }
     return response;
+  }
+
+  private static SequencerResponse createNeedsValidation(RootPointer published, Verdict.Undecided verdict) {
+    return Responses.createNeedsValidation(published).toBuilder()
+        .addAllUndecidedTableIds(verdict.reads().stream().map(read -> read.target().tableId()).toList())
+        .build();
   }
 
   private SequencerResponse proposeCommit(

@@ -1,5 +1,15 @@
 package dev.lockstep.commit.sequencer;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import dev.lockstep.format.table.TableChange;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.VersionIndex;
+import dev.lockstep.format.change.ChangeSource;
+import dev.lockstep.commit.request.ChangeLoader;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.change.ChangeSet;
@@ -26,25 +36,25 @@ final class PublishedScreen {
 
     record Conflict(String message) implements Verdict {}
 
-    /** The submitter must run the exact check. */
-    record Undecided() implements Verdict {}
+    /** The submitter must run the exact check for {@code reads}. The others have no conflict. */
+ record Undecided(List<TableRead> reads) implements Verdict {}
   }
 
   /** Bounds the uncached history that the sequencer reads for a commit that was checked before. */
   private static final int MAX_VERSIONS_SINCE_CHECK = 8;
 
-  /**
-   * A table's history is a chain. Recent packs serve it from memory, but older ones take one GET
-   * per change, which is left to the submitter.
-   */
-  private static final Duration FETCH_TIMEOUT = Duration.ofMillis(200);
+  /** Covers the recent history that a new sequencer lacks. More is left to the submitter. */
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeCache nodeCache;
-  private final MonotonicClock clock;
+  private final Scheduler scheduler;
+  private final RecentChanges recentChanges;
+  private final Map<Long, CompletableFuture<Boolean>> loadsByTableId = new ConcurrentHashMap<>();
 
-  PublishedScreen(NodeCache nodeCache, MonotonicClock clock) {
+  PublishedScreen(NodeCache nodeCache, Scheduler scheduler) {
     this.nodeCache = nodeCache;
-    this.clock = clock;
+    this.scheduler = scheduler;
+    this.recentChanges = new RecentChanges(scheduler);
   }
 
   /** Checks the versions after {@code checkedVersion}, up to {@code published}. */
@@ -53,44 +63,91 @@ final class PublishedScreen {
     if (reads.isEmpty() || checkedVersion >= published.version()) {
       return new Verdict.Clear(checkedVersion);
     }
-    Snapshot snapshot = Snapshot.open(nodeCache.getCachedOnlyReader(), published);
     try {
-      return checkSnapshot(snapshot, changeSet, checkedVersion);
+ return checkCached(published, changeSet, checkedVersion);
     } catch (NodeNotCachedException _) {
       Snapshot.open(nodeCache, published)
           .prefetchTables(reads.stream().map(read -> read.target().name()).toList());
     }
     try {
-      return checkSnapshot(
-          Snapshot.open(createTimedReader(), published), changeSet, checkedVersion);
+      return checkUncached(published, changeSet, checkedVersion);
     } catch (NodeNotCachedException _) {
       boolean wasCheckedRecently =
           checkedVersion != changeSet.readSet().baseVersion()
               && published.version() - checkedVersion <= MAX_VERSIONS_SINCE_CHECK;
-      return wasCheckedRecently ? new Verdict.Clear(checkedVersion) : new Verdict.Undecided();
+      return wasCheckedRecently ? new Verdict.Clear(checkedVersion) : new Verdict.Undecided(reads);
     }
   }
 
   /** Returns a reader that fetches nodes until {@link #FETCH_TIMEOUT}, and then reads the cache. */
   private NodeReader createTimedReader() {
-    Deadline deadline = Deadline.createAfter(clock, FETCH_TIMEOUT);
+    Deadline deadline = Deadline.createAfter(scheduler, FETCH_TIMEOUT);
     return refs ->
         (deadline.hasPassed() ? nodeCache.getCachedOnlyReader() : nodeCache).readNodes(refs);
   }
 
-  private static Verdict checkSnapshot(
-      Snapshot snapshot, ChangeSet changeSet, long checkedVersion) {
-    List<TableRead> undecided = ConflictScreen.findUndecided(snapshot, changeSet, checkedVersion);
+  private Verdict checkCached(RootPointer published, ChangeSet changeSet, long checkedVersion) {
+    Snapshot snapshot = Snapshot.open(nodeCache.getCachedOnlyReader(), published);
+    ChangeSource source =
+        (table, version) -> recentChanges.listChanges(table, version, PublishedScreen::listCached);
+    List<TableRead> undecided =
+        changeSet.readSet().reads().stream()
+            .filter(read -> ConflictScreen.isUndecided(snapshot, changeSet, read, checkedVersion, source))
+            .toList();
+    return createVerdict(snapshot, changeSet, checkedVersion, undecided, source);
+  }
+
+  private static Optional<List<TableChange>> listCached(Table table, long version) {
+    return table.listChangesSince(version, RecentChanges.MAX_CHANGES_PER_TABLE);
+  }
+
+  private Verdict checkUncached(RootPointer published, ChangeSet changeSet, long checkedVersion) {
+    NodeReader reader = createTimedReader();
+    Snapshot snapshot = Snapshot.open(reader, published);
+    ChangeLoader loader =
+        new ChangeLoader(() -> new VersionIndex(reader, Head.read(reader, published)), scheduler);
+    ChangeSource source = (table, version) -> loadChanges(loader, table, version);
+    List<TableRead> undecided =
+        scheduler.filterConcurrently(
+            changeSet.readSet().reads(),
+            read -> ConflictScreen.isUndecided(snapshot, changeSet, read, checkedVersion, source));
+    return createVerdict(snapshot, changeSet, checkedVersion, undecided, source);
+  }
+
+  /** One load of a table runs at a time, because all its writers need nearly the same changes. */
+  private Optional<List<TableChange>> loadChanges(ChangeLoader loader, Table table, long version) {
+    CompletableFuture<Boolean> load = new CompletableFuture<>();
+    for (CompletableFuture<Boolean> running = loadsByTableId.putIfAbsent(table.getId(), load);
+        running != null;
+        running = loadsByTableId.putIfAbsent(table.getId(), load)) {
+      var _ = scheduler.getResult(running);
+    }
+    try {
+      return recentChanges.listChanges(
+          table,
+          version,
+          (_, knownVersion) ->
+              loader.loadChanges(table, knownVersion, RecentChanges.MAX_CHANGES_PER_TABLE));
+    } finally {
+      var _ = loadsByTableId.remove(table.getId());
+      load.complete(true);
+    }
+  }
+
+  private static Verdict createVerdict(
+      Snapshot snapshot, ChangeSet changeSet, long checkedVersion, List<TableRead> undecided, ChangeSource source) {
     if (!undecided.isEmpty()) {
-      Optional<String> conflict = ConflictProof.findConflict(snapshot, undecided, checkedVersion);
+      Optional<String> conflict = ConflictProof.findConflict(snapshot, undecided, checkedVersion, source);
       return conflict.isPresent()
           ? new Verdict.Conflict(changeSet.readSet().formatRefusal(conflict.get()))
-          : new Verdict.Undecided();
+          : new Verdict.Undecided(hasAllTables(snapshot, changeSet) ? undecided : changeSet.readSet().reads());
     }
-    // The screen skips a table that has another name now, but a later rename can bring it back.
-    boolean hasAllTables =
-        changeSet.readSet().reads().stream().allMatch(read -> hasTable(snapshot, read));
-    return new Verdict.Clear(hasAllTables ? snapshot.getVersion() : checkedVersion);
+    return new Verdict.Clear(hasAllTables(snapshot, changeSet) ? snapshot.getVersion() : checkedVersion);
+  }
+
+  /** The screen skips a table that has another name now, but a later rename can bring it back. */
+  private static boolean hasAllTables(Snapshot snapshot, ChangeSet changeSet) {
+    return changeSet.readSet().reads().stream().allMatch(read -> hasTable(snapshot, read));
   }
 
   private static boolean hasTable(Snapshot snapshot, TableRead read) {

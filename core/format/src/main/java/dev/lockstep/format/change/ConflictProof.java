@@ -28,7 +28,7 @@ public final class ConflictProof {
    * @return the table and the conflicting version; empty proves nothing
    */
   public static Optional<String> findConflict(
-      Snapshot snapshot, List<TableRead> reads, long validatedVersion) {
+      Snapshot snapshot, List<TableRead> reads, long validatedVersion, ChangeSource source) {
     for (TableRead read : reads) {
       Table table = snapshot.getTable(read.target().name());
       // A predicate that was bound on a stale schema may name other columns than its writer meant.
@@ -37,8 +37,7 @@ public final class ConflictProof {
         continue;
       }
       for (TableChange change :
-          table
-              .listChangesSince(validatedVersion, ConflictScreen.MAX_CHANGES_PER_TABLE)
+          source.listChanges(table, validatedVersion)
               .orElse(List.of())) {
         if (change.entries().stream().anyMatch(entry -> mustAddMatchingRow(entry, read))) {
           return Optional.of(

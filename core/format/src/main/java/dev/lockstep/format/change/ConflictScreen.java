@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * ConflictProof} or the exact check, which reads data files.
  */
 public final class ConflictScreen {
-  /** Bounds the work in the sequencer's serial section. An older base is checked by its writer. */
-  static final int MAX_CHANGES_PER_TABLE = 256;
+  
 
   private ConflictScreen() {}
 
@@ -33,13 +32,17 @@ public final class ConflictScreen {
   public static List<TableRead> findUndecided(
       Snapshot snapshot, ChangeSet changeSet, long validatedVersion) {
     return changeSet.readSet().reads().stream()
-        .filter(TableRead::coversRows)
-        .filter(read -> isUndecided(snapshot, changeSet, read, validatedVersion))
+        
+        .filter(read -> isUndecided(snapshot, changeSet, read, validatedVersion, ChangeSource.MANIFESTS))
         .toList();
   }
 
-  private static boolean isUndecided(
-      Snapshot snapshot, ChangeSet changeSet, TableRead read, long validatedVersion) {
+  /** Like {@link #findUndecided}, for one {@code read}. */
+  public static boolean isUndecided(
+      Snapshot snapshot, ChangeSet changeSet, TableRead read, long validatedVersion, ChangeSource source) {
+    if (!read.coversRows()) {
+      return false;
+    }
     Table table = snapshot.findTable(read.target().name()).orElse(null);
     // Applying the change set refuses a table that was dropped or replaced.
     if (table == null
@@ -49,8 +52,7 @@ public final class ConflictScreen {
     }
     List<Change.WriteRows> writes = changeSet.listWrites(table.getId());
     List<Integer> primaryKey = table.getSchema().primaryKey();
-    return table
-        .listChangesSince(validatedVersion, MAX_CHANGES_PER_TABLE)
+    return source.listChanges(table, validatedVersion)
         .map(
             changes ->
                 changes.stream().anyMatch(change -> mayConflict(read, writes, primaryKey, change)))

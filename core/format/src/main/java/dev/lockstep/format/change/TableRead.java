@@ -18,7 +18,7 @@ public record TableRead(
   }
 
   /** Returns false if the commit depends only on the table's definition. */
-  boolean coversRows() {
+  public boolean coversRows() {
     return readsWrittenKeys || !predicates.isEmpty();
   }
 }

@@ -1,5 +1,8 @@
 package dev.lockstep.transaction.conflict;
 
+import com.google.common.collect.Lists;
+import dev.lockstep.commit.request.ChangeLoader;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
@@ -30,9 +33,12 @@ import java.util.Optional;
  * predicate matches or whose key the change set writes. Maintenance never counts. Thread-safe.
  */
 public final class ExactConflictChecker implements ConflictChecker {
-  /** Bounds the metadata that one check holds in memory. */
+  /** Bounds the metadata of one table that a check holds in memory. */
   private static final int MAX_CHANGE_COUNT = 100_000;
 
+  private static final int MAX_CONCURRENT_TABLES = 8;
+
+  private final Scheduler scheduler;
   private final QueryEngine engine;
   private final SnapshotResolver resolver;
   private final Map<FileLocation, byte[]> ownFiles;
@@ -43,7 +49,8 @@ public final class ExactConflictChecker implements ConflictChecker {
    * @param ownFiles the content of files of the change set, which saves reading them back
    */
   public ExactConflictChecker(
-      QueryEngine engine, SnapshotResolver resolver, Map<FileLocation, byte[]> ownFiles) {
+      QueryEngine engine, SnapshotResolver resolver, Map<FileLocation, byte[]> ownFiles, Scheduler scheduler) {
+this.scheduler = scheduler;
     this.engine = engine;
     this.resolver = resolver;
     this.ownFiles = ownFiles;
@@ -59,19 +66,36 @@ public final class ExactConflictChecker implements ConflictChecker {
         DefinitionCheck.findRefusal(changeSet, snapshot).isPresent()
             ? DefinitionCheck.findConflict(
                 changeSet, resolver.readVersionIndex(), snapshot.getVersion())
-            : ConflictScreen.findUndecided(snapshot, changeSet, validatedVersion).stream()
-                .flatMap(read -> checkRead(changeSet, read, validatedVersion, snapshot).stream())
-                .findFirst();
+            : findRowConflict(changeSet, validatedVersion, snapshot);
     return conflict.map(changeSet.readSet()::formatRefusal);
   }
 
+  private Optional<String> findRowConflict(ChangeSet changeSet, long validatedVersion, Snapshot snapshot) {
+    List<TableRead> rowReads = changeSet.readSet().reads().stream().filter(TableRead::coversRows).toList();
+    for (List<TableRead> reads : Lists.partition(rowReads, MAX_CONCURRENT_TABLES)) {
+      List<List<TableChange>> changes =
+          scheduler.mapConcurrently(
+              reads, read -> snapshot.findTable(read.target().name())
+ .filter(table -> table.getId() == read.target().tableId())
+ .map(table -> listChanges(table, validatedVersion)).orElse(List.of()));
+      for (int index = 0; index < reads.size(); index++) {
+        Optional<String> conflict =
+            checkRead(changeSet, reads.get(index), changes.get(index), validatedVersion, snapshot);
+        if (conflict.isPresent()) {
+          return conflict;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   private Optional<String> checkRead(
-      ChangeSet changeSet, TableRead read, long validatedVersion, Snapshot snapshot) {
+      ChangeSet changeSet, TableRead read, List<TableChange> changes, long validatedVersion, Snapshot snapshot) {
     Table table = snapshot.getTable(read.target().name());
     List<Change.WriteRows> writes = changeSet.listWrites(table.getId());
     List<Integer> primaryKey = table.getSchema().primaryKey();
     List<FileEntry> laterEntries = new ArrayList<>();
-    for (TableChange change : listChanges(table, validatedVersion)) {
+    for (TableChange change : changes) {
       Optional<String> uri = ConflictScreen.findRepeatedImport(read, writes, change);
       if (uri.isPresent()) {
         return Optional.of(
@@ -123,9 +147,8 @@ public final class ExactConflictChecker implements ConflictChecker {
     }
   }
 
-  private static List<TableChange> listChanges(Table table, long version) {
-    return table
-        .listChangesSince(version, MAX_CHANGE_COUNT)
+  private List<TableChange> listChanges(Table table, long version) {
+    return new ChangeLoader(resolver::readVersionIndex, scheduler).loadChanges(table, version, MAX_CHANGE_COUNT)
         .orElseThrow(
             () ->
                 new LockstepException(
