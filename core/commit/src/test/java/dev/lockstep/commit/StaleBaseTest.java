@@ -1,31 +1,33 @@
 package dev.lockstep.commit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.request.ChangeLoader;
+import dev.lockstep.commit.request.ConflictChecker;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.commit.testing.TestCluster;
+import dev.lockstep.commit.testing.TestCommits;
+import dev.lockstep.common.Futures;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.root.VersionIndex;
+import dev.lockstep.format.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.commit.request.ConflictChecker;
-import dev.lockstep.format.change.ReadSet;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.commit.runtime.SystemScheduler;
-import dev.lockstep.format.root.VersionIndex;
-import dev.lockstep.commit.request.ChangeLoader;
-import dev.lockstep.format.root.Head;
-import dev.lockstep.format.pack.NodeReader;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.change.TableRead;
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.common.Futures;
-import dev.lockstep.commit.testing.TestCommits;
-import dev.lockstep.commit.testing.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A commit whose base is many changes old, on a sequencer that has none of them cached. */
 class StaleBaseTest {
   private static final int CHANGE_COUNT = 300;
@@ -39,7 +41,9 @@ class StaleBaseTest {
     COMMITS.commitChanges(node, "schema", TestCommits.createTables(3));
     Futures.mapConcurrently(
         IntStream.range(0, CHANGE_COUNT).boxed().toList(),
-        index -> COMMITS.commitChanges(node, "append-" + index, TestCommits.appendFiles(0, index % 7 == 0 ? 1 : 2)),
+        index ->
+            COMMITS.commitChanges(
+                node, "append-" + index, TestCommits.appendFiles(0, index % 7 == 0 ? 1 : 2)),
         Futures.VIRTUAL_THREADS);
     CLUSTER.close();
   }
@@ -67,36 +71,48 @@ class StaleBaseTest {
     Snapshot latest = CLUSTER.readLatest();
     NodeReader reader = latest.getReader();
     Head head = Head.read(reader, CLUSTER.startNode("reader").getHeadTracker().readLatest());
-    ChangeLoader loader = new ChangeLoader(() -> new VersionIndex(reader, head), SystemScheduler.INSTANCE);
+    ChangeLoader loader =
+        new ChangeLoader(() -> new VersionIndex(reader, head), SystemScheduler.INSTANCE);
 
     for (int tableIndex = 0; tableIndex < 3; tableIndex++) {
       Table table = latest.getTable(TestCommits.getTarget(tableIndex).name());
       for (long version = 0; version <= latest.getVersion(); version += 37) {
-        assertThat(loader.loadChanges(table, version, 270)).isEqualTo(table.listChangesSince(version, 270));
+        assertThat(loader.loadChanges(table, version, 270))
+            .isEqualTo(table.listChangesSince(version, 270));
       }
     }
   }
 
-  /** Commits with {@code reads} at version 1, and returns the reads that the writer had to check. */
+  /**
+   * Commits with {@code reads} at version 1, and returns the reads that the writer had to check.
+   */
   private static List<TableRead> submitReads(String key, TableRead... reads) {
     CommitService node = CLUSTER.startNode(key);
     Attempt attempt = TestCommits.openAttempt(node, key);
     ChangeSet changeSet =
         COMMITS.stageChanges(
             attempt,
-            pack -> new ChangeSet(TestCommits.appendFiles(2).apply(pack).changes(), new ReadSet(1, List.of(reads)), ""));
+            pack ->
+                new ChangeSet(
+                    TestCommits.appendFiles(2).apply(pack).changes(),
+                    new ReadSet(1, List.of(reads)),
+                    ""));
     List<TableRead> checkedReads = new ArrayList<>();
     ConflictChecker checker =
         (checked, _, _) -> {
-          checked.readSet().reads().stream().filter(TableRead::coversRows).forEach(checkedReads::add);
+          checked.readSet().reads().stream()
+              .filter(TableRead::coversRows)
+              .forEach(checkedReads::add);
           return Optional.empty();
         };
-    assertThat(node.getCommitter().submit(attempt, changeSet, checker)).isInstanceOf(Outcome.Committed.class);
+    assertThat(node.getCommitter().submit(attempt, changeSet, checker))
+        .isInstanceOf(Outcome.Committed.class);
     return checkedReads;
   }
 
   private static TableRead createRead(int tableIndex, Filter filter) {
-    RowPredicate predicate = new RowPredicate(filter, Map.of(), new RowPredicate.TransientSql("c1 < c2"));
+    RowPredicate predicate =
+        new RowPredicate(filter, Map.of(), new RowPredicate.TransientSql("c1 < c2"));
     return new TableRead(TestCommits.getTarget(tableIndex), List.of(predicate), false);
   }
 }

@@ -127,6 +127,7 @@ final class NodeAssembly {
     membership = new Membership(self, backends.catalog(), rpcServer, rpcClient, CLOCK);
     filePusher = new FilePusher(getViewFor(Optimization.FILE_PUSH), pusher);
     feedPublisher = new FeedPublisher(getViewFor(Optimization.CHANGE_FEED), pusher, filePusher);
+    feedPublisher.register(rpcServer);
     RecentPacks recentPacks = createRecentPacks();
     store = new FilePushingStore(recentPacks, filePusher);
     SequencerRangeReader rangeReader =
@@ -239,7 +240,9 @@ final class NodeAssembly {
   private RecentPacks createRecentPacks() {
     CountingObjectStore countingStore = new CountingObjectStore(backends.store());
     ComponentMetrics.registerStore(metrics, countingStore, feedPublisher);
-    RecentPacks recentPacks = new RecentPacks(countingStore, RECENT_PACKS_BYTES);
+    RecentPacks recentPacks =
+        new RecentPacks(
+            countingStore, RECENT_PACKS_BYTES, getViewFor(Optimization.CHANGE_FEED), pusher);
     recentPacks.register(rpcServer);
     return recentPacks;
   }

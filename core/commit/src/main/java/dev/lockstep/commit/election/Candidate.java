@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Candidate implements AutoCloseable {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A slower poll has waited for the catalog, as in its election, and so has the sequencer. */
+  private static final Duration MAX_POLL_DURATION = Duration.ofMillis(400);
+
   private static final Duration STANDBY_POLL_INTERVAL = Duration.ofMillis(125);
   private static final Duration BACKGROUND_POLL_INTERVAL = Duration.ofSeconds(3);
 
@@ -51,13 +55,15 @@ public final class Candidate implements AutoCloseable {
     // Cleared first: time during which the catalog is unreachable says nothing about the holder.
     Revision previous = observedHeartbeat;
     observedHeartbeat = null;
+    long startNanos = scheduler.getNanos();
     slot.refreshSlot();
     Optional<Entry> heartbeat = catalog.readStale(Heartbeat.PATH);
     if (heartbeat.isEmpty()) {
       return Optional.empty();
     }
     observedHeartbeat = heartbeat.get().revision();
-    if (!observedHeartbeat.equals(previous)) {
+    if (!observedHeartbeat.equals(previous)
+        || scheduler.hasElapsed(startNanos, MAX_POLL_DURATION)) {
       observedAtNanos = scheduler.getNanos();
     }
     boolean isVacant =

@@ -1,18 +1,19 @@
 package dev.lockstep.commit.request;
 
-import java.util.stream.LongStream;
-import java.util.function.Supplier;
-import java.util.Objects;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import dev.lockstep.format.table.TableChange;
-import dev.lockstep.format.table.Table;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.root.VersionIndex;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
 /**
  * Reads the changes of a table from uncached metadata. They form a chain, with one request for each
  * link, so a busy table gains links faster than one reader follows them. A long chain is therefore

@@ -1,8 +1,5 @@
 package dev.lockstep.commit.request;
 
-import java.util.List;
-import dev.lockstep.format.change.TableRead;
-import dev.lockstep.format.change.ReadSet;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
@@ -13,9 +10,12 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -87,7 +87,10 @@ public final class ValidationLoop {
       RootPointer pointer = RootPointer.fromBytes(response.getNeedsValidation());
       try {
         checker
-            .findConflict(keepRowReads(changeSet, response.getUndecidedTableIdsList()), getCheckedVersion(submit), Snapshot.open(nodeReader, pointer))
+            .findConflict(
+                keepRowReads(changeSet, response.getUndecidedTableIdsList()),
+                getCheckedVersion(submit),
+                Snapshot.open(nodeReader, pointer))
             .ifPresent(submit::setConflictMessage);
       } catch (LockstepException e) {
         return discardAttempt(attempt, e.getCode(), e.getMessage());
@@ -106,11 +109,16 @@ public final class ValidationLoop {
     ReadSet readSet = changeSet.readSet();
     List<TableRead> reads =
         readSet.reads().stream()
-            .map(read -> tableIds.isEmpty() || tableIds.contains(read.target().tableId())
-                        ? read : new TableRead(read.target(), List.of(), false))
+            .map(
+                read ->
+                    tableIds.isEmpty() || tableIds.contains(read.target().tableId())
+                        ? read
+                        : new TableRead(read.target(), List.of(), false))
             .toList();
     return new ChangeSet(
-        changeSet.changes(), new ReadSet(readSet.baseVersion(), reads, readSet.definitions()), changeSet.message());
+        changeSet.changes(),
+        new ReadSet(readSet.baseVersion(), reads, readSet.definitions()),
+        changeSet.message());
   }
 
   /** Returns the version up to which {@code submit} is known to have no row conflict. */

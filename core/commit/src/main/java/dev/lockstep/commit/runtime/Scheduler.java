@@ -1,7 +1,5 @@
 package dev.lockstep.commit.runtime;
 
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
@@ -11,8 +9,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Supplies all time, randomness, waiting and threads of the commit protocol.

@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.format.change.TableTarget;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
 
@@ -12,6 +11,7 @@ import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.pack.NodeCache;
@@ -124,7 +124,8 @@ final class CommitHandler {
       // The commits that left it undecided have been published since, so they can prove a conflict.
       RootPointer published = RootPointer.fromBytes(response.getNeedsValidation());
       return switch (screen.checkReads(published, changeSet, screenedVersion)) {
-        case Verdict.Conflict(String message) -> submitConflict(intent, changeSet, request, message);
+        case Verdict.Conflict(String message) ->
+            submitConflict(intent, changeSet, request, message);
         case Verdict.Undecided undecided -> createNeedsValidation(published, undecided);
         case Verdict.Clear _ -> response;
       };
@@ -132,9 +133,11 @@ final class CommitHandler {
     return response;
   }
 
-  private static SequencerResponse createNeedsValidation(RootPointer published, Verdict.Undecided verdict) {
+  private static SequencerResponse createNeedsValidation(
+      RootPointer published, Verdict.Undecided verdict) {
     return Responses.createNeedsValidation(published).toBuilder()
-        .addAllUndecidedTableIds(verdict.reads().stream().map(read -> read.target().tableId()).toList())
+        .addAllUndecidedTableIds(
+            verdict.reads().stream().map(read -> read.target().tableId()).toList())
         .build();
   }
 

@@ -1,29 +1,28 @@
 package dev.lockstep.commit.sequencer;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import dev.lockstep.format.table.TableChange;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.format.root.Head;
-import dev.lockstep.format.root.VersionIndex;
-import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.commit.request.ChangeLoader;
-import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Deadline;
-import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.ConflictProof;
 import dev.lockstep.format.change.ConflictScreen;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.root.VersionIndex;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Checks the reads of a commit against the metadata of published versions, so that the serial
@@ -37,7 +36,7 @@ final class PublishedScreen {
     record Conflict(String message) implements Verdict {}
 
     /** The submitter must run the exact check for {@code reads}. The others have no conflict. */
- record Undecided(List<TableRead> reads) implements Verdict {}
+    record Undecided(List<TableRead> reads) implements Verdict {}
   }
 
   /** Bounds the uncached history that the sequencer reads for a commit that was checked before. */
@@ -64,7 +63,7 @@ final class PublishedScreen {
       return new Verdict.Clear(checkedVersion);
     }
     try {
- return checkCached(published, changeSet, checkedVersion);
+      return checkCached(published, changeSet, checkedVersion);
     } catch (NodeNotCachedException _) {
       Snapshot.open(nodeCache, published)
           .prefetchTables(reads.stream().map(read -> read.target().name()).toList());
@@ -92,7 +91,9 @@ final class PublishedScreen {
         (table, version) -> recentChanges.listChanges(table, version, PublishedScreen::listCached);
     List<TableRead> undecided =
         changeSet.readSet().reads().stream()
-            .filter(read -> ConflictScreen.isUndecided(snapshot, changeSet, read, checkedVersion, source))
+            .filter(
+                read ->
+                    ConflictScreen.isUndecided(snapshot, changeSet, read, checkedVersion, source))
             .toList();
     return createVerdict(snapshot, changeSet, checkedVersion, undecided, source);
   }
@@ -135,14 +136,21 @@ final class PublishedScreen {
   }
 
   private static Verdict createVerdict(
-      Snapshot snapshot, ChangeSet changeSet, long checkedVersion, List<TableRead> undecided, ChangeSource source) {
+      Snapshot snapshot,
+      ChangeSet changeSet,
+      long checkedVersion,
+      List<TableRead> undecided,
+      ChangeSource source) {
     if (!undecided.isEmpty()) {
-      Optional<String> conflict = ConflictProof.findConflict(snapshot, undecided, checkedVersion, source);
+      Optional<String> conflict =
+          ConflictProof.findConflict(snapshot, undecided, checkedVersion, source);
       return conflict.isPresent()
           ? new Verdict.Conflict(changeSet.readSet().formatRefusal(conflict.get()))
-          : new Verdict.Undecided(hasAllTables(snapshot, changeSet) ? undecided : changeSet.readSet().reads());
+          : new Verdict.Undecided(
+              hasAllTables(snapshot, changeSet) ? undecided : changeSet.readSet().reads());
     }
-    return new Verdict.Clear(hasAllTables(snapshot, changeSet) ? snapshot.getVersion() : checkedVersion);
+    return new Verdict.Clear(
+        hasAllTables(snapshot, changeSet) ? snapshot.getVersion() : checkedVersion);
   }
 
   /** The screen skips a table that has another name now, but a later rename can bring it back. */

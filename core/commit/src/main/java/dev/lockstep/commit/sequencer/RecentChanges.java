@@ -1,20 +1,21 @@
 package dev.lockstep.commit.sequencer;
 
-import java.util.Objects;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import com.google.common.primitives.Ints;
-import com.google.common.collect.Lists;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.Cache;
-import java.time.Duration;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.filter.KeyHashes;
-import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.format.table.TableChange;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
 /**
  * The recent published changes of the tables that commits have read. With W writers of a table,
  * each commit is screened against W changes, which it finds here without reading W manifests.

@@ -1,15 +1,18 @@
 package dev.lockstep.format.change;
 
-import java.util.Optional;
-import java.util.List;
-import dev.lockstep.format.table.TableChange;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
+import java.util.List;
+import java.util.Optional;
+
 /** Supplies the changes against which reads are checked. */
 @FunctionalInterface
 public interface ChangeSource {
   /** Follows the table's manifests. Its limit bounds the work in the sequencer's serial section. */
   ChangeSource MANIFESTS = (table, version) -> table.listChangesSince(version, /* limit= */ 256);
 
-  /** Returns the user commits after {@code version}, oldest first, or empty if they are too many. */
+  /**
+   * Returns the user commits after {@code version}, oldest first, or empty if they are too many.
+   */
   Optional<List<TableChange>> listChanges(Table table, long version);
 }

@@ -36,9 +36,7 @@ public final class ConflictProof {
       if (table.getSchema().id() != read.target().schemaId() || read.readsWrittenKeys()) {
         continue;
       }
-      for (TableChange change :
-          source.listChanges(table, validatedVersion)
-              .orElse(List.of())) {
+      for (TableChange change : source.listChanges(table, validatedVersion).orElse(List.of())) {
         if (change.entries().stream().anyMatch(entry -> mustAddMatchingRow(entry, read))) {
           return Optional.of(
               "table %s: version %d added %s"

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * ConflictProof} or the exact check, which reads data files.
  */
 public final class ConflictScreen {
-  
 
   private ConflictScreen() {}
 
@@ -32,14 +31,19 @@ public final class ConflictScreen {
   public static List<TableRead> findUndecided(
       Snapshot snapshot, ChangeSet changeSet, long validatedVersion) {
     return changeSet.readSet().reads().stream()
-        
-        .filter(read -> isUndecided(snapshot, changeSet, read, validatedVersion, ChangeSource.MANIFESTS))
+        .filter(
+            read ->
+                isUndecided(snapshot, changeSet, read, validatedVersion, ChangeSource.MANIFESTS))
         .toList();
   }
 
   /** Like {@link #findUndecided}, for one {@code read}. */
   public static boolean isUndecided(
-      Snapshot snapshot, ChangeSet changeSet, TableRead read, long validatedVersion, ChangeSource source) {
+      Snapshot snapshot,
+      ChangeSet changeSet,
+      TableRead read,
+      long validatedVersion,
+      ChangeSource source) {
     if (!read.coversRows()) {
       return false;
     }
@@ -52,7 +56,8 @@ public final class ConflictScreen {
     }
     List<Change.WriteRows> writes = changeSet.listWrites(table.getId());
     List<Integer> primaryKey = table.getSchema().primaryKey();
-    return source.listChanges(table, validatedVersion)
+    return source
+        .listChanges(table, validatedVersion)
         .map(
             changes ->
                 changes.stream().anyMatch(change -> mayConflict(read, writes, primaryKey, change)))

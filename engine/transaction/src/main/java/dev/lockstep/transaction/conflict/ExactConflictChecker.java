@@ -2,11 +2,11 @@ package dev.lockstep.transaction.conflict;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.request.ChangeLoader;
-import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
@@ -49,8 +49,11 @@ public final class ExactConflictChecker implements ConflictChecker {
    * @param ownFiles the content of files of the change set, which saves reading them back
    */
   public ExactConflictChecker(
-      QueryEngine engine, SnapshotResolver resolver, Map<FileLocation, byte[]> ownFiles, Scheduler scheduler) {
-this.scheduler = scheduler;
+      QueryEngine engine,
+      SnapshotResolver resolver,
+      Map<FileLocation, byte[]> ownFiles,
+      Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.engine = engine;
     this.resolver = resolver;
     this.ownFiles = ownFiles;
@@ -70,14 +73,20 @@ this.scheduler = scheduler;
     return conflict.map(changeSet.readSet()::formatRefusal);
   }
 
-  private Optional<String> findRowConflict(ChangeSet changeSet, long validatedVersion, Snapshot snapshot) {
-    List<TableRead> rowReads = changeSet.readSet().reads().stream().filter(TableRead::coversRows).toList();
+  private Optional<String> findRowConflict(
+      ChangeSet changeSet, long validatedVersion, Snapshot snapshot) {
+    List<TableRead> rowReads =
+        changeSet.readSet().reads().stream().filter(TableRead::coversRows).toList();
     for (List<TableRead> reads : Lists.partition(rowReads, MAX_CONCURRENT_TABLES)) {
       List<List<TableChange>> changes =
           scheduler.mapConcurrently(
-              reads, read -> snapshot.findTable(read.target().name())
- .filter(table -> table.getId() == read.target().tableId())
- .map(table -> listChanges(table, validatedVersion)).orElse(List.of()));
+              reads,
+              read ->
+                  snapshot
+                      .findTable(read.target().name())
+                      .filter(table -> table.getId() == read.target().tableId())
+                      .map(table -> listChanges(table, validatedVersion))
+                      .orElse(List.of()));
       for (int index = 0; index < reads.size(); index++) {
         Optional<String> conflict =
             checkRead(changeSet, reads.get(index), changes.get(index), validatedVersion, snapshot);
@@ -90,7 +99,11 @@ this.scheduler = scheduler;
   }
 
   private Optional<String> checkRead(
-      ChangeSet changeSet, TableRead read, List<TableChange> changes, long validatedVersion, Snapshot snapshot) {
+      ChangeSet changeSet,
+      TableRead read,
+      List<TableChange> changes,
+      long validatedVersion,
+      Snapshot snapshot) {
     Table table = snapshot.getTable(read.target().name());
     List<Change.WriteRows> writes = changeSet.listWrites(table.getId());
     List<Integer> primaryKey = table.getSchema().primaryKey();
@@ -148,7 +161,8 @@ this.scheduler = scheduler;
   }
 
   private List<TableChange> listChanges(Table table, long version) {
-    return new ChangeLoader(resolver::readVersionIndex, scheduler).loadChanges(table, version, MAX_CHANGE_COUNT)
+    return new ChangeLoader(resolver::readVersionIndex, scheduler)
+        .loadChanges(table, version, MAX_CHANGE_COUNT)
         .orElseThrow(
             () ->
                 new LockstepException(

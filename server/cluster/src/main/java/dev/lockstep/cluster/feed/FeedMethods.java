@@ -4,8 +4,10 @@ import com.google.protobuf.Empty;
 import dev.lockstep.cluster.proto.HeadMessage;
 import dev.lockstep.cluster.proto.PreloadFilesRequest;
 import dev.lockstep.cluster.proto.PushFilesRequest;
+import dev.lockstep.cluster.proto.PushPackRequest;
 import dev.lockstep.cluster.proto.ReadHeadRequest;
 import dev.lockstep.cluster.proto.ReadRangeRequest;
+import dev.lockstep.cluster.proto.RelayRequest;
 import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 
@@ -39,4 +41,12 @@ final class FeedMethods {
       new RpcMethod<>("ReadRange", Codec.forMessage(ReadRangeRequest.parser()), Codec.BYTES);
 
   private FeedMethods() {}
+
+  /** From the sequencer to the node that sends one pack's pushes in its place. */
+  static final RpcMethod<RelayRequest, Empty> RELAY =
+      new RpcMethod<>("Relay", Codec.forBulkMessage(RelayRequest.parser()), Codec.EMPTY);
+
+  /** From the sequencer to its dedicated standbys. */
+  static final RpcMethod<PushPackRequest, Empty> PUSH_PACK =
+      new RpcMethod<>("PushPack", Codec.forBulkMessage(PushPackRequest.parser()), Codec.EMPTY);
 }

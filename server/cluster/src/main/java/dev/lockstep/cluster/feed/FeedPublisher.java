@@ -4,24 +4,31 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Member;
+import dev.lockstep.cluster.proto.DatasetFeed;
 import dev.lockstep.cluster.proto.HeadMessage;
-import dev.lockstep.cluster.rpc.RpcMethod;
+import dev.lockstep.cluster.proto.RelayRequest;
+import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.sequencer.PublicationListener;
+import dev.lockstep.common.Futures;
 import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeBatch;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /**
  * On the sequencer, sends each dataset's new metadata to its followers and to no other node. A pack
- * costs at most two messages per follower, however many commits it holds. Thread-safe.
+ * costs at most two messages per follower, however many commits it holds. If it has many followers,
+ * one relay sends those, so the sequencer's work does not grow with the cluster. Thread-safe.
  */
 public final class FeedPublisher implements PublicationListener {
+  /** A relay adds a network hop, which is not worth saving fewer messages. */
+  private static final int MAX_DIRECT_MESSAGES = 24;
+
   private final Supplier<ClusterView> view;
   private final Pusher pusher;
   private final FilePusher filePusher;
@@ -34,12 +41,22 @@ public final class FeedPublisher implements PublicationListener {
     this.pusher = pusher;
   }
 
+  /** Lets this node act as a relay. */
+  public void register(RpcServer rpcServer) {
+    rpcServer.registerMethod(
+        FeedMethods.RELAY,
+        request -> {
+          pushMessages(request, groupByFollower(request));
+          return Empty.getDefaultInstance();
+        });
+  }
+
   /** Nodes sent after the publication would lose the race against the first query to need them. */
   @Override
   public void onSealed(SealedPack pack) {
     Thread.startVirtualThread(
         () -> {
-          pushUpdates(FeedMethods.PUSH_NODES, pack, UnaryOperator.identity());
+          pushUpdates(pack, /* isPublished= */ false);
           filePusher.pushEmbeddedFiles(pack.getFiles());
         });
   }
@@ -48,8 +65,7 @@ public final class FeedPublisher implements PublicationListener {
   public void onPublished(SealedPack pack) {
     metadataBytes.add(pack.getMetadataBytes());
     fileBytes.add(pack.getFileBytes());
-    Thread.startVirtualThread(
-        () -> pushUpdates(FeedMethods.PUSH_HEAD, pack, FeedPublisher::removeNodes));
+    Thread.startVirtualThread(() -> pushUpdates(pack, /* isPublished= */ true));
   }
 
   /** Returns the bytes of metadata in the packs that this node has published. */
@@ -67,21 +83,53 @@ public final class FeedPublisher implements PublicationListener {
         update.key(), update.dataset(), new NodeBatch(Map.of(), List.of()), update.changedTables());
   }
 
-  private void pushUpdates(
-      RpcMethod<HeadMessage, Empty> method,
-      SealedPack pack,
-      UnaryOperator<DatasetUpdate> transform) {
-    ClusterView currentView = view.get();
-    ByteString encodedPointer = pack.getPointer().toBytes();
-    Map<Member, HeadMessage.Builder> messages = new HashMap<>();
+  private void pushUpdates(SealedPack pack, boolean isPublished) {
+    RelayRequest.Builder request =
+        RelayRequest.newBuilder()
+            .setRootPointer(pack.getPointer().toBytes())
+            .setIsPublished(isPublished);
     for (DatasetUpdate update : pack.listDatasetUpdates()) {
-      ByteString encodedUpdate = transform.apply(update).toBytes();
-      for (Member follower : currentView.getFollowers(update.key())) {
-        messages
-            .computeIfAbsent(follower, _ -> HeadMessage.newBuilder().setRootPointer(encodedPointer))
-            .addDatasetUpdates(encodedUpdate);
+      request.addDatasets(
+          DatasetFeed.newBuilder()
+              .setKey(update.key())
+              .setUpdate((isPublished ? removeNodes(update) : update).toBytes()));
+    }
+    sendUpdates(request.build(), pack.getPointer().getSequence());
+  }
+
+  private void sendUpdates(RelayRequest request, long packSequence) {
+    Map<Member, List<ByteString>> updates = groupByFollower(request);
+    List<Member> relays = view.get().getRelays();
+    if (updates.size() <= MAX_DIRECT_MESSAGES || relays.isEmpty()) {
+      pushMessages(request, updates);
+      return;
+    }
+    Member relay = relays.get(Math.floorMod(packSequence, relays.size()));
+    if (!Futures.await(pusher.pushMessage(relay, FeedMethods.RELAY, request))) {
+      pushMessages(request, updates);
+    }
+  }
+
+  private Map<Member, List<ByteString>> groupByFollower(RelayRequest request) {
+    ClusterView currentView = view.get();
+    Map<Member, List<ByteString>> updates = new HashMap<>();
+    for (DatasetFeed dataset : request.getDatasetsList()) {
+      for (Member follower : currentView.getFollowers(dataset.getKey())) {
+        updates.computeIfAbsent(follower, _ -> new ArrayList<>()).add(dataset.getUpdate());
       }
     }
-    messages.forEach((follower, message) -> pusher.pushMessage(follower, method, message.build()));
+    return updates;
+  }
+
+  private void pushMessages(RelayRequest request, Map<Member, List<ByteString>> updatesByFollower) {
+    updatesByFollower.forEach(
+        (follower, updates) ->
+            pusher.pushMessage(
+                follower,
+                request.getIsPublished() ? FeedMethods.PUSH_HEAD : FeedMethods.PUSH_NODES,
+                HeadMessage.newBuilder()
+                    .setRootPointer(request.getRootPointer())
+                    .addAllDatasetUpdates(updates)
+                    .build()));
   }
 }

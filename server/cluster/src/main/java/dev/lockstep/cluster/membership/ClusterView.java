@@ -60,6 +60,8 @@ public final class ClusterView {
   private final String coordinatorAddress;
   private final LoadingCache<String, List<Member>> rankings;
   private final Rendezvous maintainers;
+  private final List<Member> relays;
+  private final List<Member> dedicatedSequencers;
 
   /** Creates a view in which datasets without one of the {@code routes} use rendezvous hashing. */
   public ClusterView(
@@ -88,6 +90,15 @@ public final class ClusterView {
     this.queryMembers = filterQueryMembers(members).stream().filter(not(this::isStandby)).toList();
     this.routes = Collections.unmodifiableSortedMap(new TreeMap<>(routes));
     this.coordinatorAddress = coordinatorAddress;
+    List<Member> others =
+        members.stream().filter(member -> !member.rpcAddress().equals(coordinatorAddress)).toList();
+    List<Member> nonQueryMembers =
+        others.stream().filter(member -> !member.duties().contains(Duty.QUERY)).toList();
+    this.relays = nonQueryMembers.isEmpty() ? others : nonQueryMembers;
+    this.dedicatedSequencers =
+        nonQueryMembers.stream()
+            .filter(member -> member.duties().contains(Duty.SEQUENCER))
+            .toList();
     this.maintainers = new Rendezvous(members.stream().filter(ClusterView::isMaintainer).toList());
     Rendezvous rendezvous = new Rendezvous(queryMembers);
     this.rankings =
@@ -134,6 +145,16 @@ public final class ClusterView {
       }
     }
     return followers;
+  }
+
+  /** Returns the nodes that can forward the sequencer's feed; if possible, no query nodes. */
+  public List<Member> getRelays() {
+    return relays;
+  }
+
+  /** Returns the nodes that can replace the sequencer and answer no queries. */
+  public List<Member> getDedicatedSequencers() {
+    return dedicatedSequencers;
   }
 
   /** Returns the nodes to try when no owner responds, in an order that all nodes agree on. */
