@@ -13,8 +13,8 @@ import dev.lockstep.format.proto.TableProtos;
  * @param position orders the file index. Compaction keeps its inputs' position, so that files of
  *     similar age, and therefore similar bounds, stay in one subtree.
  * @param objectVersion the version that first referenced the entry's object
- * @param deleteEpochSecond for a delete, the wall-clock time of the version before it, which only
- *     schedules compaction; else, or if unknown, 0
+ * @param epochSecond the wall-clock time of the version before the entry, which only schedules
+ *     compaction; 0 for packed rows, or if unknown
  */
 public record FileEntry(
     long id,
@@ -22,7 +22,7 @@ public record FileEntry(
     long position,
     long objectVersion,
     EntryContent content,
-    long deleteEpochSecond) {
+    long epochSecond) {
   public FileEntry(
       long id, long sequence, long position, long objectVersion, EntryContent content) {
     this(id, sequence, position, objectVersion, content, 0);
@@ -65,7 +65,7 @@ public record FileEntry(
         .setPositionOffset(id - position)
         .setObjectVersionOffset(getAddedVersion() - objectVersion)
         .setContent(content.toProto())
-        .setDeleteEpochSecond(deleteEpochSecond)
+        .setEpochSecond(epochSecond)
         .build();
   }
 
@@ -77,6 +77,6 @@ public record FileEntry(
         id - proto.getPositionOffset(),
         Sequences.getVersion(id) - proto.getObjectVersionOffset(),
         EntryContent.fromProto(proto.getContent()),
-        proto.getDeleteEpochSecond());
+        proto.getEpochSecond());
   }
 }

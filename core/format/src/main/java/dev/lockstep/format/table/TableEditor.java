@@ -114,7 +114,7 @@ public final class TableEditor {
           content.findFile().filter(file -> file.location().isInMetadataPack()).isPresent();
       FileEntry entry =
           new FileEntry(
-              id, id, id, isEmbedded ? packVersion : version, content, getDeleteTime(content));
+              id, id, id, isEmbedded ? packVersion : version, content, getEntryTime(content));
       entries.add(entry);
       addedEntries.add(addEntry(entry));
     }
@@ -133,7 +133,7 @@ public final class TableEditor {
       EntryContent content, long sequence, long position, long objectVersion) {
     FileEntry entry =
         new FileEntry(
-            allocateId(), sequence, position, objectVersion, content, getDeleteTime(content));
+            allocateId(), sequence, position, objectVersion, content, getEntryTime(content));
     addEntry(entry);
     return entry;
   }
@@ -151,8 +151,10 @@ public final class TableEditor {
     return entry;
   }
 
-  private long getDeleteTime(EntryContent content) {
-    return content instanceof EntryContent.Rows ? 0 : epochSecond;
+  private long getEntryTime(EntryContent content) {
+    return content instanceof EntryContent.Rows(DataFile file) && file.location().isPacked()
+        ? 0
+        : epochSecond;
   }
 
   private long allocateId() {

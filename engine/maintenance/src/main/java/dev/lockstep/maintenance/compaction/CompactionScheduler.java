@@ -177,7 +177,10 @@ public final class CompactionScheduler {
 
   private void startCheck(Dataset dataset, DatasetState state) {
     boolean fullRound = context.scheduler().hasElapsed(state.lastFullRoundNanos, fullRoundInterval);
-    if (dataset.equals(fullRound ? state.settled : state.checked)) {
+    if (dataset.equals(fullRound ? state.settled : state.checked)
+        && !context
+            .scheduler()
+            .hasElapsed(state.lastFullRoundNanos, DatasetCompactor.ERASURE_CHECK_INTERVAL)) {
       state.running.set(false);
       return;
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -14,6 +16,7 @@ import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.query.QueryEngine;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +37,8 @@ import java.util.concurrent.TimeUnit;
 public final class DatasetCompactor {
   public static final long DEFAULT_MAX_OUTPUT_BYTES = 64 << 20;
 
+  static final Duration ERASURE_CHECK_INTERVAL = Duration.ofHours(1);
+
   /** Keeps the change set, and the sequencer's time to apply it, small. */
   private static final int MAX_ENTRIES_PER_COMMIT = 2_048;
 
@@ -45,6 +50,9 @@ public final class DatasetCompactor {
   private final InputClaims claims;
   private final PlanRunner runner;
   private final Executor minorPool = createPool("compaction-", /* coresPerThread= */ 2);
+
+  /** The ids of the tables in which a recent check found no replaced rows due. */
+  private final Cache<Long, Boolean> erasureChecks;
 
   public DatasetCompactor(
       MaintenanceContext context,
@@ -65,6 +73,12 @@ public final class DatasetCompactor {
       long maxOutputBytes) {
     this.scheduler = context.scheduler();
     this.weights = new FileWeights(maxOutputBytes);
+    this.erasureChecks =
+        Caffeine.newBuilder()
+            .ticker(scheduler::getNanos)
+            .executor(Runnable::run)
+            .expireAfterWrite(ERASURE_CHECK_INTERVAL)
+            .build();
     this.claims = new InputClaims(scheduler);
     this.runner =
         new PlanRunner(context, engine, scratchDirectory, duties, metrics, weights, claims);
@@ -171,7 +185,12 @@ public final class DatasetCompactor {
     var planner = new MajorPlanner(table, weights, claims.createAvailabilityFilter(table));
     Optional<CompactionPlan> plan =
         runner.claimPlan(
-            snapshot, table, () -> planner.findPlan(agedVersion, scheduler.getWallTime()));
+            snapshot,
+            table,
+            () ->
+                planner
+                    .findPlan(agedVersion, scheduler.getWallTime())
+                    .or(() -> findErasurePlan(planner)));
     if (plan.isEmpty()) {
       return false;
     }
@@ -182,6 +201,18 @@ public final class DatasetCompactor {
     } finally {
       claims.releaseClaim(plan.get());
     }
+  }
+
+  private Optional<CompactionPlan> findErasurePlan(MajorPlanner planner) {
+    long tableId = planner.table().getId();
+    if (erasureChecks.getIfPresent(tableId) != null) {
+      return Optional.empty();
+    }
+    Optional<CompactionPlan> plan = planner.findErasurePlan(scheduler.getWallTime());
+    if (plan.isEmpty()) {
+      erasureChecks.put(tableId, true);
+    }
+    return plan;
   }
 
   /** Returns how many files of {@code table} await a major step, other than for deletes. */

@@ -2,9 +2,11 @@ package dev.lockstep.maintenance.compaction;
 
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.LayoutSummary;
+import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
 import java.time.Duration;
@@ -26,6 +28,9 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   private static final long PURGE_BYTES_PER_SECOND = 32 << 10;
 
   private static final Duration MAX_PURGE_DELAY = Duration.ofDays(7);
+
+  /** Leaves a day of {@link #MAX_PURGE_DELAY} for the hourly check to find the file. */
+  private static final Duration REPLACED_ROW_DELAY = MAX_PURGE_DELAY.minusDays(1);
 
   /** About the number of sealed files at which a delete has the longest delay. */
   private static final int MAX_FILES_PER_DELETE = 512;
@@ -64,6 +69,39 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
         .or(() -> agedPurge);
   }
 
+  /**
+   * Plans the removal of replaced rows from a file that no merge has reached for days. It lists all
+   * files of the table.
+   */
+  Optional<CompactionPlan> findErasurePlan(Instant now) {
+    if (!table.getSchema().hasPrimaryKey()) {
+      return Optional.empty();
+    }
+    long lastSequence = Sequences.getEndOfVersion(table.getContentVersion());
+    return planPurge(
+        listFiles(
+            summary -> summary.minRowSequence() < lastSequence,
+            file ->
+                !FileWeights.getFile(file).location().isPacked()
+                    && Math.abs(now.getEpochSecond() - file.epochSecond())
+                        >= REPLACED_ROW_DELAY.toSeconds()
+                    && isAvailable.test(file)
+                    && hasNewerOverlap(file)));
+  }
+
+  private boolean hasNewerOverlap(FileEntry file) {
+    Filter keys = KeyLevels.createKeyFilter(table.getSchema(), List.of(file));
+    return !table
+        .listEntries(
+            summary -> keys.mayMatch(summary.bounds()),
+            entry ->
+                !entry.isDelete()
+                    && entry.sequence() > file.sequence()
+                    && entry.content().mayMatch(keys),
+            1)
+        .isEmpty();
+  }
+
   /** Returns how many files await sorting, merging or a new schema. Each kind has a cap. */
   long countDueFiles() {
     List<FileEntry> unsealed = listUnsealedFiles();
@@ -79,7 +117,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   List<Change> listExpeditingChanges() {
     PendingDeletes deletes = new PendingDeletes(table);
     return deletes.getDeletes().stream()
-        .filter(delete -> delete.entry().deleteEpochSecond() != 0)
+        .filter(delete -> delete.entry().epochSecond() != 0)
         .filter(delete -> !deletes.listAffectedFiles(delete, this::isCandidate, 1).isEmpty())
         .map(PendingDeletes.Delete::entry)
         .limit(CompactionPlan.MAX_INPUT_COUNT)
@@ -96,7 +134,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   // The delay holds the rate of a table's rewrites constant as its history grows.
   private static boolean hasDelayElapsed(
       PendingDeletes.Delete delete, List<FileEntry> affected, Instant now) {
-    long ageSeconds = now.getEpochSecond() - delete.entry().deleteEpochSecond();
+    long ageSeconds = now.getEpochSecond() - delete.entry().epochSecond();
     long bytes =
         affected.stream().mapToLong(file -> FileWeights.getFile(file).location().length()).sum();
     // A negative age comes from a wall clock that was wrong, and must not postpone the erasure.

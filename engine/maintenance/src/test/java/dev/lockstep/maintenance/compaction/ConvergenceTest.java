@@ -148,8 +148,26 @@ class ConvergenceTest {
 
     assertThat(getWrittenBytes()).isBetween(historyBytes / 2, historyBytes);
     assertThat(warehouse.getTable(table).getBacklog()).isZero();
-    assertThat(listFiles().stream().mapToLong(DataFile::rowCount).sum())
-        .isEqualTo(expectedRows.size());
+    assertThat(countStoredRows()).isEqualTo(expectedRows.size());
+  }
+
+  @Test
+  void erasesReplacedRowWithinSevenDaysAndThenStops() {
+    createTable(List.of(ID), List.of());
+    appendFiles(3, 2_000);
+    compactTable(ALL_AGED);
+    writeRows(LongStream.of(7));
+    compactTable(ALL_AGED);
+    warehouse.metrics.compactionBytesWritten.reset();
+    assertThat(countStoredRows()).isEqualTo(6_001);
+
+    compactAfterDays(7);
+    assertThat(countStoredRows()).isEqualTo(6_000);
+    assertThat(getWrittenBytes()).isLessThan(getTableBytes() / 2);
+
+    long version = warehouse.getLatest().getVersion();
+    compactAfterDays(14);
+    assertThat(warehouse.getLatest().getVersion()).isEqualTo(version);
   }
 
   @Test
@@ -310,6 +328,16 @@ class ConvergenceTest {
 
   private void compactTable(long agedVersion) {
     warehouse.compactUntilIdle(agedVersion, /* maxRoundCount= */ 15);
+  }
+
+  private void compactAfterDays(int dayCount) {
+    warehouse.scheduler.advance(DatasetCompactor.ERASURE_CHECK_INTERVAL);
+    warehouse.scheduler.setWallClockShift(Duration.ofDays(dayCount));
+    compactTable(ALL_AGED);
+  }
+
+  private long countStoredRows() {
+    return listFiles().stream().mapToLong(DataFile::rowCount).sum();
   }
 
   private long countDueFiles() {
