@@ -41,6 +41,7 @@ public final class TokenStore implements AutoCloseable {
   static final Duration MAX_CACHE_AGE = Duration.ofSeconds(30);
 
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+ private static final Duration MAX_COUNT_AGE = Duration.ofSeconds(1);
   private static final String DIRECTORY = "/tokens";
   private static final String ADMIN_TOKEN_ID = "admin";
   private static final Pattern TOKEN_PATTERN = Pattern.compile("lst_([0-9a-f]{16})_[0-9a-f]{64}");
@@ -64,6 +65,9 @@ public final class TokenStore implements AutoCloseable {
   private final LoadingCache<String, Optional<StoredToken>> tokensById;
   private final ScramIndex scramIndex;
   private final Catalog.Subscription subscription;
+ private final MonotonicClock clock;
+ private int tokenCount = MAX_TOKENS;
+ private long lastCountNanos;
 
   /** Creates a store that also accepts {@code adminToken}, which comes from the configuration. */
   public TokenStore(
@@ -74,7 +78,8 @@ public final class TokenStore implements AutoCloseable {
       SecureRandom random) {
     this.catalog = catalog;
     this.wallClock = wallClock;
-    this.random = random;
+    this.clock = clock;
+ this.random = random;
     this.adminToken =
         StoredToken.create(
             new TokenInfo(ADMIN_TOKEN_ID, ADMIN_TOKEN_ID, Grants.ADMIN, Instant.EPOCH), adminToken);
@@ -140,7 +145,7 @@ public final class TokenStore implements AutoCloseable {
           ErrorCode.INVALID_REQUEST,
           "name must have 1 to %d characters".formatted(MAX_NAME_LENGTH));
     }
-    if (catalog.list(DIRECTORY).size() >= MAX_TOKENS) {
+    if (!tryCountNewToken()) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
           "MAX_TOKENS=%d tokens exist; revoke unused ones".formatted(MAX_TOKENS));
@@ -177,6 +182,15 @@ public final class TokenStore implements AutoCloseable {
   @Override
   public void close() {
     subscription.close();
+  }
+
+  /** Returns false at the limit. A listing has up to 200 KB, so a burst of creations shares one. */
+  private synchronized boolean tryCountNewToken() {
+    if (tokenCount >= MAX_TOKENS || clock.hasElapsed(lastCountNanos, MAX_COUNT_AGE)) {
+      tokenCount = catalog.list(DIRECTORY).size();
+      lastCountNanos = clock.getNanos();
+    }
+    return tokenCount++ < MAX_TOKENS;
   }
 
   private Stream<StoredToken> streamTokens() {

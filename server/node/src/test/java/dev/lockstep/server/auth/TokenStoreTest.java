@@ -13,6 +13,8 @@ import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import dev.lockstep.catalog.Operation;
+import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +51,20 @@ class TokenStoreTest {
   }
 
   @Test
-  void refusesAKnownIdWithAnotherSecret() {
+  void refusesATokenBeyondTheLimitUntilOneIsRevoked() {
+    String id = store.createToken(admin, "first", FLEET_READER).info().id();
+    ByteString value = catalog.listEntries("/tokens").getFirst().value();
+    for (int index = 2; index < TokenStore.MAX_TOKENS; index++) {
+      var _ = catalog.transact(new Operation.Create("/tokens/" + index, value));
+    }
+    otherNode.createToken(admin, "last", FLEET_READER);
+
+    assertFails(() -> otherNode.createToken(admin, "extra", FLEET_READER), ErrorCode.LIMIT_EXCEEDED);
+    store.revokeToken(admin, id);
+    assertThat(otherNode.createToken(admin, "extra", FLEET_READER).token()).isNotEmpty();
+  }
+
+  @Test void refusesAKnownIdWithAnotherSecret() {
     String id = store.createToken(admin, "dashboards", FLEET_READER).info().id();
 
     assertFails(
