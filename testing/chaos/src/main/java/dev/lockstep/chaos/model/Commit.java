@@ -63,12 +63,12 @@ public record Commit(Base base, long baseVersion, List<Operation> operations, Li
         case Delete(Table table, Filter filter) -> scans.add(new Scan(table, filter));
         case Increment(Table table, Filter filter, _) -> scans.add(new Scan(table, filter));
         case Copy(_, Scan source) -> scans.add(source);
-        case CreateTable _,
+        case ReplaceTable(Table table) -> scans.add(new Scan(table, Filter.ALL));
+ case CreateTable _,
             Import _,
             InsertRange _,
             AddColumn _,
-            ReplaceColumn _,
-            ReplaceTable _ -> {}
+            ReplaceColumn _ -> {}
       }
     }
     return scans;
