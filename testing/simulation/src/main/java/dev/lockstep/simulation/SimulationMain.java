@@ -1,5 +1,7 @@
 package dev.lockstep.simulation;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.AtomicLongMap;
 import dev.lockstep.common.Futures;
@@ -24,15 +26,12 @@ public final class SimulationMain {
     long endSeed = nextSeed.get() + Long.parseLong(arguments[1]);
     AtomicLongMap<String> totals = AtomicLongMap.create();
     totals.put(FAILED_SEEDS, 0);
-    Futures.mapConcurrently(
-        IntStream.range(0, Runtime.getRuntime().availableProcessors()).boxed().toList(),
-        workerIndex -> {
-          for (long seed; (seed = nextSeed.getAndIncrement()) < endSeed; ) {
-            runSeed(seed, totals);
-          }
-          return workerIndex;
-        },
-        Futures.VIRTUAL_THREADS);
+    // Switching between two virtual threads is several times faster than to a platform thread.
+    try (ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < Runtime.getRuntime().availableProcessors(); index++) {
+        workers.execute(() -> { for (long seed; (seed = nextSeed.getAndIncrement()) < endSeed; ) { runSeed(seed, totals); } });
+      }
+    }
     System.out.println(new TreeMap<>(totals.asMap()));
     System.exit(totals.get(FAILED_SEEDS) == 0 ? 0 : 1);
   }
@@ -41,7 +40,7 @@ public final class SimulationMain {
     totals.incrementAndGet("seeds");
     try {
       Simulation.runSeed(seed, NodeAdapter.NONE).forEach(totals::addAndGet);
-    } catch (AssertionError | RuntimeException e) {
+    } catch (Error | RuntimeException e) {
       totals.incrementAndGet(FAILED_SEEDS);
       System.out.println("seed=" + seed + " failed: " + Throwables.getStackTraceAsString(e));
     }

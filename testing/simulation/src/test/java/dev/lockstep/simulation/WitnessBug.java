@@ -1,5 +1,11 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.commit.request.SequencerClient;
+import dev.lockstep.commit.sequencer.PublicationListener;
+import java.util.function.Consumer;
+import dev.lockstep.commit.retention.Retention;
+import dev.lockstep.format.edit.SealedPack;
+import dev.lockstep.commit.Committer;
 import static dev.lockstep.simulation.ProtocolBug.isCalledFrom;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +30,7 @@ import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.simulation.check.Promise;
 import dev.lockstep.simulation.cluster.NodeAdapter;
 import java.time.Duration;
+import dev.lockstep.simulation.workload.Requests;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
-/** Like {@link ProtocolBug}, with at least one bug for each rule of the witness protocol. */
+/** Like {@link ProtocolBug}, with at least one bug for each rule of the witnesses and the feed. */
 enum WitnessBug implements NodeAdapter {
   ACKNOWLEDGES_BEFORE_MAJORITY(Promise.FRESHNESS) {
     @Override
@@ -100,9 +107,7 @@ enum WitnessBug implements NodeAdapter {
           catalog,
           Witness.class,
           value ->
-              firstPointer.concat(
-                  Messages.parse(DiscardUnknownFieldsParser.wrap(WitnessSetRecord.parser()), value)
-                      .toByteString()));
+              replacePointer(value, firstPointer));
     }
   },
 
@@ -150,19 +155,69 @@ enum WitnessBug implements NodeAdapter {
   CLEANS_UP_AT_POINTER_OF_WITNESS(Promise.RETENTION) {
     @Override
     public Catalog adaptCatalog(Catalog catalog, WitnessTransport witnesses, Scheduler scheduler) {
-      return replaceRoot(
-          catalog,
-          OrphanScanner.class,
-          value -> {
-            long incarnation = Messages.parse(WitnessSetRecord.parser(), value).getIncarnation();
-            CompletableFuture<byte[]> response =
-                witnesses.sendRequest(
-                    0,
-                    WitnessRequest.newBuilder().setIncarnation(incarnation).build().toByteArray());
-            return incarnation != 0 && scheduler.waitFor(response, Duration.ofSeconds(1))
-                ? parseResponse(scheduler.getResult(response)).getPointer()
-                : value;
-          });
+      return readRootFromWitness(catalog, OrphanScanner.class, witnesses, scheduler);
+    }
+  },
+
+  RECOVERS_AT_POINTER_OF_WITNESS(Promise.DURABILITY) {
+    @Override
+    public Catalog adaptCatalog(Catalog catalog, WitnessTransport witnesses, Scheduler scheduler) {
+      return readRootFromWitness(catalog, Sequencer.class, witnesses, scheduler);
+    }
+  },
+
+  /** Skips the catalog read that keeps a deposed sequencer from answering a lookup. */
+  ANSWERS_ABSENT_WITHOUT_CATALOG(Promise.IDEMPOTENCY) {
+    @Override
+    public Catalog adaptCatalog(Catalog catalog, Scheduler scheduler) {
+      Map<String, Entry> firstEntries = new HashMap<>();
+return new ForwardingCatalog(catalog) { @Override public Optional<Entry> read(String path) {
+ if (firstEntries.containsKey(path) && isCalledFrom(Committer.class)) { return Optional.of(firstEntries.get(path)); }
+ Optional<Entry> entry = super.read(path);
+ entry.ifPresent(found -> firstEntries.putIfAbsent(path, found));
+ return entry;
+        }
+      };
+    }
+  },
+
+  /** Rotates the retention record to a pointer that it sends to no witness. */
+  EXPIRES_VERSION_OF_MAJORITY(Promise.RETENTION) {
+    @Override
+    public WitnessTransport adaptWitnesses(WitnessTransport witnesses, Scheduler scheduler) {
+      return new InterceptedWitnesses(
+          witnesses,
+          (index, request) ->
+              !isRead(request) && isCalledFrom(Retention.class) ? CompletableFuture.completedFuture(new byte[0]) : witnesses.sendRequest(index, request.toByteArray()));
+    }
+  },
+
+  RESTORE_KEEPS_INCARNATION(Promise.RESTORE) {
+    @Override
+    public Catalog adaptRestoredCatalog(Catalog catalog, Catalog lostCatalog) {
+      ByteString lostRoot = lostCatalog.read(RootEntry.PATH).orElseThrow().value();
+      return replaceRoot(catalog, RootEntry.class, value -> replacePointer(lostRoot, RootPointer.fromBytes(value).toBytes()));
+    }
+  },
+
+  FEEDS_POINTER_BEFORE_SWAP(Promise.DURABILITY) {
+    @Override
+    public PublicationListener adaptFeed(PublicationListener feed, Catalog catalog, Scheduler scheduler) {
+      return new SealListener(feed, feed::onPublished);
+    }
+  },
+
+  FEEDS_POINTER_BEFORE_MAJORITY(Promise.FRESHNESS) {
+    @Override
+    public PublicationListener adaptFeed(PublicationListener feed, Catalog catalog, Scheduler scheduler) {
+      Consumer<SealedPack> sendAfterSwap =
+          pack -> {
+            scheduler.sleep(Duration.ofMillis(200));
+            if (RootEntry.readLatest(catalog).pointer().equals(pack.getPointer())) {
+              feed.onPublished(pack);
+            }
+          };
+      return new SealListener(feed, pack -> scheduler.execute(() -> Requests.tryRequest(() -> sendAfterSwap.accept(pack))));
     }
   },
 
@@ -229,6 +284,41 @@ enum WitnessBug implements NodeAdapter {
             : entry;
       }
     };
+  }
+
+  private static Catalog readRootFromWitness(Catalog catalog, Class<?> caller, WitnessTransport witnesses, Scheduler scheduler) {
+      return replaceRoot(
+          catalog,
+          caller,
+          value -> {
+            long incarnation = Messages.parse(WitnessSetRecord.parser(), value).getIncarnation();
+            CompletableFuture<byte[]> response =
+                witnesses.sendRequest(
+                    0,
+                    WitnessRequest.newBuilder().setIncarnation(incarnation).build().toByteArray());
+            return incarnation != 0 && scheduler.waitFor(response, Duration.ofSeconds(1))
+                ? replacePointer(value, parseResponse(scheduler.getResult(response)).getPointer())
+                : value;
+          });
+  }
+
+  /** Returns {@code pointer} with the witness set of {@code rootEntry}. */
+  private static ByteString replacePointer(ByteString rootEntry, ByteString pointer) {
+    return pointer.concat(Messages.parse(DiscardUnknownFieldsParser.wrap(WitnessSetRecord.parser()), rootEntry).toByteString());
+  }
+
+  /** Also runs {@code action} for each sealed pack. */
+  private record SealListener(PublicationListener feed, Consumer<SealedPack> action) implements PublicationListener {
+    @Override
+    public void onSealed(SealedPack pack) {
+      feed.onSealed(pack);
+      action.accept(pack);
+    }
+
+    @Override
+    public void onPublished(SealedPack pack) {
+      feed.onPublished(pack);
+    }
   }
 
   private interface Interceptor {

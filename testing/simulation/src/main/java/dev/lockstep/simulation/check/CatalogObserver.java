@@ -1,5 +1,8 @@
 package dev.lockstep.simulation.check;
 
+import dev.lockstep.format.Messages;
+import dev.lockstep.commit.proto.RetentionProtos;
+import dev.lockstep.catalog.Catalog;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.catalog.Entry;
@@ -56,7 +59,9 @@ public final class CatalogObserver {
     return openAttemptIds;
   }
 
-  public long getEpoch() {
+  Catalog getCatalog() { return catalog.getState(); }
+
+ public long getEpoch() {
     return root == null ? 0 : root.head().pack().epoch();
   }
 
@@ -93,6 +98,9 @@ public final class CatalogObserver {
     VersionSet next = Retention.parseRetainedVersions(entry);
     Promise.RETENTION.checkKept(
         retainedVersions.containsAll(next), "%s grew to %s", retainedVersions, next);
+    // Later rotations move the watermark up to the start of the newest generation.
+    List<Long> endpoints = Messages.parse(RetentionProtos.RetentionRecord.parser(), entry.value()).getGenerationsList().getLast().getVersionsList();
+    Promise.RETENTION.checkKept(!history.getFreshness().isMajorityBelow(endpoints.get(endpoints.size() - 2)), "the generation %s lacks the version of a majority of the witnesses", endpoints);
     retainedVersions = next;
   }
 

@@ -30,10 +30,14 @@ public final class FreshnessCheck {
     versionsByWitness.remove(witnessIndex);
   }
 
+  /** Returns whether a read of the latest version could now return one below {@code minVersion}. */
+  boolean isMajorityBelow(long minVersion) {
+    return versionsByWitness.values().stream().filter(version -> version < minVersion).count() > Witnesses.WITNESS_COUNT / 2;
+  }
+
   private void checkMajority() {
     Promise.FRESHNESS.checkKept(
-        versionsByWitness.values().stream().filter(version -> version < revealedVersion).count()
-            <= Witnesses.WITNESS_COUNT / 2,
+        !isMajorityBelow(revealedVersion),
         "version=%s was revealed, but the witnesses have %s",
         revealedVersion,
         versionsByWitness);

@@ -1,5 +1,9 @@
 package dev.lockstep.simulation.check;
 
+import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.commit.warehouse.WitnessSet;
+import dev.lockstep.simulation.cluster.NodeAdapter;
+import dev.lockstep.catalog.Catalog;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -17,7 +21,7 @@ import java.util.Set;
 
 /** Checks what a restore would produce if the catalog and all nodes were lost at this instant. */
 public record RestoreCheck(ObjectStore store, CatalogObserver observer, History history) {
-  public void checkRestore(Scheduler scheduler) {
+  public void checkRestore(NodeAdapter adapter, Scheduler scheduler) {
     long publishedVersion = history.getLatestVersion();
     Set<String> openAttemptIds = observer.getOpenAttemptIds();
     ObjectStore copy = new InMemoryObjectStore();
@@ -25,12 +29,18 @@ public record RestoreCheck(ObjectStore store, CatalogObserver observer, History 
         .streamObjects("")
         .forEach(item -> copy.putIfAbsent(item.key(), store.getObject(item.key())));
 
-    CatalogRestore.Result result =
+    Catalog catalog = adapter.adaptRestoredCatalog(new InMemoryCatalog(), observer.getCatalog());
+ CatalogRestore.Result result =
         CatalogRestore.restoreCatalog(
-            new InMemoryCatalog(), copy, /* acceptsDataLoss= */ false, scheduler);
+            catalog, copy, /* acceptsDataLoss= */ false, scheduler);
     RootPointer root = result.root();
     Promise.RESTORE.checkKept(
         result.plan().lostKeys().isEmpty(), "an incomplete commit was adopted: %s", result);
+
+    WitnessSet witnesses = RootEntry.readLatest(catalog).witnesses();
+    Promise.RESTORE.checkKept(
+        witnesses == null || !witnesses.equals(RootEntry.readLatest(observer.getCatalog()).witnesses()),
+        "the restored catalog trusts %s of the lost one", witnesses);
 
     Snapshot snapshot = Snapshot.open(new NodeFetcher(copy::getRange), root);
     for (int index = 0; index < Tables.TABLE_COUNT; index++) {

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.cluster;
 
+import dev.lockstep.format.edit.DatasetUpdate;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Catalog;
@@ -208,7 +209,7 @@ public final class Cluster {
                 (address, request) ->
                     sendToSequencer(nodeIndex, process, Integer.parseInt(address), request))
             .withWitnesses(transport)
-            .withHooks(SequencerHooks.DEFAULT.withListener(new Feed(process)))
+            .withHooks(SequencerHooks.DEFAULT.withListener(adapter.adaptFeed(new Feed(process), catalog, process)))
             .withScheduler(scheduler)
             .withOutcomePolicy(OUTCOMES);
     try {
@@ -223,7 +224,7 @@ public final class Cluster {
     }
   }
 
-  /** Stands in for the feed's RPCs: one node gets each pack's nodes, and one its pointer. */
+  /** Stands in for the feed's RPCs: each node gets a pack's encoded nodes, and then its pointer. */
   private final class Feed implements PublicationListener {
     private final SimulatedProcess sequencer;
 
@@ -234,7 +235,7 @@ public final class Cluster {
     @Override
     public void onSealed(SealedPack pack) {
       pushMessage(
-          node -> pack.listDatasetUpdates().forEach(update -> node.cache().add(update.nodes())));
+          node -> pack.listDatasetUpdates().forEach(update -> node.cache().add(DatasetUpdate.fromBytes(update.toBytes()).nodes())));
     }
 
     @Override
@@ -243,7 +244,13 @@ public final class Cluster {
     }
 
     private void pushMessage(Consumer<Node> handler) {
-      int nodeIndex = chooseNode();
+      for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+        // The others stand for nodes that follow none of the pack's datasets.
+        if (sequencer.getRandom().nextInt(3) > 0) { pushMessage(nodeIndex, handler); }
+      }
+    }
+
+    private void pushMessage(int nodeIndex, Consumer<Node> handler) {
       var _ =
           network.startRequest(
               sequencer,

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.cluster;
 
+import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -28,6 +29,16 @@ public interface NodeAdapter {
   /** Adapts the catalog from which a witness starts. */
   default Catalog adaptWitnessCatalog(Catalog catalog) {
     return catalog;
+  }
+
+  /** Adapts the empty catalog that a restore fills, after the loss of {@code lostCatalog}. */
+  default Catalog adaptRestoredCatalog(Catalog catalog, Catalog lostCatalog) {
+    return catalog;
+  }
+
+  /** Adapts the sending side of the feed. */
+  default PublicationListener adaptFeed(PublicationListener feed, Catalog catalog, Scheduler scheduler) {
+    return feed;
   }
 
   default ObjectStore adaptStore(ObjectStore store, Scheduler scheduler) {

@@ -73,6 +73,13 @@ public final class Reader {
     history.checkDatasets(version, root.datasets().values());
   }
 
+  /** Asks for any version, which a node answers from the last pointer that the feed sent it. */
+  public void readCachedVersion() {
+    long version = cluster.sendRequest(process, cluster.chooseNode(), node -> node.commits().getHeadTracker().readAtLeast(Cluster.SCHEMA_VERSION).version());
+    Promise.DURABILITY.checkKept(version <= history.getLatestVersion(), "read the unpublished version=%s", version);
+    history.getFreshness().recordRevealed(version);
+  }
+
   /** Pins the first version of the retained history, the next one to expire, or a later one. */
   private long pinOldVersion(Node node) {
     long oldestVersion = node.retention().readRetainedVersions().getLastRangeStart();

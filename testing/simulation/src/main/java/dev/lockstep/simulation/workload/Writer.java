@@ -54,6 +54,11 @@ public final class Writer {
     }
   }
 
+  /** Looks up the newest key that has an outcome, which a deposed sequencer is least likely to know. */
+  public void lookUpFinishedKey() {
+    requests.reversed().stream().map(Request::key).filter(key -> history.findOutcome(key).isPresent()).findFirst().ifPresent(this::lookUpKey);
+  }
+
   /** Sends {@code request} to any node, once. */
   public Outcome sendRequest(Request request) {
     return random.nextInt(4) == 0
