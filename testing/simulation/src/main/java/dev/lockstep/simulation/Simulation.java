@@ -31,14 +31,16 @@ public final class Simulation {
   private static final Duration MEAN_RESTORE_CHECK_GAP = Duration.ofSeconds(12);
 
   private final World world;
- private final NodeAdapter adapter;
+  private final NodeAdapter adapter;
   private final SimulatedProcess controller;
   private final Writer writer;
   private final Reader reader;
 
   private boolean isLoadRunning = true;
 
-  private Simulation(World world, NodeAdapter adapter) { this.world = world; this.adapter = adapter;
+  private Simulation(World world, NodeAdapter adapter) {
+    this.world = world;
+    this.adapter = adapter;
     this.controller = world.controller();
     this.writer = new Writer(world.cluster(), world.history(), controller);
     this.reader = new Reader(world.cluster(), world.history(), world.store(), world.loop());
@@ -80,10 +82,10 @@ public final class Simulation {
     world.cluster().setStartListener(node -> new Maintainer(node).startJobs(() -> isLoadRunning));
     Duration meanGap = world.faults().drawDuration(Duration.ofMillis(150), Duration.ofSeconds(1));
     startLoad(meanGap, writer::runStep);
- startLoad(Duration.ofMillis(500), writer::lookUpFinishedKey);
+    startLoad(Duration.ofMillis(500), writer::lookUpFinishedKey);
     startLoad(Duration.ofMillis(700), reader::runStep);
     startLoad(Duration.ofMillis(250), reader::readLatestDatasets);
- startLoad(Duration.ofMillis(250), reader::readCachedVersion);
+    startLoad(Duration.ofMillis(250), reader::readCachedVersion);
     startLoad(Duration.ofMillis(700), reader::createPin);
     RestoreCheck restore = new RestoreCheck(world.store(), world.observer(), world.history());
     startArrivals(MEAN_RESTORE_CHECK_GAP, () -> restore.checkRestore(adapter, controller));

@@ -1,14 +1,12 @@
 package dev.lockstep.simulation;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.AtomicLongMap;
-import dev.lockstep.common.Futures;
 import dev.lockstep.simulation.cluster.NodeAdapter;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /** Runs a range of seeds on all processors. {@code bin/simulate} starts it. */
 public final class SimulationMain {
@@ -29,7 +27,12 @@ public final class SimulationMain {
     // Switching between two virtual threads is several times faster than to a platform thread.
     try (ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int index = 0; index < Runtime.getRuntime().availableProcessors(); index++) {
-        workers.execute(() -> { for (long seed; (seed = nextSeed.getAndIncrement()) < endSeed; ) { runSeed(seed, totals); } });
+        workers.execute(
+            () -> {
+              for (long seed; (seed = nextSeed.getAndIncrement()) < endSeed; ) {
+                runSeed(seed, totals);
+              }
+            });
       }
     }
     System.out.println(new TreeMap<>(totals.asMap()));

@@ -1,23 +1,20 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.commit.request.SequencerClient;
-import dev.lockstep.commit.sequencer.PublicationListener;
-import java.util.function.Consumer;
-import dev.lockstep.commit.retention.Retention;
-import dev.lockstep.format.edit.SealedPack;
-import dev.lockstep.commit.Committer;
 import static dev.lockstep.simulation.ProtocolBug.isCalledFrom;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
+import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.HeadTracker;
 import dev.lockstep.commit.proto.DatasetReference;
 import dev.lockstep.commit.proto.WitnessRequest;
 import dev.lockstep.commit.proto.WitnessResponse;
 import dev.lockstep.commit.proto.WitnessSetRecord;
+import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.sequencer.Sequencer;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.witness.Witness;
@@ -25,12 +22,13 @@ import dev.lockstep.commit.witness.WitnessQuorum;
 import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.edit.HeadEditor;
+import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.simulation.check.Promise;
 import dev.lockstep.simulation.cluster.NodeAdapter;
-import java.time.Duration;
 import dev.lockstep.simulation.workload.Requests;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Like {@link ProtocolBug}, with at least one bug for each rule of the witnesses and the feed. */
@@ -103,11 +102,7 @@ enum WitnessBug implements NodeAdapter {
     @Override
     public Catalog adaptWitnessCatalog(Catalog catalog) {
       ByteString firstPointer = HeadEditor.createWarehouse(0, Instant.EPOCH).getPointer().toBytes();
-      return replaceRoot(
-          catalog,
-          Witness.class,
-          value ->
-              replacePointer(value, firstPointer));
+      return replaceRoot(catalog, Witness.class, value -> replacePointer(value, firstPointer));
     }
   },
 
@@ -171,11 +166,15 @@ enum WitnessBug implements NodeAdapter {
     @Override
     public Catalog adaptCatalog(Catalog catalog, Scheduler scheduler) {
       Map<String, Entry> firstEntries = new HashMap<>();
-return new ForwardingCatalog(catalog) { @Override public Optional<Entry> read(String path) {
- if (firstEntries.containsKey(path) && isCalledFrom(Committer.class)) { return Optional.of(firstEntries.get(path)); }
- Optional<Entry> entry = super.read(path);
- entry.ifPresent(found -> firstEntries.putIfAbsent(path, found));
- return entry;
+      return new ForwardingCatalog(catalog) {
+        @Override
+        public Optional<Entry> read(String path) {
+          if (firstEntries.containsKey(path) && isCalledFrom(Committer.class)) {
+            return Optional.of(firstEntries.get(path));
+          }
+          Optional<Entry> entry = super.read(path);
+          entry.ifPresent(found -> firstEntries.putIfAbsent(path, found));
+          return entry;
         }
       };
     }
@@ -188,7 +187,9 @@ return new ForwardingCatalog(catalog) { @Override public Optional<Entry> read(St
       return new InterceptedWitnesses(
           witnesses,
           (index, request) ->
-              !isRead(request) && isCalledFrom(Retention.class) ? CompletableFuture.completedFuture(new byte[0]) : witnesses.sendRequest(index, request.toByteArray()));
+              !isRead(request) && isCalledFrom(Retention.class)
+                  ? CompletableFuture.completedFuture(new byte[0])
+                  : witnesses.sendRequest(index, request.toByteArray()));
     }
   },
 
@@ -196,20 +197,25 @@ return new ForwardingCatalog(catalog) { @Override public Optional<Entry> read(St
     @Override
     public Catalog adaptRestoredCatalog(Catalog catalog, Catalog lostCatalog) {
       ByteString lostRoot = lostCatalog.read(RootEntry.PATH).orElseThrow().value();
-      return replaceRoot(catalog, RootEntry.class, value -> replacePointer(lostRoot, RootPointer.fromBytes(value).toBytes()));
+      return replaceRoot(
+          catalog,
+          RootEntry.class,
+          value -> replacePointer(lostRoot, RootPointer.fromBytes(value).toBytes()));
     }
   },
 
   FEEDS_POINTER_BEFORE_SWAP(Promise.DURABILITY) {
     @Override
-    public PublicationListener adaptFeed(PublicationListener feed, Catalog catalog, Scheduler scheduler) {
+    public PublicationListener adaptFeed(
+        PublicationListener feed, Catalog catalog, Scheduler scheduler) {
       return new SealListener(feed, feed::onPublished);
     }
   },
 
   FEEDS_POINTER_BEFORE_MAJORITY(Promise.FRESHNESS) {
     @Override
-    public PublicationListener adaptFeed(PublicationListener feed, Catalog catalog, Scheduler scheduler) {
+    public PublicationListener adaptFeed(
+        PublicationListener feed, Catalog catalog, Scheduler scheduler) {
       Consumer<SealedPack> sendAfterSwap =
           pack -> {
             scheduler.sleep(Duration.ofMillis(200));
@@ -217,7 +223,9 @@ return new ForwardingCatalog(catalog) { @Override public Optional<Entry> read(St
               feed.onPublished(pack);
             }
           };
-      return new SealListener(feed, pack -> scheduler.execute(() -> Requests.tryRequest(() -> sendAfterSwap.accept(pack))));
+      return new SealListener(
+          feed,
+          pack -> scheduler.execute(() -> Requests.tryRequest(() -> sendAfterSwap.accept(pack))));
     }
   },
 
@@ -286,29 +294,32 @@ return new ForwardingCatalog(catalog) { @Override public Optional<Entry> read(St
     };
   }
 
-  private static Catalog readRootFromWitness(Catalog catalog, Class<?> caller, WitnessTransport witnesses, Scheduler scheduler) {
-      return replaceRoot(
-          catalog,
-          caller,
-          value -> {
-            long incarnation = Messages.parse(WitnessSetRecord.parser(), value).getIncarnation();
-            CompletableFuture<byte[]> response =
-                witnesses.sendRequest(
-                    0,
-                    WitnessRequest.newBuilder().setIncarnation(incarnation).build().toByteArray());
-            return incarnation != 0 && scheduler.waitFor(response, Duration.ofSeconds(1))
-                ? replacePointer(value, parseResponse(scheduler.getResult(response)).getPointer())
-                : value;
-          });
+  private static Catalog readRootFromWitness(
+      Catalog catalog, Class<?> caller, WitnessTransport witnesses, Scheduler scheduler) {
+    return replaceRoot(
+        catalog,
+        caller,
+        value -> {
+          long incarnation = Messages.parse(WitnessSetRecord.parser(), value).getIncarnation();
+          CompletableFuture<byte[]> response =
+              witnesses.sendRequest(
+                  0, WitnessRequest.newBuilder().setIncarnation(incarnation).build().toByteArray());
+          return incarnation != 0 && scheduler.waitFor(response, Duration.ofSeconds(1))
+              ? replacePointer(value, parseResponse(scheduler.getResult(response)).getPointer())
+              : value;
+        });
   }
 
   /** Returns {@code pointer} with the witness set of {@code rootEntry}. */
   private static ByteString replacePointer(ByteString rootEntry, ByteString pointer) {
-    return pointer.concat(Messages.parse(DiscardUnknownFieldsParser.wrap(WitnessSetRecord.parser()), rootEntry).toByteString());
+    return pointer.concat(
+        Messages.parse(DiscardUnknownFieldsParser.wrap(WitnessSetRecord.parser()), rootEntry)
+            .toByteString());
   }
 
   /** Also runs {@code action} for each sealed pack. */
-  private record SealListener(PublicationListener feed, Consumer<SealedPack> action) implements PublicationListener {
+  private record SealListener(PublicationListener feed, Consumer<SealedPack> action)
+      implements PublicationListener {
     @Override
     public void onSealed(SealedPack pack) {
       feed.onSealed(pack);

@@ -41,7 +41,7 @@ public final class TokenStore implements AutoCloseable {
   static final Duration MAX_CACHE_AGE = Duration.ofSeconds(30);
 
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
- private static final Duration MAX_COUNT_AGE = Duration.ofSeconds(1);
+  private static final Duration MAX_COUNT_AGE = Duration.ofSeconds(1);
   private static final String DIRECTORY = "/tokens";
   private static final String ADMIN_TOKEN_ID = "admin";
   private static final Pattern TOKEN_PATTERN = Pattern.compile("lst_([0-9a-f]{16})_[0-9a-f]{64}");
@@ -65,9 +65,9 @@ public final class TokenStore implements AutoCloseable {
   private final LoadingCache<String, Optional<StoredToken>> tokensById;
   private final ScramIndex scramIndex;
   private final Catalog.Subscription subscription;
- private final MonotonicClock clock;
- private int tokenCount = MAX_TOKENS;
- private long lastCountNanos;
+  private final MonotonicClock clock;
+  private int tokenCount = MAX_TOKENS;
+  private long lastCountNanos;
 
   /** Creates a store that also accepts {@code adminToken}, which comes from the configuration. */
   public TokenStore(
@@ -79,7 +79,7 @@ public final class TokenStore implements AutoCloseable {
     this.catalog = catalog;
     this.wallClock = wallClock;
     this.clock = clock;
- this.random = random;
+    this.random = random;
     this.adminToken =
         StoredToken.create(
             new TokenInfo(ADMIN_TOKEN_ID, ADMIN_TOKEN_ID, Grants.ADMIN, Instant.EPOCH), adminToken);

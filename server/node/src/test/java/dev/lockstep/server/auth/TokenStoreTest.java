@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
 import com.ongres.scram.client.ScramClient;
 import com.ongres.scram.common.exception.ScramException;
 import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.catalog.Operation;
 import dev.lockstep.common.ErrorCode;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
-import dev.lockstep.catalog.Operation;
-import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -59,12 +59,14 @@ class TokenStoreTest {
     }
     otherNode.createToken(admin, "last", FLEET_READER);
 
-    assertFails(() -> otherNode.createToken(admin, "extra", FLEET_READER), ErrorCode.LIMIT_EXCEEDED);
+    assertFails(
+        () -> otherNode.createToken(admin, "extra", FLEET_READER), ErrorCode.LIMIT_EXCEEDED);
     store.revokeToken(admin, id);
     assertThat(otherNode.createToken(admin, "extra", FLEET_READER).token()).isNotEmpty();
   }
 
-  @Test void refusesAKnownIdWithAnotherSecret() {
+  @Test
+  void refusesAKnownIdWithAnotherSecret() {
     String id = store.createToken(admin, "dashboards", FLEET_READER).info().id();
 
     assertFails(

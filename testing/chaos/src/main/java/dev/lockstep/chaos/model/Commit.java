@@ -64,11 +64,7 @@ public record Commit(Base base, long baseVersion, List<Operation> operations, Li
         case Increment(Table table, Filter filter, _) -> scans.add(new Scan(table, filter));
         case Copy(_, Scan source) -> scans.add(source);
         case ReplaceTable(Table table) -> scans.add(new Scan(table, Filter.ALL));
- case CreateTable _,
-            Import _,
-            InsertRange _,
-            AddColumn _,
-            ReplaceColumn _ -> {}
+        case CreateTable _, Import _, InsertRange _, AddColumn _, ReplaceColumn _ -> {}
       }
     }
     return scans;

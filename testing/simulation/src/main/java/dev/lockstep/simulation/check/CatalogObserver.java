@@ -1,16 +1,16 @@
 package dev.lockstep.simulation.check;
 
-import dev.lockstep.format.Messages;
-import dev.lockstep.commit.proto.RetentionProtos;
-import dev.lockstep.catalog.Catalog;
 import static java.util.stream.Collectors.toSet;
 
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
+import dev.lockstep.commit.proto.RetentionProtos;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.format.Messages;
 import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.NodeReader;
@@ -44,6 +44,7 @@ public final class CatalogObserver {
   private final NodeReader reader = refs -> refs.stream().map(this::readNode).toList();
 
   private long observedTransactionCount;
+  private long rotationCount;
   private @Nullable RootPointer root;
   private VersionSet retainedVersions = VersionSet.from(0);
   private Set<String> openAttemptIds = Set.of();
@@ -59,9 +60,11 @@ public final class CatalogObserver {
     return openAttemptIds;
   }
 
-  Catalog getCatalog() { return catalog.getState(); }
+  Catalog getCatalog() {
+    return catalog.getState();
+  }
 
- public long getEpoch() {
+  public long getEpoch() {
     return root == null ? 0 : root.head().pack().epoch();
   }
 
@@ -98,9 +101,18 @@ public final class CatalogObserver {
     VersionSet next = Retention.parseRetainedVersions(entry);
     Promise.RETENTION.checkKept(
         retainedVersions.containsAll(next), "%s grew to %s", retainedVersions, next);
+    var record = Messages.parse(RetentionProtos.RetentionRecord.parser(), entry.value());
+    Promise.RETENTION.checkKept(
+        record.getRotationCount() >= rotationCount,
+        "rotation %s was undone, with its pins",
+        rotationCount);
+    rotationCount = record.getRotationCount();
     // Later rotations move the watermark up to the start of the newest generation.
-    List<Long> endpoints = Messages.parse(RetentionProtos.RetentionRecord.parser(), entry.value()).getGenerationsList().getLast().getVersionsList();
-    Promise.RETENTION.checkKept(!history.getFreshness().isMajorityBelow(endpoints.get(endpoints.size() - 2)), "the generation %s lacks the version of a majority of the witnesses", endpoints);
+    List<Long> endpoints = record.getGenerationsList().getLast().getVersionsList();
+    Promise.RETENTION.checkKept(
+        !history.getFreshness().isMajorityBelow(endpoints.get(endpoints.size() - 2)),
+        "the generation %s lacks the version of a majority of the witnesses",
+        endpoints);
     retainedVersions = next;
   }
 

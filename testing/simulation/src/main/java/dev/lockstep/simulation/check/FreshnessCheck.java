@@ -32,7 +32,8 @@ public final class FreshnessCheck {
 
   /** Returns whether a read of the latest version could now return one below {@code minVersion}. */
   boolean isMajorityBelow(long minVersion) {
-    return versionsByWitness.values().stream().filter(version -> version < minVersion).count() > Witnesses.WITNESS_COUNT / 2;
+    return versionsByWitness.values().stream().filter(version -> version < minVersion).count()
+        > Witnesses.WITNESS_COUNT / 2;
   }
 
   private void checkMajority() {

@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.cluster;
 
-import dev.lockstep.format.edit.DatasetUpdate;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Catalog;
@@ -15,6 +14,7 @@ import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.simulation.runtime.CatalogServer;
 import dev.lockstep.simulation.runtime.EventLoop;
@@ -209,7 +209,9 @@ public final class Cluster {
                 (address, request) ->
                     sendToSequencer(nodeIndex, process, Integer.parseInt(address), request))
             .withWitnesses(transport)
-            .withHooks(SequencerHooks.DEFAULT.withListener(adapter.adaptFeed(new Feed(process), catalog, process)))
+            .withHooks(
+                SequencerHooks.DEFAULT.withListener(
+                    adapter.adaptFeed(new Feed(process), catalog, process)))
             .withScheduler(scheduler)
             .withOutcomePolicy(OUTCOMES);
     try {
@@ -235,7 +237,11 @@ public final class Cluster {
     @Override
     public void onSealed(SealedPack pack) {
       pushMessage(
-          node -> pack.listDatasetUpdates().forEach(update -> node.cache().add(DatasetUpdate.fromBytes(update.toBytes()).nodes())));
+          node ->
+              pack.listDatasetUpdates()
+                  .forEach(
+                      update ->
+                          node.cache().add(DatasetUpdate.fromBytes(update.toBytes()).nodes())));
     }
 
     @Override
@@ -246,7 +252,9 @@ public final class Cluster {
     private void pushMessage(Consumer<Node> handler) {
       for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
         // The others stand for nodes that follow none of the pack's datasets.
-        if (sequencer.getRandom().nextInt(3) > 0) { pushMessage(nodeIndex, handler); }
+        if (sequencer.getRandom().nextInt(3) > 0) {
+          pushMessage(nodeIndex, handler);
+        }
       }
     }
 

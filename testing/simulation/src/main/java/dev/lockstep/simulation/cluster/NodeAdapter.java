@@ -1,9 +1,9 @@
 package dev.lockstep.simulation.cluster;
 
-import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.storage.ObjectStore;
 
@@ -37,7 +37,8 @@ public interface NodeAdapter {
   }
 
   /** Adapts the sending side of the feed. */
-  default PublicationListener adaptFeed(PublicationListener feed, Catalog catalog, Scheduler scheduler) {
+  default PublicationListener adaptFeed(
+      PublicationListener feed, Catalog catalog, Scheduler scheduler) {
     return feed;
   }
 

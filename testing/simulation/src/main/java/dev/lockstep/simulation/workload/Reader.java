@@ -75,8 +75,13 @@ public final class Reader {
 
   /** Asks for any version, which a node answers from the last pointer that the feed sent it. */
   public void readCachedVersion() {
-    long version = cluster.sendRequest(process, cluster.chooseNode(), node -> node.commits().getHeadTracker().readAtLeast(Cluster.SCHEMA_VERSION).version());
-    Promise.DURABILITY.checkKept(version <= history.getLatestVersion(), "read the unpublished version=%s", version);
+    long version =
+        cluster.sendRequest(
+            process,
+            cluster.chooseNode(),
+            node -> node.commits().getHeadTracker().readAtLeast(Cluster.SCHEMA_VERSION).version());
+    Promise.DURABILITY.checkKept(
+        version <= history.getLatestVersion(), "read the unpublished version=%s", version);
     history.getFreshness().recordRevealed(version);
   }
 

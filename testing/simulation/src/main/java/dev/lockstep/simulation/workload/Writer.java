@@ -54,9 +54,15 @@ public final class Writer {
     }
   }
 
-  /** Looks up the newest key that has an outcome, which a deposed sequencer is least likely to know. */
+  /**
+   * Looks up the newest key that has an outcome, which a deposed sequencer is least likely to know.
+   */
   public void lookUpFinishedKey() {
-    requests.reversed().stream().map(Request::key).filter(key -> history.findOutcome(key).isPresent()).findFirst().ifPresent(this::lookUpKey);
+    requests.reversed().stream()
+        .map(Request::key)
+        .filter(key -> history.findOutcome(key).isPresent())
+        .findFirst()
+        .ifPresent(this::lookUpKey);
   }
 
   /** Sends {@code request} to any node, once. */
