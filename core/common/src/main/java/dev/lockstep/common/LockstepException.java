@@ -12,7 +12,8 @@ public class LockstepException extends RuntimeException {
   }
 
   public LockstepException(ErrorCode code, String message, @Nullable Throwable cause) {
-    super(message, cause);
+    // An overloaded node refuses more requests than it answers, so a refusal must be cheap.
+    super(message, cause, true, /* writableStackTrace= */ code != ErrorCode.OVERLOADED);
     this.code = code;
   }
 

@@ -32,11 +32,7 @@ public final class LocalExecutor {
   private static final Duration MAX_SAMPLED_CPU_TIME = Duration.ofMillis(100);
   private static final int ROWS_PER_CHECKPOINT = 1024;
 
-  /**
-   * The load of a page apart from its execution: about the cost of its messages on a slow virtual
-   * machine. Refused pages count too, or a saturated replica would seem idle and get no help.
-   */
-  private static final Duration PAGE_OVERHEAD = Duration.ofMillis(3);
+  
 
   private final QueryEngine engine;
   private final SnapshotSource snapshots;
@@ -45,7 +41,8 @@ public final class LocalExecutor {
   private final SlowQueryLog slowQueryLog;
   private final MemoryBudget memoryBudget;
   private final WorkingSets workingSets = new WorkingSets();
-  private final ShapeHistory shapes = new ShapeHistory();
+  private final ShapeHistory slotTimes = new ShapeHistory();
+  private final ShapeHistory successes = new ShapeHistory();
   private final LongAdder openPageCount = new LongAdder();
 
   public LocalExecutor(
@@ -77,7 +74,7 @@ public final class LocalExecutor {
 
   /** Throws unless a page like {@code request}, during which a node died, has succeeded here. */
   void checkRepeatable(QueryRequest request) {
-    if (shapes.findLatency(ShapeHistory.computeShape(request.listSqlTexts())).isEmpty()) {
+    if (successes.findLatency(ShapeHistory.computeShape(request.listSqlTexts())).isEmpty()) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
           "a node failed while it ran the statement, which was not repeated because it may be the cause");
@@ -86,16 +83,15 @@ public final class LocalExecutor {
 
   /** Opens the version of {@code request}, and waits for a slot. */
   PageSource openPage(Caller caller, QueryRequest request, List<String> datasets) {
-    if (!datasets.isEmpty()) {
-      membership.recordQueryTime(datasets.getFirst(), PAGE_OVERHEAD);
-    }
+    
     caller.cancellation().checkActive();
     long shape = ShapeHistory.computeShape(request.listSqlTexts());
-    scheduler.checkAdmissible(shapes.findLatency(shape).orElse(Duration.ZERO));
+    Duration expectedTime = slotTimes.findLatency(shape).orElse(Duration.ZERO);
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     AccessPolicy policy = caller.principal().grants()::canRead;
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
+      scheduler.checkAdmissible(expectedTime);
       page.cleanups.push(memoryBudget.openSqlLease(request.getSqlLength())::close);
       QueryContext context =
           switch (request.source()) {
@@ -108,10 +104,14 @@ public final class LocalExecutor {
             case ReadSource.Uncommitted(Transaction transaction) -> transaction.getQueryContext();
           };
       page.snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(startNanos);
-      page.admitPage(context);
+      page.admitPage(context, expectedTime);
       return page;
     } catch (RuntimeException e) {
       page.close();
+      if (e instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED) {
+        // The load is the demand. A saturated replica that reported only its work would get no help.
+        page.recordLoad(slotTimes.getMeanLatency());
+      }
       throw e;
     }
   }
@@ -122,7 +122,7 @@ public final class LocalExecutor {
     private final List<String> datasets;
     private final Deque<Runnable> cleanups = new ArrayDeque<>(4);
     private final long shape;
-    private Duration cpuTime = Duration.ZERO;
+    private Duration duckDbCpuTime = Duration.ZERO;
     private Duration snapshotTime = Duration.ZERO;
     private @Nullable QueryContext context;
     private @Nullable QueryResult result;
@@ -139,9 +139,23 @@ public final class LocalExecutor {
       cleanups.push(openPageCount::decrement);
     }
 
-    void admitPage(QueryContext baseContext) {
-      SlotScheduler.Slot slot = scheduler.admitStatement(caller.cancellation());
-      cleanups.push(slot::close);
+    void recordLoad(Duration cpuTime) {
+      if (!datasets.isEmpty()) {
+        membership.recordQueryTime(datasets.getFirst(), cpuTime);
+      }
+    }
+
+    void admitPage(QueryContext baseContext, Duration expectedTime) {
+      SlotScheduler.Slot slot = scheduler.admitStatement(caller.cancellation(), expectedTime);
+      cleanups.push(
+          () -> {
+            slot.close();
+            slotTimes.recordLatency(shape, slot.getUsedTime());
+            if (statementIndex == request.statements().size()) {
+              successes.recordLatency(shape, slot.getUsedTime());
+            }
+            recordLoad(slot.getUsedTime().plus(duckDbCpuTime));
+          });
       context =
           baseContext
               .withDefaultDataset(request.defaultDataset())
@@ -239,15 +253,13 @@ public final class LocalExecutor {
           stats);
       statementStartNanos = MonotonicClock.SYSTEM.getNanos();
       if (!datasets.isEmpty()) {
-        // Waiting for the store or a core does not count, or slow replicas would add cold ones.
-        membership.recordQueryTime(datasets.getFirst(), stats.timings().executeCpu());
-        cpuTime = cpuTime.plus(stats.timings().executeCpu());
+        if (stats.fallbackReason() != null) {
+          duckDbCpuTime = duckDbCpuTime.plus(stats.timings().executeCpu());
+        }
         for (String joinedDataset : datasets.subList(1, datasets.size())) {
           membership.recordJoin(datasets.getFirst(), joinedDataset);
         }
-        if (statementIndex == request.statements().size()) {
-          shapes.recordSuccess(shape, cpuTime);
-        }
+        
         if (statementIndex == request.statements().size()
             && stats.timings().executeCpu().compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
           workingSets.recordQuery(datasets.getFirst(), caller.principal(), request);

@@ -120,7 +120,8 @@ public final class QueryService {
     PageSource openPage() {
       String dataset = datasets.getFirst();
       try {
-        List<Member> replicas = router.rankReplicas(dataset, executor.isBusy());
+        // Overloaded replicas that exchanged their pages would only add the cost of forwarding.
+        List<Member> replicas = router.rankReplicas(dataset, executor.isBusy() && !refusals.hasRecentRefusal());
         if (warmer.isWarming(dataset)) {
           replicas = replicas.stream().sorted(Comparator.comparing(router::isSelf)).toList();
         }
@@ -170,7 +171,7 @@ public final class QueryService {
     }
 
     private Optional<PageSource> tryRemotely(Member target, Deque<Member> alternatives) {
-      Optional<LockstepException> recentRefusal = refusals.findRefusal(target.name());
+      Optional<LockstepException> recentRefusal = refusals.findRefusal(target.name(), router.getMemberCount(), /* isFirstAttempt= */ refusal == null);
       if (recentRefusal.isPresent()) {
         refusal = recentRefusal.get();
         return Optional.empty();
@@ -195,7 +196,7 @@ public final class QueryService {
           if (page.isPresent()) {
             forwardedCount.increment();
             hedgeBudget.recordPage();
-            shapes.recordSuccess(shape, CLOCK.getElapsedSince(startNanos));
+            shapes.recordLatency(shape, CLOCK.getElapsedSince(startNanos));
             return page;
           }
         } else if (hedgeDelay.isEmpty()) {

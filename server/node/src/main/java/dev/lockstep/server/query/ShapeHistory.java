@@ -8,16 +8,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The shapes of the pages that have succeeded, with their latencies. Only those may run on a second
- * node, so that a statement that kills its node kills only one. Thread-safe.
+ * A duration for each shape of page that was recorded. Only a shape that has succeeded may run on a second node, so that a statement that kills its node kills only one. Thread-safe.
  */
 final class ShapeHistory {
 
   private static final int INDEX_BITS = 14;
   private static final long LATENCY_MASK = (1L << 24) - 1;
 
+  private static final long MAX_MEAN_SAMPLE_MICROS = 100_000;
+
   /** A direct-mapped cache. An entry holds the high bits of a shape, and microseconds. */
   private final AtomicLongArray latencies = new AtomicLongArray(1 << INDEX_BITS);
+
+  private volatile long meanMicros;
 
   /**
    * Hashes the statements without digits and string literals, in which a panel's requests differ.
@@ -37,7 +40,7 @@ final class ShapeHistory {
     return hash & ~LATENCY_MASK;
   }
 
-  /** Returns the moving average, or empty if {@code shape} has not succeeded. */
+  /** Returns the moving average, or empty if {@code shape} is unknown. */
   Optional<Duration> findLatency(long shape) {
     long entry = latencies.get(getIndex(shape));
     return (entry & ~LATENCY_MASK) == shape
@@ -45,12 +48,21 @@ final class ShapeHistory {
         : Optional.empty();
   }
 
-  void recordSuccess(long shape, Duration latency) {
+  /** Returns the moving average over all shapes, in which no page counts more than 100 ms. */
+  Duration getMeanLatency() {
+    return Duration.of(meanMicros, ChronoUnit.MICROS);
+  }
+
+  /** Concurrent calls may lose a sample. */
+  void recordLatency(long shape, Duration latency) {
     long micros = Math.min(TimeUnit.MICROSECONDS.convert(latency), LATENCY_MASK);
     long entry = latencies.get(getIndex(shape));
     long average =
         (entry & ~LATENCY_MASK) == shape ? (3 * (entry & LATENCY_MASK) + micros) / 4 : micros;
     latencies.set(getIndex(shape), shape | average);
+    long previousMeanMicros = meanMicros;
+    long sampleMicros = Math.min(micros, MAX_MEAN_SAMPLE_MICROS);
+    meanMicros = previousMeanMicros == 0 ? sampleMicros : (15 * previousMeanMicros + sampleMicros) / 16;
   }
 
   void removeShape(long shape) {

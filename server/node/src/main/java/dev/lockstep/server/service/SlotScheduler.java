@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A thread that parks, for whatever reason, loses its slot to a waiting one, and takes a new one
  * at its next checkpoint. So blocking calls need no annotation.
+ *
+ * <p>Work is refused only before its first slot. A later refusal would waste what it has used, and
+ * its retry would use that again.
  */
 public final class SlotScheduler {
   /** A statement that holds its slot for this long yields, and is demoted. */
@@ -34,11 +37,7 @@ public final class SlotScheduler {
   /** After this long, a statement that reaches no checkpoint stops holding back new ones. */
   static final Duration MAX_HOLD_TIME = Duration.ofMillis(250);
 
-  /** By then the client has probably retried. */
-  static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(5);
-
-  /** Drops the backlog that built up before an overload was detected. */
-  static final Duration OVERLOADED_QUEUE_TIME = Duration.ofMillis(500);
+  
 
   /** Bounds the new statements that wait for the store or for DuckDB without a slot. */
   static final int MIN_STARTED_LIMIT = 16;
@@ -66,7 +65,7 @@ public final class SlotScheduler {
   private final List<WorkClass> workClasses;
   private final List<Slot> heldSlots = new ArrayList<>();
 
-  /** The admitted statements that are not demoted, oldest first. */
+  /** The started statements that have not used a whole quantum, oldest first. */
   private final Deque<Slot> startedSlots = new ArrayDeque<>();
 
   private final AtomicLong nanosSinceYield = new AtomicLong();
@@ -88,9 +87,13 @@ public final class SlotScheduler {
         List.of(resumedStatements, newStatements, commits, mediumStatements, longStatements);
   }
 
-  /** Waits for a slot, or throws {@code OVERLOADED} or the cause of {@code cancellation}. */
-  public Slot admitStatement(Cancellation cancellation) {
-    Slot slot = new Slot(newStatements, cancellation);
+  /**
+   * Waits for a slot, or throws {@code OVERLOADED} or the cause of {@code cancellation}.
+   *
+   * @param expectedTime the usual {@link Slot#getUsedTime} of such statements; zero if unknown
+   */
+  public Slot admitStatement(Cancellation cancellation, Duration expectedTime) {
+    Slot slot = new Slot(getClassForTime(expectedTime), cancellation);
     slot.acquire();
     // Without a yield, arrivals would queue for a carrier thread, where nothing can refuse them.
     if (nanosSinceYield.get() >= QUANTUM.toNanos()) {
@@ -108,22 +111,21 @@ public final class SlotScheduler {
   }
 
   /**
-   * Throws if a statement that needs {@code expectedCpuTime} would now be refused, on arrival or at
-   * a demotion. A refusal here wastes no work.
+   * Throws if {@link #admitStatement} would, so that the caller can skip its preparations. A
+   * statement of unknown cost also needs room among the demoted ones, which cannot refuse it later.
    */
-  public void checkAdmissible(Duration expectedCpuTime) {
+  public void checkAdmissible(Duration expectedTime) {
     if (hasWaiters()) {
-      checkQueueDelay(newStatements);
-      long quantumCount = expectedCpuTime.toNanos() / QUANTUM.toNanos();
-      if (quantumCount > 0) {
-        checkQueueDelay(getDemotedClass(quantumCount));
+      checkQueueDelay(getClassForTime(expectedTime));
+      if (expectedTime.isZero()) {
+        checkQueueDelay(mediumStatements);
       }
     }
   }
 
   private synchronized void checkQueueDelay(WorkClass workClass) {
     if (workClass.queue.refusesArrival()) {
-      throw createRefusal(WaitQueue.TARGET_DELAY);
+      throw createRefusal();
     }
   }
 
@@ -146,9 +148,9 @@ public final class SlotScheduler {
     Thread.yield();
   }
 
-  private synchronized void enqueueSlot(Slot slot, boolean isRefusable) {
+  private synchronized void enqueueSlot(Slot slot, boolean keepsTurn) {
     WorkClass workClass = slot.workClass;
-    if (isRefusable) {
+    if (!slot.hasStarted) {
       checkQueueDelay(workClass);
     }
     workClass.virtualNanos = Math.max(workClass.virtualNanos, virtualNanos);
@@ -156,7 +158,7 @@ public final class SlotScheduler {
     heldSlots.removeIf(held -> held.thread.equals(slot.thread));
     slot.isGranted = false;
     slot.isAcquiring = true;
-    if (workClass == mediumStatements && slot.quantumCount > 1) {
+    if (keepsTurn) {
       workClass.queue.addFirst(slot);
     } else {
       workClass.queue.addLast(slot);
@@ -165,15 +167,19 @@ public final class SlotScheduler {
   }
 
   private synchronized void dispatchSlots() {
+    if (hasWaiters()) {
+      refuseExpiredSlots();
+    }
     for (WorkClass next = findNextClass(); next != null && reserveCore(); next = findNextClass()) {
       Slot slot = next.queue.removeFirst();
       virtualNanos = Math.max(virtualNanos, next.virtualNanos);
       slot.grantNanos = clock.getNanos();
       heldSlots.add(slot);
-      if (next == newStatements) {
+      if (isUnstartedStatement(slot)) {
         slot.admissionNanos = slot.grantNanos;
         startedSlots.add(slot);
       }
+      slot.hasStarted = true;
       slot.isGranted = true;
       slot.unparkThread();
     }
@@ -182,6 +188,17 @@ public final class SlotScheduler {
       electPoller();
     }
   }
+
+  private void refuseExpiredSlots() {
+    for (WorkClass workClass : workClasses) {
+      for (Slot slot : workClass.queue.removeExpired(waiter -> !waiter.hasStarted)) {
+        slot.isRefused = true;
+        slot.unparkThread();
+      }
+    }
+  }
+
+  
 
   private void electPoller() {
     for (WorkClass workClass : workClasses) {
@@ -200,11 +217,15 @@ public final class SlotScheduler {
     for (WorkClass candidate : workClasses) {
       if (!candidate.queue.isEmpty()
           && (next == null || candidate.virtualNanos < next.virtualNanos)
-          && (candidate != newStatements || canStartStatement())) {
+          && (!isUnstartedStatement(candidate.queue.getFirst()) || canStartStatement())) {
         next = candidate;
       }
     }
     return next;
+  }
+
+  private boolean isUnstartedStatement(Slot slot) {
+    return !slot.hasStarted && slot.workClass != commits;
   }
 
   private boolean canStartStatement() {
@@ -235,6 +256,7 @@ public final class SlotScheduler {
     }
     // The elapsed time may include waits.
     long usedNanos = Math.min(clock.getNanos() - slot.grantNanos, 2 * QUANTUM.toNanos());
+    slot.usedNanos += usedNanos;
     slot.workClass.virtualNanos += usedNanos / slot.workClass.weight;
     nanosSinceYield.addAndGet(usedNanos);
     return true;
@@ -250,54 +272,41 @@ public final class SlotScheduler {
     dispatchSlots();
   }
 
-  /** Queues {@code slot} for another quantum. Returns whether that demotes it. */
-  private synchronized boolean requeueSlot(Slot slot) {
-    boolean isDemoted = endQuantum(slot);
-    enqueueSlot(slot, /* isRefusable= */ isDemoted);
-    return isDemoted;
-  }
-
-  private synchronized void checkQueueTimeout(Slot slot, long startNanos) {
-    Duration timeout = slot.workClass.queue.isOverloaded() ? OVERLOADED_QUEUE_TIME : MAX_QUEUE_TIME;
-    if (clock.hasElapsed(startNanos, timeout)) {
-      throw createRefusal(timeout);
-    }
-  }
-
-  /** Moves {@code slot} to the class of its next quantum. Returns whether that demotes it. */
-  private synchronized boolean endQuantum(Slot slot) {
+  /** Queues {@code slot} for another quantum, in the class that its use so far deserves. */
+  private synchronized void requeueSlot(Slot slot) {
     WorkClass previous = slot.workClass;
     if (releaseCore(slot)) {
       slot.quantumCount++;
+      startedSlots.remove(slot);
     }
-    if (slot.quantumCount == 0) {
-      slot.workClass = resumedStatements;
-      return false;
+    WorkClass next =
+        slot.quantumCount == 0
+            ? resumedStatements
+            : getClassForTime(QUANTUM.multipliedBy(slot.quantumCount));
+    if (next.weight <= previous.weight) {
+      slot.workClass = next;
     }
-    WorkClass next = getDemotedClass(slot.quantumCount);
-    if (next == previous) {
-      return false;
-    }
-    slot.workClass = next;
-    startedSlots.remove(slot);
-    if (next.queue.isEmpty()) {
+    if (next.weight < previous.weight && next.queue.isEmpty()) {
       // The statement has just had a turn, which was charged to another class.
       next.virtualNanos =
           Math.max(next.virtualNanos, virtualNanos + QUANTUM.toNanos() / next.weight);
     }
-    return true;
+    enqueueSlot(slot, previous == mediumStatements && slot.workClass == mediumStatements);
   }
 
-  private WorkClass getDemotedClass(long quantumCount) {
+  private WorkClass getClassForTime(Duration slotTime) {
+    long quantumCount = slotTime.toNanos() / QUANTUM.toNanos();
+    if (quantumCount == 0) {
+      return newStatements;
+    }
     return quantumCount < MAX_MEDIUM_QUANTA ? mediumStatements : longStatements;
   }
 
-  private LockstepException createRefusal(Duration waitTime) {
+  private LockstepException createRefusal() {
     refusalCount.increment();
     return new LockstepException(
         ErrorCode.OVERLOADED,
-        "requests wait more than %d ms for a core on this node; retry later or add nodes"
-            .formatted(waitTime.toMillis()));
+        "requests wait too long for a core on this node; retry later or add nodes");
   }
 
   /** The right of one thread to use a core. */
@@ -308,7 +317,10 @@ public final class SlotScheduler {
     private long admissionNanos;
     private long grantNanos;
     private long quantumCount;
+    private long usedNanos;
+    private boolean hasStarted;
     private boolean isClosed;
+    private volatile boolean isRefused;
     private volatile boolean isGranted;
     private volatile boolean isAcquiring;
 
@@ -322,34 +334,42 @@ public final class SlotScheduler {
       if (thread.equals(Thread.currentThread())
           && clock.hasElapsed(grantNanos, QUANTUM)
           && !isClosed) {
-        awaitTurn(/* isRefusable= */ requeueSlot(this));
+        requeueSlot(this);
+        awaitTurn();
         yieldThread();
       }
     }
 
-    private void acquire() {
-      enqueueSlot(this, /* isRefusable= */ true);
-      awaitTurn(/* isRefusable= */ true);
+    /**
+     * Returns the time for which a closed slot had a core. It approximates CPU time, which the JVM
+     * does not report for virtual threads: a wait or a pause adds at most two quanta.
+     */
+    public Duration getUsedTime() {
+      return Duration.ofNanos(usedNanos);
     }
 
-    private void awaitTurn(boolean isRefusable) {
+    private void acquire() {
+      enqueueSlot(this, /* keepsTurn= */ false);
+      awaitTurn();
+    }
+
+    private void awaitTurn() {
       if (!isGranted) {
-        awaitGrant(isRefusable);
+        awaitGrant();
       }
       isAcquiring = false;
     }
 
-    private void awaitGrant(boolean isRefusable) {
-      long startNanos = clock.getNanos();
+    private void awaitGrant() {
       Runnable listener = this::unparkThread;
       cancellation.addListener(listener);
       try {
         while (!isGranted) {
           cancellation.checkActive();
-          if (isRefusable) {
-            checkQueueTimeout(this, startNanos);
+          if (isRefused) {
+            throw createRefusal();
           }
-          LockSupport.parkNanos((poller == this ? QUANTUM : OVERLOADED_QUEUE_TIME).toNanos());
+          LockSupport.parkNanos((poller == this ? QUANTUM : WaitQueue.TIMEOUT).toNanos());
           if (!isGranted) {
             dispatchSlots();
           }

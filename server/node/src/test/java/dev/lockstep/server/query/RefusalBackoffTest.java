@@ -15,16 +15,19 @@ class RefusalBackoffTest {
     backoff.recordRefusal("a", 300);
 
     nowNanos.set(Duration.ofMillis(1199).toNanos());
-    assertThat(backoff.findRefusal("a")).isPresent();
-    assertThat(backoff.findRefusal("b")).isEmpty();
+    assertThat(backoff.findRefusal("a", 300, true)).isPresent();
+    assertThat(backoff.findRefusal("b", 300, true)).isEmpty();
     nowNanos.set(Duration.ofMillis(1200).toNanos());
-    assertThat(backoff.findRefusal("a")).isEmpty();
+    assertThat(backoff.findRefusal("a", 300, true)).isEmpty();
   }
 
   @Test
-  void hasNoBackoffInASmallCluster() {
+  void skipsOnlySecondAttemptsInASmallCluster() {
+    assertThat(backoff.hasRecentRefusal()).isFalse();
     backoff.recordRefusal("a", 6);
 
-    assertThat(backoff.findRefusal("a")).isEmpty();
+    assertThat(backoff.hasRecentRefusal()).isTrue();
+    assertThat(backoff.findRefusal("a", 6, true)).isEmpty();
+    assertThat(backoff.findRefusal("a", 6, false)).isPresent();
   }
 }

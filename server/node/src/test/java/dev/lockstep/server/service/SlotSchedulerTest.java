@@ -1,5 +1,6 @@
 package dev.lockstep.server.service;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +26,7 @@ class SlotSchedulerTest {
 
   @Test
   void givesTheSlotOfAParkedThreadToAWaitingOne() {
-    try (var _ = scheduler.admitStatement(new Cancellation())) {
+    try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
       CompletableFuture<?> waiter = enqueueStatement("waiter", new Cancellation());
       assertThat(order).isEmpty();
 
@@ -37,7 +38,7 @@ class SlotSchedulerTest {
 
   @Test
   void runsShortStatementsAndCommitsBeforeADemotedStatementResumes() {
-    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation())) {
+    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
       var _ = enqueueStatement("first", new Cancellation());
       var _ = enqueueStatement("second", new Cancellation());
       var _ = enqueueWork("commit", () -> scheduler.admitCommit(new Cancellation()));
@@ -52,12 +53,12 @@ class SlotSchedulerTest {
 
   @Test
   void runsDemotedStatementsInArrivalOrderUntilTheyAreLong() {
-    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation())) {
+    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
       var _ =
           enqueueWork(
               "medium",
               () -> {
-                SlotScheduler.Slot second = scheduler.admitStatement(new Cancellation());
+                SlotScheduler.Slot second = scheduler.admitStatement(new Cancellation(), Duration.ZERO);
                 useQuantum(second);
                 return second;
               });
@@ -71,8 +72,30 @@ class SlotSchedulerTest {
   }
 
   @Test
+  void refusesOnlyStatementsThatHaveNotStarted() {
+    Duration mediumTime = SlotScheduler.QUANTUM.multipliedBy(10);
+    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+      CompletableFuture<?> waiter =
+          enqueueWork("medium", () -> scheduler.admitStatement(new Cancellation(), mediumTime));
+      // The lock keeps the waiter from revoking the slot.
+      synchronized (scheduler) {
+        nanos.addAndGet(WaitQueue.INTERVAL.toNanos());
+        assertThatThrownBy(() -> scheduler.checkAdmissible(mediumTime)).hasMessageContaining("retry later");
+        assertThatThrownBy(() -> scheduler.checkAdmissible(Duration.ZERO)).hasMessageContaining("retry later");
+        scheduler.checkAdmissible(SlotScheduler.QUANTUM.dividedBy(2));
+
+        slot.yieldIfDue();
+      }
+
+      assertThatThrownBy(waiter::join).hasMessageContaining("retry later");
+      assertThat(order).isEmpty();
+      assertThat(slot.getUsedTime()).isEqualTo(SlotScheduler.QUANTUM.multipliedBy(2));
+    }
+  }
+
+  @Test
   void runsNothingForAStatementThatIsCancelledInTheQueue() {
-    try (var _ = scheduler.admitStatement(new Cancellation())) {
+    try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
       Cancellation cancellation = new Cancellation();
       CompletableFuture<?> waiter = enqueueStatement("waiter", cancellation);
 
@@ -87,7 +110,7 @@ class SlotSchedulerTest {
   @Test
   void boundsTheNewStatementsThatWaitWithoutASlot() {
     for (int count = 0; count < SlotScheduler.MIN_STARTED_LIMIT; count++) {
-      var _ = scheduler.admitStatement(new Cancellation());
+      var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO);
     }
     scheduler.admitCommit(new Cancellation()).close();
     CompletableFuture<?> waiter = enqueueStatement("waiter", new Cancellation());
@@ -99,7 +122,7 @@ class SlotSchedulerTest {
   }
 
   private CompletableFuture<?> enqueueStatement(String name, Cancellation cancellation) {
-    return enqueueWork(name, () -> scheduler.admitStatement(cancellation));
+    return enqueueWork(name, () -> scheduler.admitStatement(cancellation, Duration.ZERO));
   }
 
   private CompletableFuture<?> enqueueWork(String name, Supplier<SlotScheduler.Slot> admission) {
