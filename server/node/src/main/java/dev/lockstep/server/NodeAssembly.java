@@ -116,6 +116,7 @@ final class NodeAssembly {
         shutdown.add(RpcServer.start(network.bindPort(network.rpcPort()), network.security()));
     pusher = new Pusher(rpcClient, rpcServer, network.getAdvertisedAddress(rpcServer.getPort()));
     scheduler = new SlotScheduler(config.resources().queryThreadCount(), CLOCK);
+    scheduler.reserveCarrierThreads();
     slowQueryLog = new SlowQueryLog(config.tuning().slowQueryThreshold());
     Member self =
         new Member(

@@ -47,7 +47,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli sets the required options.
 public final class NodeCommand implements Callable<Integer> {
-  private static final int MIN_CARRIER_THREADS = 3;
+  
 
   @Mixin final ConfigFileOption config = new ConfigFileOption();
 
@@ -136,7 +136,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     NodeConfig nodeConfig = createNodeConfig();
-    raiseCarrierThreadCount();
+    
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
     S3Config storeConfig = backends.createStoreConfig();
     ObjectStore store = S3ObjectStore.openWithDuplicatePuts(storeConfig, PackId.ROOT);
@@ -170,16 +170,7 @@ public final class NodeCommand implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  /**
-   * Virtual threads are not preempted. With one carrier, parsing a large request would stall
-   * heartbeats; with several, the kernel shares the core among them. Many would starve the event
-   * loop, which gets the same share as each.
-   */
-  private static void raiseCarrierThreadCount() {
-    VirtualThreadSchedulerMXBean scheduler =
-        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
-    scheduler.setParallelism(Math.max(scheduler.getParallelism(), MIN_CARRIER_THREADS));
-  }
+  
 
   private NodeConfig createNodeConfig() {
     checkArgument(

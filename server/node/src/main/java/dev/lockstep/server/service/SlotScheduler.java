@@ -1,5 +1,8 @@
 package dev.lockstep.server.service;
 
+import jdk.management.VirtualThreadSchedulerMXBean;
+import java.lang.management.ManagementFactory;
+import static java.util.Objects.requireNonNull;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
@@ -9,7 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,9 @@ public final class SlotScheduler {
 
   private static final int STARTED_LIMIT_PER_CORE = 8;
 
+  /** More would starve the event loop, which gets the same share of a core as each. */
+  private static final int SPARE_CARRIER_THREADS = 2;
+
   /** A class of work. Under contention, classes get slot time in proportion to their weights. */
   private final class WorkClass {
     final WaitQueue<Slot> queue = new WaitQueue<>(clock);
@@ -68,7 +74,7 @@ public final class SlotScheduler {
   /** The started statements that have not used a whole quantum, oldest first. */
   private final Deque<Slot> startedSlots = new ArrayDeque<>();
 
-  private final AtomicLong nanosSinceYield = new AtomicLong();
+  
   private final LongAdder refusalCount = new LongAdder();
   private long virtualNanos;
 
@@ -88,6 +94,17 @@ public final class SlotScheduler {
   }
 
   /**
+   * Gives the JVM more carrier threads than there are slots. Virtual threads are not preempted, so
+   * heartbeats, the feed and new requests would otherwise wait for statements. The kernel shares
+   * the cores among the carriers, so a flood of requests cannot starve the statements either.
+   */
+  public void reserveCarrierThreads() {
+    VirtualThreadSchedulerMXBean carriers =
+        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
+    carriers.setParallelism(Math.max(carriers.getParallelism(), coreCount + SPARE_CARRIER_THREADS));
+  }
+
+  /**
    * Waits for a slot, or throws {@code OVERLOADED} or the cause of {@code cancellation}.
    *
    * @param expectedTime the usual {@link Slot#getUsedTime} of such statements; zero if unknown
@@ -95,10 +112,6 @@ public final class SlotScheduler {
   public Slot admitStatement(Cancellation cancellation, Duration expectedTime) {
     Slot slot = new Slot(getClassForTime(expectedTime), cancellation);
     slot.acquire();
-    // Without a yield, arrivals would queue for a carrier thread, where nothing can refuse them.
-    if (nanosSinceYield.get() >= QUANTUM.toNanos()) {
-      yieldThread();
-    }
     return slot;
   }
 
@@ -106,7 +119,6 @@ public final class SlotScheduler {
   public Slot admitCommit(Cancellation cancellation) {
     Slot slot = new Slot(commits, cancellation);
     slot.acquire();
-    yieldThread();
     return slot;
   }
 
@@ -141,12 +153,7 @@ public final class SlotScheduler {
     return refusalCount.sum();
   }
 
-  /** Lets the threads without a slot run first: heartbeats, the feed and commits in progress. */
-  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
-  private void yieldThread() {
-    nanosSinceYield.set(0);
-    Thread.yield();
-  }
+  
 
   private synchronized void enqueueSlot(Slot slot, boolean keepsTurn) {
     WorkClass workClass = slot.workClass;
@@ -258,7 +265,7 @@ public final class SlotScheduler {
     long usedNanos = Math.min(clock.getNanos() - slot.grantNanos, 2 * QUANTUM.toNanos());
     slot.usedNanos += usedNanos;
     slot.workClass.virtualNanos += usedNanos / slot.workClass.weight;
-    nanosSinceYield.addAndGet(usedNanos);
+    
     return true;
   }
 
@@ -336,7 +343,6 @@ public final class SlotScheduler {
           && !isClosed) {
         requeueSlot(this);
         awaitTurn();
-        yieldThread();
       }
     }
 
