@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.membership;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
@@ -14,11 +16,11 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Assigns datasets to query nodes by rendezvous hashing with bounded load. Loads are in cores.
+ * Assigns datasets to query nodes by one rule: a node should spend the target share of its cores on
+ * queries. Loads are in cores. See journal/replicas.md.
  *
- * <p>A hot dataset gets as many owners as keep each one's share under the bound. A node over the
- * bound is skipped for the next in rank. Every move costs a cold cache, so a current owner is kept
- * until it is well over the bound, and a dataset loses owners only when it needs far fewer.
+ * <p>So a dataset gets as many owners as its load needs at that share, and a new owner is the least
+ * utilized node. Every change costs a cold cache, so none is made within {@link #TOLERANCE}.
  *
  * <p>A standby node is an additional owner of the datasets that hashing assigns to it. It is listed
  * first, so once it is active, it stays and the last owner is dropped.
@@ -27,31 +29,31 @@ final class RoutePlanner {
   /** Keeps the view within one catalog transaction. Colder datasets use plain rendezvous. */
   private static final int MAX_ROUTES = 4096;
 
-  /** Below this share of a core in query CPU time, queries rarely queue. */
-  private static final double MIN_UTILIZATION_BOUND = 0.2;
+  /** At this utilization, one query in ten waits for another. A busier cluster aims at its mean. */
+  private static final double MIN_TARGET_UTILIZATION = 0.1;
 
-  private static final double BOUND_OVER_MEAN = 1.25;
-  private static final double HYSTERESIS_FACTOR = 1.5;
+  private static final double TOLERANCE = 1.5;
+
+  /** {@code share} is the load of each of {@code ownerCount} owners. */
+  private record Route(String dataset, int ownerCount, double share, List<Member> owners) {}
 
   private final List<Member> members;
-  private final Set<Member> routedMembers;
+  
   private final Rendezvous rendezvous;
-  private final double utilizationBound;
+  private final double targetUtilization;
   private final double meanCoreCount;
   private final double growthFactor;
   private final Map<Member, Double> loadsByMember = new LinkedHashMap<>();
 
   private RoutePlanner(
-      List<Member> members, double totalLoad, ClusterView previousView, double growthFactor) {
+      List<Member> members, double totalLoad, double growthFactor) {
     this.growthFactor = growthFactor;
-    this.routedMembers =
-        previousView.getRoutes().values().stream().flatMap(List::stream).collect(toSet());
+    
     this.members = members;
     this.rendezvous = new Rendezvous(members);
     int totalCoreCount = members.stream().mapToInt(Member::coreCount).sum();
     this.meanCoreCount = (double) totalCoreCount / members.size();
-    this.utilizationBound =
-        Math.max(MIN_UTILIZATION_BOUND, BOUND_OVER_MEAN * totalLoad / totalCoreCount);
+    this.targetUtilization = Math.max(MIN_TARGET_UTILIZATION, totalLoad / totalCoreCount);
     members.forEach(member -> loadsByMember.put(member, 0.0));
   }
 
@@ -59,7 +61,7 @@ final class RoutePlanner {
    * Returns the owners of the busiest datasets.
    *
    * @param growthFactor bounds a dataset's owner count to this multiple of its previous one,
-   *     rounded up
+   *     rounded up. At 1, no dataset moves either.
    */
   static Map<String, List<Member>> planRoutes(
       List<Member> members,
@@ -74,25 +76,22 @@ final class RoutePlanner {
       return Map.of();
     }
     double totalLoad = loadsByDataset.values().stream().mapToDouble(Double::doubleValue).sum();
-    RoutePlanner planner = new RoutePlanner(queryMembers, totalLoad, previousView, growthFactor);
-    Map<String, List<Member>> routes = new HashMap<>();
+    RoutePlanner planner = new RoutePlanner(queryMembers, totalLoad, growthFactor);
+    List<Route> busiestFirst = new ArrayList<>();
     loadsByDataset.entrySet().stream()
         .sorted(
             Map.Entry.<String, Double>comparingByValue()
                 .reversed()
                 .thenComparing(Map.Entry.comparingByKey()))
         .limit(MAX_ROUTES)
-        .forEachOrdered(
-            entry ->
-                routes.put(
-                    entry.getKey(),
-                    planner.assignOwners(
-                        entry.getKey(),
-                        entry.getValue(),
-                        previousView.getOwners(entry.getKey()).stream()
-                            .filter(isActive)
-                            .toList())));
-    if (!standbyMembers.isEmpty()) {
+        .forEachOrdered(entry -> busiestFirst.add(planner.retainOwners(entry.getKey(), entry.getValue(), previousView)));
+    Map<String, List<Member>> routes = new HashMap<>();
+    for (Route route : busiestFirst) {
+      planner.completeRoute(route);
+      routes.put(route.dataset, List.copyOf(route.owners));
+    }
+    // A node that has just started is slower, so it replaces no owner while others are idle.
+    if (!standbyMembers.isEmpty() && !planner.loadsByMember.containsValue(0.0)) {
       Rendezvous allMembers = new Rendezvous(ClusterView.filterQueryMembers(members));
       routes.replaceAll(
           (dataset, owners) ->
@@ -114,52 +113,68 @@ final class RoutePlanner {
     return standbyMembers.size() * 2 <= queryMembers.size() ? standbyMembers : Set.of();
   }
 
-  private List<Member> assignOwners(String dataset, double load, List<Member> previousOwners) {
-    int ownerCount = chooseOwnerCount(load, previousOwners.size());
-    double share = load / ownerCount;
-    Set<Member> owners = new LinkedHashSet<>();
-    addOwners(owners, ownerCount, previousOwners, share, utilizationBound * HYSTERESIS_FACTOR);
-    if (owners.size() < ownerCount) {
-      List<Member> ranking = rendezvous.rankMembers(dataset, members.size());
-      addOwners(owners, ownerCount, ranking, share, utilizationBound);
+  private Route retainOwners(String dataset, double load, ClusterView previousView) {
+    List<Member> previousOwners = previousView.getOwners(dataset);
+    int ownerCount = chooseOwnerCount(load, previousView.getActiveOwners(dataset).size());
+    Route route = new Route(dataset, ownerCount, load / ownerCount, new ArrayList<>());
+    previousOwners.stream()
+        .filter(loadsByMember::containsKey)
+        .limit(ownerCount)
+        .forEachOrdered(owner -> addOwner(route, owner));
+    return route;
+  }
+
+  /** Adds the missing owners. If there are none, it moves at most one, so the others stay warm. */
+  private void completeRoute(Route route) {
+    if (route.owners.size() == route.ownerCount && growthFactor > 1) {
+      moveBusiestOwner(route);
     }
-    // With every node over the bound, a move would only add a cold cache to the overload.
-    addOwners(owners, ownerCount, previousOwners, share, Double.POSITIVE_INFINITY);
-    if (owners.size() < ownerCount) {
-      // A node that owns a colder dataset has no load yet, but would have to give that one up.
-      List<Member> leastLoadedFirst =
-          members.stream()
-              .sorted(
-                  Comparator.<Member>comparingDouble(m -> getUtilization(m, 0))
-                      .thenComparing(routedMembers::contains))
-              .toList();
-      addOwners(owners, ownerCount, leastLoadedFirst, share, Double.POSITIVE_INFINITY);
+    if (route.owners.size() < route.ownerCount) {
+      listCandidates(route).subList(0, route.ownerCount - route.owners.size()).forEach(owner -> addOwner(route, owner));
     }
-    owners.forEach(owner -> loadsByMember.merge(owner, share, Double::sum));
-    return List.copyOf(owners);
+  }
+
+  /** A move must at least halve the excess over the target. */
+  private void moveBusiestOwner(Route route) {
+    Member busiest =
+        Collections.max(route.owners, Comparator.comparingDouble(owner -> getUtilization(owner, 0)));
+    double utilization = getUtilization(busiest, 0);
+    if (utilization > targetUtilization * TOLERANCE) {
+      listCandidates(route).stream()
+          .findFirst()
+          .filter(candidate -> getUtilization(candidate, route.share) < (utilization + targetUtilization) / 2)
+          .ifPresent(
+              candidate -> {
+                route.owners.remove(busiest);
+                loadsByMember.merge(busiest, -route.share, Double::sum);
+                addOwner(route, candidate);
+              });
+    }
+  }
+
+  /** Ties go by the dataset's ranking, whose first nodes are also its substitutes. */
+  private List<Member> listCandidates(Route route) {
+    return rendezvous.rankMembers(route.dataset, members.size()).stream()
+        .filter(not(route.owners::contains))
+        .sorted(Comparator.comparingDouble(member -> getUtilization(member, route.share)))
+        .toList();
   }
 
   private int chooseOwnerCount(double load, int previousCount) {
-    double neededCount = load / (utilizationBound * meanCoreCount);
+    double neededCount = load / (targetUtilization * meanCoreCount);
+    // A spare owner costs less than a missing one.
     boolean keepsPreviousCount =
-        neededCount <= previousCount && neededCount * 2 * HYSTERESIS_FACTOR > previousCount;
-    long count =
-        keepsPreviousCount ? previousCount : (long) Math.ceil(neededCount * HYSTERESIS_FACTOR);
+        neededCount <= previousCount * TOLERANCE && neededCount * TOLERANCE * TOLERANCE > previousCount;
+    long count = keepsPreviousCount ? previousCount : (long) Math.ceil(neededCount);
     return Math.clamp(
         Math.min(count, (long) Math.ceil(Math.max(previousCount, 1) * growthFactor)),
         ClusterView.getMinOwnerCount(members.size()),
         Math.min(ClusterView.MAX_FOLLOWER_COUNT, members.size()));
   }
 
-  private void addOwners(
-      Set<Member> owners, int ownerCount, List<Member> candidates, double share, double bound) {
-    for (Member candidate : candidates) {
-      if (owners.size() < ownerCount
-          && loadsByMember.containsKey(candidate)
-          && getUtilization(candidate, share) <= bound) {
-        owners.add(candidate);
-      }
-    }
+  private void addOwner(Route route, Member owner) {
+    route.owners.add(owner);
+    loadsByMember.merge(owner, route.share, Double::sum);
   }
 
   private double getUtilization(Member member, double addedLoad) {

@@ -43,18 +43,22 @@ class RoutePlannerTest {
         "");
   }
 
-  @Test
-  void boundsTheLoadOfEveryNodeAtOneThousandNodes() {
-    Map<String, Double> loads = createZipfLoads(600, 40);
-    ClusterView view = planView(createMembers(1000), loads, ClusterView.EMPTY);
-
+  private static double getMaxLoad(ClusterView view, Map<String, Double> loads) {
     Map<Member, Double> loadsByMember = new HashMap<>();
     loads.forEach(
         (dataset, load) -> {
           List<Member> owners = view.getOwners(dataset);
           owners.forEach(owner -> loadsByMember.merge(owner, load / owners.size(), Double::sum));
         });
-    assertThat(Collections.max(loadsByMember.values())).isLessThanOrEqualTo(0.25);
+    return Collections.max(loadsByMember.values());
+  }
+
+  @Test
+  void boundsTheLoadOfEveryNodeAtOneThousandNodes() {
+    Map<String, Double> loads = createZipfLoads(600, 40);
+    ClusterView view = planView(createMembers(1000), loads, ClusterView.EMPTY);
+
+    assertThat(getMaxLoad(view, loads)).isLessThanOrEqualTo(0.25);
     assertThat(view.getOwners("dataset1")).hasSize(32);
     assertThat(view.getOwners("dataset600")).hasSize(2);
     assertThat(view.toBytes().size()).isLessThan(32 * 1024);
@@ -103,7 +107,7 @@ class RoutePlannerTest {
   void doesNotSpreadAHotDatasetOverManyAlmostIdleNodes() {
     ClusterView view = planView(createMembers(300), Map.of("hot", 0.5), ClusterView.EMPTY);
 
-    assertThat(view.getOwners("hot")).hasSize(4);
+    assertThat(view.getOwners("hot")).hasSize(5);
   }
 
   @Test
@@ -117,12 +121,12 @@ class RoutePlannerTest {
   }
 
   @Test
-  void addsOwnersGraduallyUntilEachShareIsUnderTheBound() {
+  void addsOwnersGraduallyUntilEachIsNearTheTarget() {
     List<Member> members = createMembers(300);
     Map<String, Double> loads = Map.of("hot", 1.7);
     ClusterView view = new ClusterView(members, Map.of(), "");
 
-    for (int expectedCount : List.of(4, 8, 13, 13)) {
+    for (int expectedCount : List.of(4, 8, 16, 16)) {
       view =
           new ClusterView(
               members,
@@ -132,6 +136,42 @@ class RoutePlannerTest {
       assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, view, /* growthFactor= */ 1))
           .isEqualTo(view.getRoutes());
     }
+  }
+
+  @Test
+  void movesOneOwnerOfADatasetAtATimeToNewNodes() {
+    List<Member> members = createMembers(10);
+    Map<String, Double> loads = createZipfLoads(60, 1);
+    ClusterView view = planView(members.subList(0, 2), loads, ClusterView.EMPTY);
+
+    for (int round = 0; round < 3; round++) {
+      ClusterView next = planView(members, loads, view);
+      for (String dataset : loads.keySet()) {
+        assertThat(next.getOwners(dataset)).containsAnyElementsOf(view.getOwners(dataset));
+      }
+      view = next;
+    }
+
+    assertThat(getMaxLoad(view, loads)).isLessThanOrEqualTo(0.15);
+    assertThat(planView(members, loads, view).getRoutes()).isEqualTo(view.getRoutes());
+  }
+
+  @Test
+  void changesNothingWhenABusyClusterIsOverloaded() {
+    List<Member> members = createMembers(100);
+    ClusterView view = planView(members, createZipfLoads(60, 30), ClusterView.EMPTY);
+
+    assertThat(planView(members, createZipfLoads(60, 300), view).getRoutes()).isEqualTo(view.getRoutes());
+  }
+
+  @Test
+  void givesAStandbyNodeNoDatasetWhileOtherNodesAreIdle() {
+    List<Member> members = createMembers(300);
+    Map<String, Double> loads = createZipfLoads(60, 7);
+    ClusterView view = planView(members.subList(0, 270), loads, ClusterView.EMPTY);
+
+    assertThat(RoutePlanner.planRoutes(members, Set.copyOf(members.subList(270, 300)), loads, view, 1))
+        .isEqualTo(view.getRoutes());
   }
 
   @Test
