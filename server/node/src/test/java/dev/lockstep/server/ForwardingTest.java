@@ -157,14 +157,28 @@ class ForwardingTest extends SingleNodeTest {
     TestCluster.waitUntil(() -> cancelCount.get() == 1);
   }
 
-  /** Returns the name of the node that answered. */
+  @Test
+  void hedgesANewShapeAsOneThatMayBeFatal() {
+    // Earns back the hedges that the first, slow calls may have used.
+    IntStream.range(0, 500).forEach(_ -> runQuery());
+    behaviors.add(Behavior.STALL);
+
+    assertThat(runQuery("SELECT 1 FROM " + events)).startsWith("replica");
+    assertThat(fatalFlags).containsOnlyOnce(true);
+  }
+
   private String runQuery() {
+    return runQuery("FROM " + events);
+  }
+
+  /** Returns the name of the node that answered. */
+  private String runQuery(String sql) {
     Caller caller =
         new Caller(
             new Principal("admin", Grants.ADMIN), ClientConnection.ALWAYS_OPEN, new Cancellation());
     QueryRequest request =
         new QueryRequest(
-            List.of(SqlStatement.of("FROM " + events)),
+            List.of(SqlStatement.of(sql)),
             new ReadSource.Selected(new VersionSelector.Latest()),
             ResultFormat.JSON,
             null,

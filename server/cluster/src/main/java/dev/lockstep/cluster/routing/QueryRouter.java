@@ -25,6 +25,9 @@ public final class QueryRouter {
   /** Pings bypass all queues, so overload does not explain a silence of this length. */
   public static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A replica that is silent for this long is tried last. A false suspicion costs nothing. */
+  private static final Duration DEMOTION_TIMEOUT = Duration.ofMillis(30);
+
   /** Keeps the response header short. Each response names a different subset of the owners. */
   private static final int MAX_PREFERRED_URLS = 8;
 
@@ -107,8 +110,7 @@ public final class QueryRouter {
     if (isSelf(member)) {
       return isBusy ? Math.nextDown(1.0) : -1;
     }
-    return isResponsive.test(member, RpcClient.SUSPICION_TIMEOUT)
-        ? (double) requestsInFlight.count(member.name()) / member.coreCount()
+    return isResponsive.test(member, DEMOTION_TIMEOUT) ? (double) requestsInFlight.count(member.name()) / member.coreCount()
         : Double.POSITIVE_INFINITY;
   }
 

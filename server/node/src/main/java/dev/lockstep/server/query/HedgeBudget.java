@@ -7,7 +7,8 @@ final class HedgeBudget {
   private static final int PAGES_PER_HEDGE = 25;
   private static final int MAX_BURST_HEDGES = 10;
 
-  private final AtomicInteger pageCredit = new AtomicInteger();
+  /** Starts full, since one of hundreds of entry nodes needs minutes to earn a burst. */
+  private final AtomicInteger pageCredit = new AtomicInteger(MAX_BURST_HEDGES * PAGES_PER_HEDGE);
 
   void recordPage() {
     pageCredit.updateAndGet(credit -> Math.min(credit + 1, MAX_BURST_HEDGES * PAGES_PER_HEDGE));

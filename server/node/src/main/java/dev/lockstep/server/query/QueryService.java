@@ -38,6 +38,12 @@ public final class QueryService {
   /** A page is hedged after this multiple of its shape's usual latency. */
   private static final int HEDGE_DELAY_FACTOR = 3;
 
+  /** Or this long after that latency, if that is sooner. */
+  private static final Duration MAX_HEDGE_MARGIN = Duration.ofMillis(20);
+
+  /** A hedge of a slower page costs too much, unless its replica is silent. */
+  private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(50);
+
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
   private final LocalExecutor executor;
@@ -47,7 +53,8 @@ public final class QueryService {
   private final RpcClient rpcClient;
   private final ShapeHistory shapes = new ShapeHistory();
   private final RefusalBackoff refusals = new RefusalBackoff(CLOCK);
-  private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final HedgeBudget slowPageHedges = new HedgeBudget();
+  private final HedgeBudget silentReplicaHedges = new HedgeBudget();
   private final LongAdder forwardedCount = new LongAdder();
   private final LongAdder failedForwardCount = new LongAdder();
   private final LongAdder hedgeCount = new LongAdder();
@@ -177,50 +184,77 @@ public final class QueryService {
         return Optional.empty();
       }
       long startNanos = CLOCK.getNanos();
-      startCall(target);
+      RemotePage call = startCall(target, mayBeFatal);
       shape = ShapeHistory.computeShape(request.listSqlTexts());
-      boolean canHedge =
-          lostCount == 0 && !alternatives.isEmpty() && !router.isSelf(alternatives.getFirst());
-      // A hedge of a long statement would cost more than the budget allows for.
-      Optional<Duration> hedgeDelay =
-          shapes
-              .findLatency(shape)
-              .map(
-                  latency ->
-                      Comparators.max(MIN_HEDGE_DELAY, latency.multipliedBy(HEDGE_DELAY_FACTOR)))
-              .filter(delay -> canHedge && delay.compareTo(RemotePage.POLL_INTERVAL) < 0);
+      Duration hedgeDelay = getHedgeDelay();
+      Duration waitTime = Comparators.min(hedgeDelay, MAX_HEDGE_DELAY);
+      Duration silenceTimeout = waitTime.plus(RemotePage.POLL_INTERVAL);
+      boolean canHedge = lostCount == 0 && refusal == null && !alternatives.isEmpty();
       while (!calls.isEmpty()) {
-        if (Uninterruptibles.tryAcquireUninterruptibly(
-            events, hedgeDelay.orElse(RemotePage.POLL_INTERVAL))) {
+        if (Uninterruptibles.tryAcquireUninterruptibly(events, waitTime)) {
           Optional<PageSource> page = pollCalls();
           if (page.isPresent()) {
             forwardedCount.increment();
-            hedgeBudget.recordPage();
+            slowPageHedges.recordPage();
+            silentReplicaHedges.recordPage();
             shapes.recordLatency(shape, CLOCK.getElapsedSince(startNanos));
             return page;
           }
-        } else if (hedgeDelay.isEmpty()) {
-          removeSilentCalls(
-              alternatives.isEmpty() ? QueryRouter.FAILURE_TIMEOUT : RpcClient.SUSPICION_TIMEOUT);
-        } else if (hedgeBudget.tryAcquireHedge()) {
-          hedgeCount.increment();
-          startCall(alternatives.removeFirst());
+          continue;
         }
-        hedgeDelay = Optional.empty();
+        removeSilentCalls(
+            alternatives.isEmpty() ? QueryRouter.FAILURE_TIMEOUT : RpcClient.SUSPICION_TIMEOUT);
+        if (canHedge && !calls.isEmpty()) {
+          boolean isSilent = !rpcClient.isResponsive(target.rpcAddress(), silenceTimeout);
+          canHedge = !tryHedge(call, alternatives.getFirst(), /* isSlow= */ waitTime.equals(hedgeDelay), isSilent);
+        }
+        waitTime = RemotePage.POLL_INTERVAL;
       }
       return Optional.empty();
     }
 
-    private void startCall(Member target) {
+    /** One of hundreds of entry nodes knows few shapes, so a new one counts as average. */
+    private Duration getHedgeDelay() {
+      Duration latency = shapes.findLatency(shape).orElseGet(shapes::getMeanLatency);
+      return latency.isZero()
+          ? QueryRouter.FAILURE_TIMEOUT
+          : Comparators.max(
+              MIN_HEDGE_DELAY,
+              Comparators.min(latency.multipliedBy(HEDGE_DELAY_FACTOR), latency.plus(MAX_HEDGE_MARGIN)));
+    }
+
+    /** Sends the page of {@code call} to {@code alternative} too, if a budget allows that. */
+    private boolean tryHedge(RemotePage call, Member alternative, boolean isSlow, boolean isSilent) {
+      boolean isLocal = router.isSelf(alternative);
+      boolean isAllowed =
+          isSilent
+              ? silentReplicaHedges.tryAcquireHedge()
+              : isSlow && !isLocal && !refusals.hasRecentRefusal() && slowPageHedges.tryAcquireHedge();
+      if (!isAllowed) {
+        return false;
+      }
+      hedgeCount.increment();
+      if (isLocal) {
+        // This thread cannot both wait for the call and run the page.
+        removeCall(call);
+      } else {
+        var _ = startCall(alternative, /* isSuspect= */ shapes.findLatency(shape).isEmpty());
+      }
+      return true;
+    }
+
+    private RemotePage startCall(Member target, boolean isSuspect) {
       Caller caller = statement.getCaller();
       ForwardedQuery query = ForwardedQueries.encodeQuery(caller.principal(), request);
       var stream =
           rpcClient.openStream(
               target.rpcAddress(),
               ForwardedQueryHandler.STREAM_PAGE,
-              mayBeFatal ? query.toBuilder().setMayBeFatal(true).build() : query,
+              isSuspect ? query.toBuilder().setMayBeFatal(true).build() : query,
               events);
-      calls.add(new RemotePage(target, stream, events, caller.cancellation(), router));
+      RemotePage call = new RemotePage(target, stream, events, caller.cancellation(), router);
+ calls.add(call);
+ return call;
     }
 
     private Optional<PageSource> pollCalls() {

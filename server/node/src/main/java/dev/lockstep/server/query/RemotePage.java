@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** A page that another node executes. Not thread-safe. */
 final class RemotePage implements PageSource {
   /** How often a node that sends nothing is pinged. */
-  static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
   /** A result that has begun cannot move to another node, so it outlasts a long pause. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);

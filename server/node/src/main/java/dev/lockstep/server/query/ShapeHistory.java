@@ -17,13 +17,14 @@ final class ShapeHistory {
 
   private static final long MAX_MEAN_SAMPLE_MICROS = 100_000;
 
-  /** A direct-mapped cache. An entry holds the high bits of a shape, and microseconds. */
+  
+/** A direct-mapped cache. An entry holds the high bits of a shape, and microseconds. */
   private final AtomicLongArray latencies = new AtomicLongArray(1 << INDEX_BITS);
 
   private volatile long meanMicros;
 
   /**
-   * Hashes the statements without digits and string literals, in which a panel's requests differ.
+   * Hashes the statements without digits, string literals and the separators of lists, in which a panel's requests differ.
    */
   static long computeShape(List<String> sqlTexts) {
     long hash = 1;
@@ -32,7 +33,7 @@ final class ShapeHistory {
       for (int index = 0; index < sql.length(); index++) {
         char character = sql.charAt(index);
         isInString ^= character == '\'';
-        if (!isInString && (character < '0' || character > '9')) {
+        if (!isInString && !isIgnored(character)) {
           hash = (hash + character) * 0x9E3779B97F4A7C15L;
         }
       }
@@ -67,6 +68,10 @@ final class ShapeHistory {
 
   void removeShape(long shape) {
     latencies.set(getIndex(shape), 0);
+  }
+
+  private static boolean isIgnored(char character) {
+    return character <= '9' && (character >= '0' || character == ' ' || character == ',' || character == '\'');
   }
 
   private static int getIndex(long shape) {

@@ -12,7 +12,7 @@ import java.util.List;
 /** A bounded sample of each dataset's recent short queries, one per shape. Thread-safe. */
 final class WorkingSets {
   private static final int MAX_DATASET_COUNT = 128;
-  private static final int MAX_QUERIES_PER_DATASET = 64;
+  private static final int MAX_QUERIES_PER_DATASET = 128;
   private static final int MAX_QUERY_BYTES = 4 << 10;
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
