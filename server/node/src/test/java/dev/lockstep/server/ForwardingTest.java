@@ -86,9 +86,16 @@ class ForwardingTest extends SingleNodeTest {
 
   @Test
   void runsNothingOnAColdNodeWhileReplicasAreOverloaded() {
-    behaviors.addAll(List.of(Behavior.REFUSE, Behavior.REFUSE, Behavior.REFUSE));
+    behaviors.addAll(List.of(Behavior.REFUSE, Behavior.REFUSE));
 
     assertThatThrownBy(this::runQuery).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(runQuery()).startsWith("replica");
+  }
+
+  @Test
+  void triesASecondReplicaAfterARefusal() {
+    behaviors.add(Behavior.REFUSE);
+
     assertThat(runQuery()).startsWith("replica");
   }
 

@@ -1,7 +1,6 @@
 package dev.lockstep.cli.role;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
@@ -24,7 +23,6 @@ import dev.lockstep.server.Optimization;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -32,7 +30,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,7 +44,6 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli sets the required options.
 public final class NodeCommand implements Callable<Integer> {
-  
 
   @Mixin final ConfigFileOption config = new ConfigFileOption();
 
@@ -136,7 +132,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     NodeConfig nodeConfig = createNodeConfig();
-    
+
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
     S3Config storeConfig = backends.createStoreConfig();
     ObjectStore store = S3ObjectStore.openWithDuplicatePuts(storeConfig, PackId.ROOT);
@@ -169,8 +165,6 @@ public final class NodeCommand implements Callable<Integer> {
         });
     return CommandLine.ExitCode.OK;
   }
-
-  
 
   private NodeConfig createNodeConfig() {
     checkArgument(

@@ -1,14 +1,13 @@
 package dev.lockstep.cluster.membership;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,17 +37,16 @@ final class RoutePlanner {
   private record Route(String dataset, int ownerCount, double share, List<Member> owners) {}
 
   private final List<Member> members;
-  
+
   private final Rendezvous rendezvous;
   private final double targetUtilization;
   private final double meanCoreCount;
   private final double growthFactor;
   private final Map<Member, Double> loadsByMember = new LinkedHashMap<>();
 
-  private RoutePlanner(
-      List<Member> members, double totalLoad, double growthFactor) {
+  private RoutePlanner(List<Member> members, double totalLoad, double growthFactor) {
     this.growthFactor = growthFactor;
-    
+
     this.members = members;
     this.rendezvous = new Rendezvous(members);
     int totalCoreCount = members.stream().mapToInt(Member::coreCount).sum();
@@ -84,7 +82,10 @@ final class RoutePlanner {
                 .reversed()
                 .thenComparing(Map.Entry.comparingByKey()))
         .limit(MAX_ROUTES)
-        .forEachOrdered(entry -> busiestFirst.add(planner.retainOwners(entry.getKey(), entry.getValue(), previousView)));
+        .forEachOrdered(
+            entry ->
+                busiestFirst.add(
+                    planner.retainOwners(entry.getKey(), entry.getValue(), previousView)));
     Map<String, List<Member>> routes = new HashMap<>();
     for (Route route : busiestFirst) {
       planner.completeRoute(route);
@@ -130,19 +131,24 @@ final class RoutePlanner {
       moveBusiestOwner(route);
     }
     if (route.owners.size() < route.ownerCount) {
-      listCandidates(route).subList(0, route.ownerCount - route.owners.size()).forEach(owner -> addOwner(route, owner));
+      listCandidates(route)
+          .subList(0, route.ownerCount - route.owners.size())
+          .forEach(owner -> addOwner(route, owner));
     }
   }
 
   /** A move must at least halve the excess over the target. */
   private void moveBusiestOwner(Route route) {
     Member busiest =
-        Collections.max(route.owners, Comparator.comparingDouble(owner -> getUtilization(owner, 0)));
+        Collections.max(
+            route.owners, Comparator.comparingDouble(owner -> getUtilization(owner, 0)));
     double utilization = getUtilization(busiest, 0);
     if (utilization > targetUtilization * TOLERANCE) {
       listCandidates(route).stream()
           .findFirst()
-          .filter(candidate -> getUtilization(candidate, route.share) < (utilization + targetUtilization) / 2)
+          .filter(
+              candidate ->
+                  getUtilization(candidate, route.share) < (utilization + targetUtilization) / 2)
           .ifPresent(
               candidate -> {
                 route.owners.remove(busiest);
@@ -164,7 +170,8 @@ final class RoutePlanner {
     double neededCount = load / (targetUtilization * meanCoreCount);
     // A spare owner costs less than a missing one.
     boolean keepsPreviousCount =
-        neededCount <= previousCount * TOLERANCE && neededCount * TOLERANCE * TOLERANCE > previousCount;
+        neededCount <= previousCount * TOLERANCE
+            && neededCount * TOLERANCE * TOLERANCE > previousCount;
     long count = keepsPreviousCount ? previousCount : (long) Math.ceil(neededCount);
     return Math.clamp(
         Math.min(count, (long) Math.ceil(Math.max(previousCount, 1) * growthFactor)),

@@ -110,7 +110,8 @@ public final class QueryRouter {
     if (isSelf(member)) {
       return isBusy ? Math.nextDown(1.0) : -1;
     }
-    return isResponsive.test(member, DEMOTION_TIMEOUT) ? (double) requestsInFlight.count(member.name()) / member.coreCount()
+    return isResponsive.test(member, DEMOTION_TIMEOUT)
+        ? (double) requestsInFlight.count(member.name()) / member.coreCount()
         : Double.POSITIVE_INFINITY;
   }
 

@@ -161,7 +161,8 @@ class RoutePlannerTest {
     List<Member> members = createMembers(100);
     ClusterView view = planView(members, createZipfLoads(60, 30), ClusterView.EMPTY);
 
-    assertThat(planView(members, createZipfLoads(60, 300), view).getRoutes()).isEqualTo(view.getRoutes());
+    assertThat(planView(members, createZipfLoads(60, 300), view).getRoutes())
+        .isEqualTo(view.getRoutes());
   }
 
   @Test
@@ -170,7 +171,8 @@ class RoutePlannerTest {
     Map<String, Double> loads = createZipfLoads(60, 7);
     ClusterView view = planView(members.subList(0, 270), loads, ClusterView.EMPTY);
 
-    assertThat(RoutePlanner.planRoutes(members, Set.copyOf(members.subList(270, 300)), loads, view, 1))
+    assertThat(
+            RoutePlanner.planRoutes(members, Set.copyOf(members.subList(270, 300)), loads, view, 1))
         .isEqualTo(view.getRoutes());
   }
 

@@ -32,8 +32,6 @@ public final class LocalExecutor {
   private static final Duration MAX_SAMPLED_CPU_TIME = Duration.ofMillis(100);
   private static final int ROWS_PER_CHECKPOINT = 1024;
 
-  
-
   private final QueryEngine engine;
   private final SnapshotSource snapshots;
   private final SlotScheduler scheduler;
@@ -83,7 +81,7 @@ public final class LocalExecutor {
 
   /** Opens the version of {@code request}, and waits for a slot. */
   PageSource openPage(Caller caller, QueryRequest request, List<String> datasets) {
-    
+
     caller.cancellation().checkActive();
     long shape = ShapeHistory.computeShape(request.listSqlTexts());
     Duration expectedTime = slotTimes.findLatency(shape).orElse(Duration.ZERO);
@@ -109,7 +107,8 @@ public final class LocalExecutor {
     } catch (RuntimeException e) {
       page.close();
       if (e instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED) {
-        // The load is the demand. A saturated replica that reported only its work would get no help.
+        // The load is the demand. A saturated replica that reported only its work would get no
+        // help.
         page.recordLoad(slotTimes.getMeanLatency());
       }
       throw e;
@@ -259,7 +258,7 @@ public final class LocalExecutor {
         for (String joinedDataset : datasets.subList(1, datasets.size())) {
           membership.recordJoin(datasets.getFirst(), joinedDataset);
         }
-        
+
         if (statementIndex == request.statements().size()
             && stats.timings().executeCpu().compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
           workingSets.recordQuery(datasets.getFirst(), caller.principal(), request);

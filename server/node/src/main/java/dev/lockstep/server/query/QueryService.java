@@ -128,7 +128,8 @@ public final class QueryService {
       String dataset = datasets.getFirst();
       try {
         // Overloaded replicas that exchanged their pages would only add the cost of forwarding.
-        List<Member> replicas = router.rankReplicas(dataset, executor.isBusy() && !refusals.hasRecentRefusal());
+        List<Member> replicas =
+            router.rankReplicas(dataset, executor.isBusy() && !refusals.hasRecentRefusal());
         if (warmer.isWarming(dataset)) {
           replicas = replicas.stream().sorted(Comparator.comparing(router::isSelf)).toList();
         }
@@ -178,7 +179,9 @@ public final class QueryService {
     }
 
     private Optional<PageSource> tryRemotely(Member target, Deque<Member> alternatives) {
-      Optional<LockstepException> recentRefusal = refusals.findRefusal(target.name(), router.getMemberCount(), /* isFirstAttempt= */ refusal == null);
+      Optional<LockstepException> recentRefusal =
+          refusals.findRefusal(
+              target.name(), router.getMemberCount(), /* isFirstAttempt= */ refusal == null);
       if (recentRefusal.isPresent()) {
         refusal = recentRefusal.get();
         return Optional.empty();
@@ -206,7 +209,12 @@ public final class QueryService {
             alternatives.isEmpty() ? QueryRouter.FAILURE_TIMEOUT : RpcClient.SUSPICION_TIMEOUT);
         if (canHedge && !calls.isEmpty()) {
           boolean isSilent = !rpcClient.isResponsive(target.rpcAddress(), silenceTimeout);
-          canHedge = !tryHedge(call, alternatives.getFirst(), /* isSlow= */ waitTime.equals(hedgeDelay), isSilent);
+          canHedge =
+              !tryHedge(
+                  call,
+                  alternatives.getFirst(),
+                  /* isSlow= */ waitTime.equals(hedgeDelay),
+                  isSilent);
         }
         waitTime = RemotePage.POLL_INTERVAL;
       }
@@ -215,21 +223,26 @@ public final class QueryService {
 
     /** One of hundreds of entry nodes knows few shapes, so a new one counts as average. */
     private Duration getHedgeDelay() {
-      Duration latency = shapes.findLatency(shape).orElseGet(shapes::getMeanLatency);
+      Duration latency = shapes.findLatency(shape).orElse(shapes.getMeanLatency());
       return latency.isZero()
           ? QueryRouter.FAILURE_TIMEOUT
           : Comparators.max(
               MIN_HEDGE_DELAY,
-              Comparators.min(latency.multipliedBy(HEDGE_DELAY_FACTOR), latency.plus(MAX_HEDGE_MARGIN)));
+              Comparators.min(
+                  latency.multipliedBy(HEDGE_DELAY_FACTOR), latency.plus(MAX_HEDGE_MARGIN)));
     }
 
     /** Sends the page of {@code call} to {@code alternative} too, if a budget allows that. */
-    private boolean tryHedge(RemotePage call, Member alternative, boolean isSlow, boolean isSilent) {
+    private boolean tryHedge(
+        RemotePage call, Member alternative, boolean isSlow, boolean isSilent) {
       boolean isLocal = router.isSelf(alternative);
       boolean isAllowed =
           isSilent
               ? silentReplicaHedges.tryAcquireHedge()
-              : isSlow && !isLocal && !refusals.hasRecentRefusal() && slowPageHedges.tryAcquireHedge();
+              : isSlow
+                  && !isLocal
+                  && !refusals.hasRecentRefusal()
+                  && slowPageHedges.tryAcquireHedge();
       if (!isAllowed) {
         return false;
       }
@@ -253,8 +266,8 @@ public final class QueryService {
               isSuspect ? query.toBuilder().setMayBeFatal(true).build() : query,
               events);
       RemotePage call = new RemotePage(target, stream, events, caller.cancellation(), router);
- calls.add(call);
- return call;
+      calls.add(call);
+      return call;
     }
 
     private Optional<PageSource> pollCalls() {

@@ -37,12 +37,18 @@ final class RefusalBackoff {
   void recordRefusal(String nodeName, int memberCount) {
     lastRefusalNanos = clock.getNanos();
     endNanosByNode.values().removeIf(this::hasPassed);
-    endNanosByNode.put(nodeName, clock.getNanos() + BACKOFF_PER_MEMBER.toNanos() * Math.max(memberCount, MAX_SMALL_MEMBER_COUNT));
+    endNanosByNode.put(
+        nodeName,
+        clock.getNanos()
+            + BACKOFF_PER_MEMBER.toNanos() * Math.max(memberCount, MAX_SMALL_MEMBER_COUNT));
   }
 
-  Optional<LockstepException> findRefusal(String nodeName, int memberCount, boolean isFirstAttempt) {
+  Optional<LockstepException> findRefusal(
+      String nodeName, int memberCount, boolean isFirstAttempt) {
     Long endNanos = endNanosByNode.get(nodeName);
-    return endNanos == null || hasPassed(endNanos) || (isFirstAttempt && memberCount <= MAX_SMALL_MEMBER_COUNT)
+    return endNanos == null
+            || hasPassed(endNanos)
+            || (isFirstAttempt && memberCount <= MAX_SMALL_MEMBER_COUNT)
         ? Optional.empty()
         : Optional.of(
             new LockstepException(

@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * A duration for each shape of page that was recorded. Only a shape that has succeeded may run on a second node, so that a statement that kills its node kills only one. Thread-safe.
+ * A duration for each shape of page that was recorded. Only a shape that has succeeded may run on a
+ * second node, so that a statement that kills its node kills only one. Thread-safe.
  */
 final class ShapeHistory {
 
@@ -17,14 +18,14 @@ final class ShapeHistory {
 
   private static final long MAX_MEAN_SAMPLE_MICROS = 100_000;
 
-  
-/** A direct-mapped cache. An entry holds the high bits of a shape, and microseconds. */
+  /** A direct-mapped cache. An entry holds the high bits of a shape, and microseconds. */
   private final AtomicLongArray latencies = new AtomicLongArray(1 << INDEX_BITS);
 
   private volatile long meanMicros;
 
   /**
-   * Hashes the statements without digits, string literals and the separators of lists, in which a panel's requests differ.
+   * Hashes the statements without digits, string literals and the separators of lists, in which a
+   * panel's requests differ.
    */
   static long computeShape(List<String> sqlTexts) {
     long hash = 1;
@@ -63,7 +64,8 @@ final class ShapeHistory {
     latencies.set(getIndex(shape), shape | average);
     long previousMeanMicros = meanMicros;
     long sampleMicros = Math.min(micros, MAX_MEAN_SAMPLE_MICROS);
-    meanMicros = previousMeanMicros == 0 ? sampleMicros : (15 * previousMeanMicros + sampleMicros) / 16;
+    meanMicros =
+        previousMeanMicros == 0 ? sampleMicros : (15 * previousMeanMicros + sampleMicros) / 16;
   }
 
   void removeShape(long shape) {
@@ -71,7 +73,8 @@ final class ShapeHistory {
   }
 
   private static boolean isIgnored(char character) {
-    return character <= '9' && (character >= '0' || character == ' ' || character == ',' || character == '\'');
+    return character <= '9'
+        && (character >= '0' || character == ' ' || character == ',' || character == '\'');
   }
 
   private static int getIndex(long shape) {

@@ -1,20 +1,20 @@
 package dev.lockstep.server.service;
 
-import jdk.management.VirtualThreadSchedulerMXBean;
-import java.lang.management.ManagementFactory;
 import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.query.Cancellation;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +39,6 @@ public final class SlotScheduler {
 
   /** After this long, a statement that reaches no checkpoint stops holding back new ones. */
   static final Duration MAX_HOLD_TIME = Duration.ofMillis(250);
-
-  
 
   /** Bounds the new statements that wait for the store or for DuckDB without a slot. */
   static final int MIN_STARTED_LIMIT = 16;
@@ -74,7 +72,6 @@ public final class SlotScheduler {
   /** The started statements that have not used a whole quantum, oldest first. */
   private final Deque<Slot> startedSlots = new ArrayDeque<>();
 
-  
   private final LongAdder refusalCount = new LongAdder();
   private long virtualNanos;
 
@@ -153,8 +150,6 @@ public final class SlotScheduler {
     return refusalCount.sum();
   }
 
-  
-
   private synchronized void enqueueSlot(Slot slot, boolean keepsTurn) {
     WorkClass workClass = slot.workClass;
     if (!slot.hasStarted) {
@@ -204,8 +199,6 @@ public final class SlotScheduler {
       }
     }
   }
-
-  
 
   private void electPoller() {
     for (WorkClass workClass : workClasses) {
@@ -265,7 +258,7 @@ public final class SlotScheduler {
     long usedNanos = Math.min(clock.getNanos() - slot.grantNanos, 2 * QUANTUM.toNanos());
     slot.usedNanos += usedNanos;
     slot.workClass.virtualNanos += usedNanos / slot.workClass.weight;
-    
+
     return true;
   }
 

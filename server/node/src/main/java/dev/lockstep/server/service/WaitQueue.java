@@ -78,7 +78,9 @@ final class WaitQueue<T> {
     return isRefused;
   }
 
-  /** The age of the head alone would lag: at three times capacity, the tail waits thrice as long. */
+  /**
+   * The age of the head alone would lag: at three times capacity, the tail waits thrice as long.
+   */
   private long predictDelayNanos(long nowNanos) {
     Map.Entry<T, Long> head = arrivalNanos.firstEntry();
     return head == null

@@ -1,12 +1,12 @@
 package dev.lockstep.server.service;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.Futures;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryCancelledException;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -58,7 +58,8 @@ class SlotSchedulerTest {
           enqueueWork(
               "medium",
               () -> {
-                SlotScheduler.Slot second = scheduler.admitStatement(new Cancellation(), Duration.ZERO);
+                SlotScheduler.Slot second =
+                    scheduler.admitStatement(new Cancellation(), Duration.ZERO);
                 useQuantum(second);
                 return second;
               });
@@ -80,8 +81,10 @@ class SlotSchedulerTest {
       // The lock keeps the waiter from revoking the slot.
       synchronized (scheduler) {
         nanos.addAndGet(WaitQueue.INTERVAL.toNanos());
-        assertThatThrownBy(() -> scheduler.checkAdmissible(mediumTime)).hasMessageContaining("retry later");
-        assertThatThrownBy(() -> scheduler.checkAdmissible(Duration.ZERO)).hasMessageContaining("retry later");
+        assertThatThrownBy(() -> scheduler.checkAdmissible(mediumTime))
+            .hasMessageContaining("retry later");
+        assertThatThrownBy(() -> scheduler.checkAdmissible(Duration.ZERO))
+            .hasMessageContaining("retry later");
         scheduler.checkAdmissible(SlotScheduler.QUANTUM.dividedBy(2));
 
         slot.yieldIfDue();

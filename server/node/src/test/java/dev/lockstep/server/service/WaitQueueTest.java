@@ -1,9 +1,9 @@
 package dev.lockstep.server.service;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +39,8 @@ class WaitQueueTest {
       if (nanos.get() > Duration.ofMillis(500).toNanos()) {
         assertThat(expired).isEmpty();
         assertThat(admittedCount).isLessThanOrEqualTo(1);
-        assertThat(SERVICE_TIME.multipliedBy(queue.size())).isCloseTo(WaitQueue.TARGET_DELAY, SERVICE_TIME);
+        assertThat(SERVICE_TIME.multipliedBy(queue.size()))
+            .isCloseTo(WaitQueue.TARGET_DELAY, SERVICE_TIME);
       }
       serveElements(1, SERVICE_TIME);
     }
