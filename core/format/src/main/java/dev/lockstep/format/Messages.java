@@ -7,6 +7,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import java.io.IOException;
 
 /** Parses protobuf messages, reporting malformed bytes as corruption. */
 public final class Messages {
@@ -29,9 +30,13 @@ public final class Messages {
       input.checkLastTagWas(0);
       return message;
     } catch (InvalidProtocolBufferException e) {
-      throw new LockstepException(
-          ErrorCode.DATA_CORRUPTED, "malformed metadata: " + e.getMessage(), e);
+      throw createMalformedError(e);
     }
+  }
+
+  public static LockstepException createMalformedError(IOException cause) {
+    return new LockstepException(
+        ErrorCode.DATA_CORRUPTED, "malformed metadata: " + cause.getMessage(), cause);
   }
 
   public static <T> T parse(Parser<T> parser, byte[] bytes) {

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.proto.SchemaProtos;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds by column id. Nothing is known about a column that is absent. Immutable.
  *
- * <p>Stored bounds stay encoded until they are first read. Decoded, they are eight objects per
+ * <p>Stored bounds stay encoded until they are first read. Decoded, they are several objects per
  * column, which the garbage collector would copy for every cached entry; see
  * journal/commit-throughput.md.
  */
@@ -25,12 +28,18 @@ public final class Bounds {
   public static final Bounds UNKNOWN = new Bounds(Map.of());
 
   private static final int COLUMNS_FIELD = SchemaProtos.BoundsList.COLUMNS_FIELD_NUMBER;
+  private static final int COLUMN_ID_TAG =
+      SchemaProtos.ColumnBounds.COLUMN_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
   private static final int TYPICAL_COLUMN_BYTES = 32;
 
   /** A {@code BoundsList} message; null if the bounds were created from a map. */
   private final @Nullable ByteString encoded;
 
   private volatile @Nullable Map<Integer, ColumnBounds> columns;
+  private volatile @Nullable ColumnEntry decodedColumns;
+
+  /** A list of the columns that {@link #findColumn} has decoded, which are few. */
+  private record ColumnEntry(int id, @Nullable ColumnBounds bounds, @Nullable ColumnEntry next) {}
 
   public Bounds(Map<Integer, ColumnBounds> columns) {
     this.encoded = null;
@@ -51,6 +60,56 @@ public final class Bounds {
       columns = decoded;
     }
     return decoded;
+  }
+
+  /** Returns the bounds of one column, or null if they are unknown. It decodes no other column. */
+  public @Nullable ColumnBounds findColumn(int columnId) {
+    Map<Integer, ColumnBounds> all = columns;
+    if (all != null) {
+      return all.get(columnId);
+    }
+    ColumnEntry first = decodedColumns;
+    for (ColumnEntry column = first; column != null; column = column.next) {
+      if (column.id == columnId) {
+        return column.bounds;
+      }
+    }
+    ColumnBounds bounds = decodeColumn(requireNonNull(encoded), columnId);
+    decodedColumns = new ColumnEntry(columnId, bounds, first);
+    return bounds;
+  }
+
+  private static @Nullable ColumnBounds decodeColumn(ByteString message, int columnId) {
+    CodedInputStream input = message.newCodedInput();
+    try {
+      while (input.readTag() != 0) {
+        int length = input.readRawVarint32();
+        int start = input.getTotalBytesRead();
+        int outerLimit = input.pushLimit(length);
+        if (readColumnId(input) == columnId) {
+          return ColumnBounds.fromProto(
+              Messages.parse(
+                  SchemaProtos.ColumnBounds.parser(), message.substring(start, start + length)));
+        }
+        input.popLimit(outerLimit);
+      }
+      return null;
+    } catch (IOException e) {
+      throw Messages.createMalformedError(e);
+    }
+  }
+
+  /** Consumes a {@code ColumnBounds} message. */
+  private static int readColumnId(CodedInputStream input) throws IOException {
+    int columnId = 0;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      if (tag == COLUMN_ID_TAG) {
+        columnId = input.readUInt32();
+      } else {
+        input.skipField(tag);
+      }
+    }
+    return columnId;
   }
 
   /** Visits the columns without keeping their decoded form. */

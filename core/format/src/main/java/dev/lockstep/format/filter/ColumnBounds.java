@@ -49,8 +49,7 @@ public record ColumnBounds(
     boolean listable =
         sorted.size() > 1
             && sorted.size() <= MAX_VALUE_COUNT
-            && sorted.stream().mapToInt(value -> value.bytes().size()).sum()
-                <= MAX_VALUE_LIST_BYTES;
+            && sorted.stream().mapToInt(value -> value.getLength()).sum() <= MAX_VALUE_LIST_BYTES;
     return listable
         ? new ColumnBounds(sorted.getFirst(), sorted.getLast(), hasNulls, false, sorted)
         : of(sorted.getFirst(), sorted.getLast(), hasNulls);
@@ -66,13 +65,13 @@ public record ColumnBounds(
   }
 
   private static Value truncateDown(Value value) {
-    return value.bytes().size() <= MAX_VALUE_BYTES
+    return value.getLength() <= MAX_VALUE_BYTES
         ? value
         : Value.ofBytes(value.bytes().substring(0, MAX_VALUE_BYTES).toByteArray());
   }
 
   private static @Nullable Value truncateUp(Value value) {
-    if (value.bytes().size() <= MAX_VALUE_BYTES) {
+    if (value.getLength() <= MAX_VALUE_BYTES) {
       return value;
     }
     for (int length = MAX_VALUE_BYTES; length > 0; length--) {

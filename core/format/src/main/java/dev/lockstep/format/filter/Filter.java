@@ -135,11 +135,11 @@ public sealed interface Filter {
       }
       case Or(var operands) -> operands.stream().anyMatch(operand -> operand.mayMatch(bounds));
       case Range range -> {
-        ColumnBounds column = bounds.columns().get(range.columnId);
+        ColumnBounds column = bounds.findColumn(range.columnId);
         yield column == null || range.mayMatch(column);
       }
       case IsNull(int columnId) -> {
-        ColumnBounds column = bounds.columns().get(columnId);
+        ColumnBounds column = bounds.findColumn(columnId);
         yield column == null || column.hasNulls();
       }
     };

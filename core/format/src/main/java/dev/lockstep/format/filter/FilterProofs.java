@@ -32,19 +32,19 @@ final class FilterProofs {
           operands.stream().anyMatch(operand -> mustMatchAllRows(operand, bounds));
       case Filter.Range range -> containsAll(range, bounds);
       case Filter.IsNull(int columnId) -> {
-        ColumnBounds column = bounds.columns().get(columnId);
+        ColumnBounds column = bounds.findColumn(columnId);
         yield column != null && column.onlyNulls();
       }
     };
   }
 
   private static boolean containsListedValue(Filter.Range range, Bounds bounds) {
-    ColumnBounds column = bounds.columns().get(range.columnId());
+    ColumnBounds column = bounds.findColumn(range.columnId());
     return column != null && column.values().stream().anyMatch(value -> contains(range, value));
   }
 
   private static boolean containsAll(Filter.Range range, Bounds bounds) {
-    ColumnBounds column = bounds.columns().get(range.columnId());
+    ColumnBounds column = bounds.findColumn(range.columnId());
     return column != null
         && !column.hasNulls()
         && contains(range, column.min())

@@ -32,11 +32,11 @@ public final class KeyHashes {
   public static int hashKey(List<Value> key) {
     int size = 0;
     for (Value value : key) {
-      size += Integer.BYTES + value.bytes().size();
+      size += Integer.BYTES + value.getLength();
     }
     ByteBuffer encoded = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
     for (Value value : key) {
-      value.bytes().copyTo(encoded.putInt(value.bytes().size()));
+      value.bytes().copyTo(encoded.putInt(value.getLength()));
     }
     return Hashing.murmur3_32_fixed().hashBytes(encoded.array()).asInt();
   }

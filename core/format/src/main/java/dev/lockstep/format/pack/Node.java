@@ -17,18 +17,16 @@ public final class Node {
 
   private static final int TYPICAL_REF_BYTES = 20;
 
-  private final List<NodeRef> children;
+  /** {@code payload} is a view of the node's bytes. */
+  private record Envelope(List<NodeRef> children, ByteString payload) {}
+
   private final ByteString bytes;
-
-  /** A view of {@code bytes}. */
-  private final ByteString payload;
-
+  private volatile @Nullable Envelope envelope;
   private volatile @Nullable Decoded decoded;
 
-  private Node(List<NodeRef> children, ByteString bytes, ByteString payload) {
-    this.children = List.copyOf(children);
+  private Node(ByteString bytes, @Nullable Envelope envelope) {
     this.bytes = bytes;
-    this.payload = payload;
+    this.envelope = envelope;
   }
 
   private static Node create(List<NodeRef> children, ByteString payload) {
@@ -37,7 +35,8 @@ public final class Node {
             .writeRefs(PackProtos.Node.CHILDREN_FIELD_NUMBER, children)
             .writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload)
             .toByteString();
-    return new Node(children, bytes, bytes.substring(bytes.size() - payload.size()));
+    return new Node(
+        bytes, new Envelope(List.copyOf(children), bytes.substring(bytes.size() - payload.size())));
   }
 
   static <T> Node encode(NodeCodec<T> codec, T value) {
@@ -48,11 +47,20 @@ public final class Node {
     return node;
   }
 
-  /** Verifies {@code bytes} against the checksum in {@code ref}, and parses the envelope. */
+  /** Verifies {@code bytes} against the checksum in {@code ref}. */
   public static Node parse(NodeRef ref, ByteString bytes) {
     Checksums.verify(bytes.asReadOnlyByteBuffer(), ref.checksum(), ref);
-    PackProtos.Node proto = Messages.parseWithoutCopying(PackProtos.Node.parser(), bytes);
-    return new Node(NodeRef.decodeAll(proto.getChildrenList()), bytes, proto.getPayload());
+    return new Node(bytes, null);
+  }
+
+  private Envelope getEnvelope() {
+    Envelope current = envelope;
+    if (current == null) {
+      PackProtos.Node proto = Messages.parseWithoutCopying(PackProtos.Node.parser(), bytes);
+      current = new Envelope(NodeRef.decodeAll(proto.getChildrenList()), proto.getPayload());
+      envelope = current;
+    }
+    return current;
   }
 
   public ByteString toBytes() {
@@ -60,15 +68,20 @@ public final class Node {
   }
 
   public ByteString getPayload() {
-    return payload;
+    return getEnvelope().payload;
   }
 
   public List<NodeRef> getChildren() {
-    return children;
+    return getEnvelope().children;
+  }
+
+  /** Returns an equal node that holds only its bytes until it is read. */
+  Node withoutDecodedForm() {
+    return new Node(bytes, null);
   }
 
   Node withChildren(List<NodeRef> newChildren) {
-    return create(newChildren, payload);
+    return create(newChildren, getPayload());
   }
 
   /** Returns the node's value, decoding it on first use. */
@@ -76,7 +89,7 @@ public final class Node {
   public <T> T decode(NodeCodec<T> codec) {
     Decoded current = decoded;
     if (current == null || !current.codec.equals(codec)) {
-      current = new Decoded(codec, codec.decode(payload, children.iterator()));
+      current = new Decoded(codec, codec.decode(getPayload(), getChildren().iterator()));
       decoded = current;
     }
     return (T) current.value;

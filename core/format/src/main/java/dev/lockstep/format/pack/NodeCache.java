@@ -63,7 +63,7 @@ public final class NodeCache implements NodeReader {
     for (NodeRef ref : batch.superseded()) {
       Node node = current.getIfPresent(ref);
       if (node != null) {
-        superseded.put(ref, node);
+        superseded.put(ref, node.withoutDecodedForm());
         current.invalidate(ref);
       }
     }

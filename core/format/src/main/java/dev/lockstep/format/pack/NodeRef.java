@@ -101,6 +101,21 @@ public record NodeRef(
     return age == 0 ? NONE : pack.sequence() - age + 1;
   }
 
+  // The other components follow from the address and the checksum.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof NodeRef that
+        && checksum == that.checksum
+        && offset == that.offset
+        && length == that.length
+        && pack.equals(that.pack);
+  }
+
+  @Override
+  public int hashCode() {
+    return checksum + 31 * offset + Long.hashCode(pack.sequence());
+  }
+
   @Override
   public String toString() {
     return pack.getObjectKey() + "@" + offset;

@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -66,6 +67,40 @@ class ValueTest {
       ColumnBounds bounds = ColumnBounds.of(value, value, false);
       assertThat(bounds.min().bytes().size()).isEqualTo(ColumnBounds.MAX_VALUE_BYTES);
       assertThat(Filter.equalTo(1, value).mayMatch(new Bounds(Map.of(1, bounds)))).isTrue();
+    }
+  }
+
+  @Test
+  void ordersByUnsignedBytesAroundEightBytes() {
+    Random random = new Random(1);
+    for (int i = 0; i < 20_000; i++) {
+      byte[] first = new byte[random.nextInt(12)];
+      for (int index = 0; index < first.length; index++) {
+        first[index] = (byte) (random.nextInt(3) - 1);
+      }
+      byte[] second = Arrays.copyOf(first, 1 + random.nextInt(11));
+      second[random.nextInt(second.length)] = (byte) (random.nextInt(3) - 1);
+      int expected = Integer.signum(Arrays.compareUnsigned(first, second));
+      assertThat(Integer.signum(Value.ofBytes(first).compareTo(Value.ofBytes(second))))
+          .isEqualTo(expected);
+      assertThat(Value.ofBytes(first).equals(Value.ofBytes(second))).isEqualTo(expected == 0);
+      assertThat(Value.ofBytes(first).bytes().toByteArray()).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void decodesBoundsOfOneColumn() {
+    Map<Integer, ColumnBounds> columns =
+        Map.of(
+            0,
+            ColumnBounds.ONLY_NULLS,
+            2,
+            ColumnBounds.ofValues(List.of(Value.ofLong(1), Value.ofLong(9)), true),
+            300,
+            ColumnBounds.of(null, Value.ofString(""), false));
+    Bounds stored = Bounds.fromProto(new Bounds(columns).toProto());
+    for (int columnId : List.of(300, 1, 0, 2, 1, 300)) {
+      assertThat(stored.findColumn(columnId)).isEqualTo(columns.get(columnId));
     }
   }
 }

@@ -166,7 +166,7 @@ public final class FilterSql {
       case FLOAT, DOUBLE -> value.toDouble();
       case VARCHAR -> value.bytes().isValidUtf8() ? value.bytes().toStringUtf8() : null;
       case BLOB -> value.bytes().toByteArray();
-      case UUID -> value.bytes().size() == UUID_BYTES ? decodeUuid(value) : null;
+      case UUID -> value.getLength() == UUID_BYTES ? decodeUuid(value) : null;
       case JSON -> null;
       case DATE -> isCommonDay(value.toLong()) ? LocalDate.ofEpochDay(value.toLong()) : null;
       case TIMESTAMP -> isCommonTime(value) ? Timestamps.toLocalDateTime(value.toLong()) : null;

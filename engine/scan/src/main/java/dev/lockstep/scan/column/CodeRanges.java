@@ -57,8 +57,7 @@ public final class CodeRanges {
     return new CodeRanges(
         ranges,
         value -> {
-          BigInteger wide =
-              value.bytes().size() > Long.BYTES ? value.toUnscaled() : BigInteger.ZERO;
+          BigInteger wide = value.getLength() > Long.BYTES ? value.toUnscaled() : BigInteger.ZERO;
           long code = value.toLong();
           return new Position(code, code, wide.bitLength() < Long.SIZE ? 0 : wide.signum());
         });

@@ -92,7 +92,7 @@ record FileFooter(
       Bounds fileBounds = file.bounds();
       BoundsSource bounds =
           rowGroups.size() == 1
-              ? columnId -> fileBounds.columns().get(columnId)
+              ? columnId -> fileBounds.findColumn(columnId)
               : computeBounds(rowGroup, source, tableColumns);
       Segment.RowGroupInfo info = new Segment.RowGroupInfo(index, rowCount, chunks, bounds);
       long segmentRowCount = Math.ceilDiv(rowCount, segmentCount);

@@ -33,7 +33,7 @@ final class RowGroupBounds implements BoundsSource {
     int index = Ints.indexOf(columnIds, columnId);
     Object found = index < 0 ? null : bounds[index];
     if (found instanceof byte[] encoded) {
-      found = Bounds.fromProto(List.of(ByteString.copyFrom(encoded))).columns().get(columnId);
+      found = Bounds.fromProto(List.of(ByteString.copyFrom(encoded))).findColumn(columnId);
       bounds[index] = found;
     }
     return (ColumnBounds) found;

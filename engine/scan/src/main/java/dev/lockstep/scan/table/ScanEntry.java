@@ -54,7 +54,7 @@ public final class ScanEntry implements Split {
 
   @Override
   public @Nullable ColumnBounds findBounds(int columnId) {
-    return getHandle().getFile().bounds().columns().get(columnId);
+    return getHandle().getFile().bounds().findColumn(columnId);
   }
 
   @Override

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 record Subtree(NodeRef ref, EntrySummary summary, CacheSlot<IndexNode> slot) implements Split {
   @Override
   public @Nullable ColumnBounds findBounds(int columnId) {
-    return summary.bounds().columns().get(columnId);
+    return summary.bounds().findColumn(columnId);
   }
 
   @Override

@@ -67,7 +67,7 @@ final class IcebergTypes {
     Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
     Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
     for (Column column : schema.columns()) {
-      ColumnBounds bounds = file.bounds().columns().get(column.id());
+      ColumnBounds bounds = file.bounds().findColumn(column.id());
       if (bounds == null) {
         continue;
       }
