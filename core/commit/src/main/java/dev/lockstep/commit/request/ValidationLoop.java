@@ -50,15 +50,17 @@ public final class ValidationLoop {
         SubmitRequest.newBuilder()
             .setAttempt(attempt)
             .setChangeSet(
-                dataPack instanceof DataPackState.Attached attached
-                    ? attached.changeSet()
-                    : changeSet.toBytes())
+                switch (dataPack) {
+case DataPackState.Attached attached -> attached.changeSet();
+case DataPackState.Uploading uploading -> uploading.changeSet();
+case DataPackState.Stored _ -> changeSet.toBytes();
+})
             .setValidatedVersion(changeSet.readSet().baseVersion())
             .setRecordsRowConflict(recording != ConflictRecording.NONE)
             .setRecordsSchemaConflict(recording == ConflictRecording.ALL);
     if (dataPack instanceof DataPackState.Attached(ByteString files, _)) {
       submit.setDataPack(files);
-    } else if (dataPack instanceof DataPackState.Uploading(CompletableFuture<?> upload)) {
+    } else if (dataPack instanceof DataPackState.Uploading(CompletableFuture<?> upload, _)) {
       if (!changeSet.readSet().reads().isEmpty()) {
         SequencerResponse response =
             sendUntilDecided(submit.setIsUploading(true), changeSet, checker);

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.format.change.ChangeSource;
 import com.google.common.collect.Sets;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
@@ -40,6 +41,7 @@ final class BatchBuilder {
   private final Reservations reservations;
   private final Publisher publisher;
 
+  private final RecentChanges recentChanges;
   private final CallerRunsPool pool;
   private Batch batch = new Batch();
   private HeadEditor editor;
@@ -52,7 +54,8 @@ final class BatchBuilder {
       long epoch,
       OutcomeWriter outcomeWriter,
       Reservations reservations,
-      Publisher publisher) {
+      RecentChanges recentChanges, Publisher publisher) {
+this.recentChanges = recentChanges;
     this.context = context;
     this.epoch = epoch;
     this.outcomeWriter = outcomeWriter;
@@ -162,7 +165,7 @@ final class BatchBuilder {
 
   private boolean isUndecided(Proposal.Commit commit) {
     return !ConflictScreen.findUndecided(
-            editor.getSnapshot(commit.nodeSource()), commit.changeSet(), commit.screenedVersion())
+            editor.getSnapshot(commit.nodeSource()), commit.changeSet(), commit.screenedVersion(), recentChanges.createSource(commit.changeSet(), ChangeSource.MANIFESTS))
         .isEmpty();
   }
 

@@ -46,10 +46,10 @@ final class CommitHandler {
       IntentTable intents,
       SerialSection serialSection,
       Publisher publisher,
-      Reservations reservations) {
+      Reservations reservations, RecentChanges recentChanges) {
     this.nodeCache = context.nodeCache();
     this.throttle = context.hooks().throttle();
-    this.screen = new PublishedScreen(nodeCache, context.scheduler());
+    this.screen = new PublishedScreen(nodeCache, recentChanges, context.scheduler());
     this.intents = intents;
     this.serialSection = serialSection;
     this.publisher = publisher;
@@ -69,7 +69,7 @@ final class CommitHandler {
   SequencerResponse handleSubmit(OpenIntent intent, SubmitRequest request) {
     try {
       checkArgument(intent.getIntent().fingerprint() != null, "no node has claimed the attempt");
-      ChangeSet changeSet = ChangeSet.fromBytes(request.getChangeSet());
+      ChangeSet changeSet = intent.decodeChanges(request.getChangeSet());
       return request.hasConflictMessage()
           ? submitConflict(intent, changeSet, request, request.getConflictMessage())
           : screenAndSubmit(intent, changeSet, request);
@@ -148,9 +148,10 @@ final class CommitHandler {
             ? new AttachedPack(
                 intent.getIntent().stagingPrefix().getDataPackKey(), request.getDataPack())
             : null;
+    Set<String> datasets = changeSet.findIndependentDatasets().orElse(Set.of());
     for (int missCount = 0; ; missCount++) {
       // Users' tables are nearly always cached. A checkpoint skips what is not, without failing.
-      if (missCount > 0 || changeSet.isMaintenance()) {
+      if (missCount > 0 || (changeSet.isMaintenance() && datasets.isEmpty())) {
         HeadEditor.warmUp(nodeCache, publisher.getSealedPointer(), changeSet, screenedVersion);
       }
       NodeReader source =
@@ -165,7 +166,7 @@ final class CommitHandler {
                 request.getRecordsSchemaConflict(),
                 attachedPack,
                 source,
-                missCount == 0 ? changeSet.findIndependentDatasets().orElse(Set.of()) : Set.of()));
+                missCount == 0 ? datasets : Set.of()));
       } catch (NodeNotCachedException e) {
         LOG.debug("attempt={} left the serial section", intent.getIntent().getAttemptId(), e);
       }

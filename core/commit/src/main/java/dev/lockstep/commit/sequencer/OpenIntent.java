@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.change.ChangeSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Operation;
@@ -35,6 +37,8 @@ final class OpenIntent {
     IN_BATCH
   }
 
+  private record DecodedChanges(ByteString bytes, ChangeSet changeSet) {}
+
   /** Three of a node's renewal intervals. */
   private static final Duration AWAITED_LEASE_DURATION = Duration.ofSeconds(3);
 
@@ -43,6 +47,7 @@ final class OpenIntent {
 
   private State state = State.WRITING;
   private Intent intent;
+  private volatile @Nullable DecodedChanges decodedChanges;
   private @Nullable Revision revision;
   private long renewedAtNanos;
   private Duration downtime = Duration.ZERO;
@@ -58,6 +63,16 @@ final class OpenIntent {
 
   synchronized Intent getIntent() {
     return intent;
+  }
+
+  /** Decodes {@code bytes} once for all the requests of this attempt. */
+  ChangeSet decodeChanges(ByteString bytes) {
+    DecodedChanges decoded = decodedChanges;
+    if (decoded == null || !decoded.bytes().equals(bytes)) {
+      decoded = new DecodedChanges(bytes, ChangeSet.fromBytes(bytes));
+      decodedChanges = decoded;
+    }
+    return decoded.changeSet();
   }
 
   /** Completes with the answer for the submitter, once the intent's deletion is published. */

@@ -50,10 +50,10 @@ final class PublishedScreen {
   private final RecentChanges recentChanges;
   private final Map<Long, CompletableFuture<Boolean>> loadsByTableId = new ConcurrentHashMap<>();
 
-  PublishedScreen(NodeCache nodeCache, Scheduler scheduler) {
+  PublishedScreen(NodeCache nodeCache, RecentChanges recentChanges, Scheduler scheduler) {
     this.nodeCache = nodeCache;
     this.scheduler = scheduler;
-    this.recentChanges = new RecentChanges(scheduler);
+    this.recentChanges = recentChanges;
   }
 
   /** Checks the versions after {@code checkedVersion}, up to {@code published}. */
@@ -88,13 +88,8 @@ final class PublishedScreen {
   private Verdict checkCached(RootPointer published, ChangeSet changeSet, long checkedVersion) {
     Snapshot snapshot = Snapshot.open(nodeCache.getCachedOnlyReader(), published);
     ChangeSource source =
-        (table, version) -> recentChanges.listChanges(table, version, PublishedScreen::listCached);
-    List<TableRead> undecided =
-        changeSet.readSet().reads().stream()
-            .filter(
-                read ->
-                    ConflictScreen.isUndecided(snapshot, changeSet, read, checkedVersion, source))
-            .toList();
+        recentChanges.createSource(changeSet, PublishedScreen::listCached);
+    List<TableRead> undecided = ConflictScreen.findUndecided(snapshot, changeSet, checkedVersion, source);
     return createVerdict(snapshot, changeSet, checkedVersion, undecided, source);
   }
 
@@ -107,7 +102,8 @@ final class PublishedScreen {
     Snapshot snapshot = Snapshot.open(reader, published);
     ChangeLoader loader =
         new ChangeLoader(() -> new VersionIndex(reader, Head.read(reader, published)), scheduler);
-    ChangeSource source = (table, version) -> loadChanges(loader, table, version);
+    ChangeSource loadingSource = recentChanges.createSource(changeSet, (table, version) -> loader.loadChanges(table, version, RecentChanges.MAX_CHANGES_PER_TABLE));
+    ChangeSource source = (table, version) -> loadChanges(loadingSource, table, version);
     List<TableRead> undecided =
         scheduler.filterConcurrently(
             changeSet.readSet().reads(),
@@ -116,7 +112,7 @@ final class PublishedScreen {
   }
 
   /** One load of a table runs at a time, because all its writers need nearly the same changes. */
-  private Optional<List<TableChange>> loadChanges(ChangeLoader loader, Table table, long version) {
+  private Optional<List<TableChange>> loadChanges(ChangeSource source, Table table, long version) {
     CompletableFuture<Boolean> load = new CompletableFuture<>();
     for (CompletableFuture<Boolean> running = loadsByTableId.putIfAbsent(table.getId(), load);
         running != null;
@@ -124,11 +120,7 @@ final class PublishedScreen {
       var _ = scheduler.getResult(running);
     }
     try {
-      return recentChanges.listChanges(
-          table,
-          version,
-          (_, knownVersion) ->
-              loader.loadChanges(table, knownVersion, RecentChanges.MAX_CHANGES_PER_TABLE));
+      return source.listChanges(table, version);
     } finally {
       var _ = loadsByTableId.remove(table.getId());
       load.complete(true);

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import java.util.concurrent.CompletableFuture;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.commit.outcome.OutcomeIndex;
@@ -48,6 +49,7 @@ final class Publisher {
   private final Signal changed;
   private final Deque<Pending> pipeline = new ArrayDeque<>();
 
+  private CompletableFuture<?> cacheUpdate = CompletableFuture.completedFuture(true);
   private volatile RootEntry published;
   private volatile RootPointer sealedPointer;
   private volatile @Nullable WitnessSet witnesses;
@@ -197,8 +199,8 @@ final class Publisher {
   private void acknowledgeBatch(Pending pending) {
     Content content = pending.content();
     if (content != null) {
-      context.nodeCache().add(content.pack().getNodes());
-      context.nodeCache().releaseUnpublished(content.pack().getPackId());
+      // The nodes stay readable until they are released, so no answer needs to wait for the cache.
+      cacheUpdate = cacheUpdate.thenRunAsync(() -> cacheNodes(content.pack()), context.scheduler());
       outcomes.applyUpdate(content.outcomes());
       notifyListener(() -> context.hooks().listener().onPublished(content.pack()));
     }
@@ -210,6 +212,11 @@ final class Publisher {
         .getResolutions()
         .forEach(resolution -> intents.removeIntent(resolution.intent(), resolution.toResponse()));
     pending.batch().getPublication().complete(published.pointer());
+  }
+
+  private void cacheNodes(SealedPack pack) {
+    context.nodeCache().add(pack.getNodes());
+    context.nodeCache().releaseUnpublished(pack.getPackId());
   }
 
   private synchronized void releasePipeline() {

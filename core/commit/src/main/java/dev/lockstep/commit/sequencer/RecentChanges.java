@@ -1,5 +1,8 @@
 package dev.lockstep.commit.sequencer;
 
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ValueSignature;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -17,9 +20,9 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * The recent published changes of the tables that commits have read. With W writers of a table,
- * each commit is screened against W changes, which it finds here without reading W manifests.
- * Thread-safe.
+ * The recent changes of the tables that commits have read in one term, unpublished ones included.
+ * With W writers of a table, each commit is screened against W changes. Here most of them cost one
+ * comparison of signatures instead of a manifest. Thread-safe.
  */
 final class RecentChanges {
   /** A base with more changes is checked by its writer. */
@@ -31,9 +34,28 @@ final class RecentChanges {
   private static final int HEAP_BYTES_PER_ENTRY = 1500;
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+  /** A change, and its signature for the column of the last read. Guarded by its history. */
+  private static final class SignedChange {
+    final TableChange change;
+    final long version;
+    private @Nullable ValueSignature signature;
+
+    SignedChange(TableChange change) {
+      this.change = change;
+      this.version = change.version();
+    }
+
+    boolean mayIntersect(ValueSignature read) {
+      if (signature == null || signature.columnId() != read.columnId()) {
+        signature = ValueSignature.computeForChange(change, read.columnId());
+      }
+      return signature.intersects(read);
+    }
+  }
+
   /** All changes of one table after {@code startVersion}, up to {@code endVersion}. */
   private final class History {
-    private final List<TableChange> changes = new ArrayList<>();
+    private final List<SignedChange> changes = new ArrayList<>();
     private long startVersion;
     private long endVersion;
     private long oldestNeededVersion;
@@ -46,13 +68,17 @@ final class RecentChanges {
       oldestNeededVersion = version;
     }
 
-    /** Appends the known changes in (version, maxVersion], and returns the version they reach. */
-    synchronized long copyChanges(long version, long maxVersion, List<TableChange> target) {
+    /** Appends the known changes in (version, maxVersion] that may intersect {@code read}, and returns the version they reach. */
+    synchronized long copyChanges(long version, long maxVersion, @Nullable ValueSignature read, List<TableChange> target) {
       oldestNeededVersion = Math.min(oldestNeededVersion, version);
       if (version < startVersion || version >= endVersion) {
         return version;
       }
-      target.addAll(changes.subList(countChangesUpTo(version), countChangesUpTo(maxVersion)));
+      for (SignedChange signed : changes.subList(countChangesUpTo(version), countChangesUpTo(maxVersion))) {
+        if (read == null || signed.mayIntersect(read)) {
+          target.add(signed.change);
+        }
+      }
       return endVersion;
     }
 
@@ -69,7 +95,7 @@ final class RecentChanges {
       }
       for (TableChange change : loaded) {
         if (change.version() > endVersion) {
-          changes.add(change);
+          changes.add(new SignedChange(change));
           heapBytes += estimateHeapBytes(change);
           endVersion = change.version();
         }
@@ -87,13 +113,13 @@ final class RecentChanges {
     }
 
     private void removeOldest(int count) {
-      List<TableChange> oldest = changes.subList(0, count);
-      heapBytes -= oldest.stream().mapToLong(RecentChanges::estimateHeapBytes).sum();
+      List<SignedChange> oldest = changes.subList(0, count);
+      heapBytes -= oldest.stream().mapToLong(signed -> estimateHeapBytes(signed.change)).sum();
       oldest.clear();
     }
 
     private int countChangesUpTo(long version) {
-      int index = Collections.binarySearch(Lists.transform(changes, TableChange::version), version);
+      int index = Collections.binarySearch(Lists.transform(changes, signed -> signed.version), version);
       return index < 0 ? -index - 1 : index + 1;
     }
   }
@@ -109,14 +135,18 @@ final class RecentChanges {
     this.clock = clock;
   }
 
-  /** Lists the changes of the published {@code table}, and asks {@code source} for unknown ones. */
-  Optional<List<TableChange>> listChanges(Table table, long version, ChangeSource source) {
+  /** Returns the changes that may conflict with {@code changeSet}. {@code fallback} loads unknown ones. */
+  ChangeSource createSource(ChangeSet changeSet, ChangeSource fallback) {
+    return (table, version) -> listChanges(table, version, ValueSignature.findForReads(changeSet, table).orElse(null), fallback);
+  }
+
+  private Optional<List<TableChange>> listChanges(Table table, long version, @Nullable ValueSignature read, ChangeSource source) {
     History history =
         Objects.requireNonNullElseGet(
             historiesByTableId.getIfPresent(table.getId()), () -> new History(version));
     List<TableChange> changes = new ArrayList<>();
     long knownVersion =
-        history.copyChanges(version, Math.max(version, table.getContentVersion()), changes);
+        history.copyChanges(version, Math.max(version, table.getContentVersion()), read, changes);
     if (knownVersion < table.getContentVersion()) {
       Optional<List<TableChange>> loaded = source.listChanges(table, knownVersion);
       if (loaded.isEmpty()) {

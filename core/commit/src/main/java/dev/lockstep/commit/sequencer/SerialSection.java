@@ -124,6 +124,9 @@ final class SerialSection {
     Iterator<Submission> submissions = queue.iterator();
     for (int count = 0; count < MAX_GROUP_SEARCH_LENGTH && submissions.hasNext(); count++) {
       Submission submission = submissions.next();
+      if (count > 0 && submission.proposal instanceof Proposal.Refuse) {
+        continue;
+      }
       if (!(submission.proposal instanceof Proposal.Commit commit)
           || commit.independentDatasets().isEmpty()
           || mustDefer(submission)) {

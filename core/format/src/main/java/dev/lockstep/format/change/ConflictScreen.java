@@ -29,11 +29,11 @@ public final class ConflictScreen {
    * have invalidated.
    */
   public static List<TableRead> findUndecided(
-      Snapshot snapshot, ChangeSet changeSet, long validatedVersion) {
+      Snapshot snapshot, ChangeSet changeSet, long validatedVersion, ChangeSource source) {
     return changeSet.readSet().reads().stream()
         .filter(
             read ->
-                isUndecided(snapshot, changeSet, read, validatedVersion, ChangeSource.MANIFESTS))
+                isUndecided(snapshot, changeSet, read, validatedVersion, source))
         .toList();
   }
 

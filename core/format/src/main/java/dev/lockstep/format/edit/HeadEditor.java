@@ -1,5 +1,6 @@
 package dev.lockstep.format.edit;
 
+import dev.lockstep.format.change.ChangeSource;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -132,7 +133,7 @@ public final class HeadEditor {
                         ? Stream.of(name)
                         : Stream.empty())
             .toList());
-    ConflictScreen.findUndecided(snapshot, changeSet, validatedVersion);
+    ConflictScreen.findUndecided(snapshot, changeSet, validatedVersion, ChangeSource.MANIFESTS);
     HeadEditor dryRun = open(reader, base, 0);
     try {
       dryRun.apply(changeSet, "", Instant.EPOCH);

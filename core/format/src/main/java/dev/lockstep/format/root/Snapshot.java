@@ -23,12 +23,17 @@ import org.jspecify.annotations.Nullable;
  * Reads one version of the warehouse. Methods read metadata on demand and may block. Thread-safe.
  */
 public final class Snapshot {
+  private record DatasetLookup(String name, Optional<Dataset> dataset) {}
+
   private final NodeReader reader;
   private final long version;
   private final NodeRef root;
   private final boolean provisional;
   private final Function<String, @Nullable Dataset> hints;
   private final Consumer<Definition> observer;
+
+  /** Consecutive tables are nearly always in one dataset. */
+  private volatile @Nullable DatasetLookup lastLookup;
 
   private Snapshot(
       NodeReader reader,
@@ -108,8 +113,13 @@ public final class Snapshot {
   }
 
   private Optional<Dataset> readDataset(String name) {
-    return Optional.ofNullable(hints.apply(Identifiers.normalize(name)))
-        .or(() -> Dataset.TREE.find(reader, getRootManifest().datasets(), Dataset.toKey(name)));
+    DatasetLookup lookup = lastLookup;
+    if (lookup == null || !lookup.name().equals(name)) {
+      lookup = new DatasetLookup(name, Optional.ofNullable(hints.apply(Identifiers.normalize(name)))
+        .or(() -> Dataset.TREE.find(reader, getRootManifest().datasets(), Dataset.toKey(name))));
+      lastLookup = lookup;
+    }
+    return lookup.dataset();
   }
 
   /** Returns the tables and views of {@code dataset} in name order. */

@@ -53,7 +53,7 @@ class ConflictScreenTest {
             List.of(changes),
             new ReadSet(baseVersion, List.of(new TableRead(table, predicates, true))),
             "");
-    return !ConflictScreen.findUndecided(warehouse.openColdSnapshot(), changeSet, baseVersion)
+    return !ConflictScreen.findUndecided(warehouse.openColdSnapshot(), changeSet, baseVersion, ChangeSource.MANIFESTS)
         .isEmpty();
   }
 
