@@ -29,6 +29,9 @@ final class Session {
   /** Grows by this much with each round in which all servers time out: they may just be slow. */
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** While the others elect a leader, a session must not wait long for the frozen one. */
+  private static final Duration FIRST_RESUME_TIMEOUT = Duration.ofMillis(250);
+
   private static final Duration MAX_HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
 
   /**
@@ -123,8 +126,10 @@ final class Session {
             Math.max(
                 consecutiveTimeoutCount / serverCount, roundCount / ROUNDS_PER_TIMEOUT_INCREASE);
         Duration timeout =
-            Comparators.min(
-                HANDSHAKE_TIMEOUT.multipliedBy(increaseCount + 1), MAX_HANDSHAKE_TIMEOUT);
+            increaseCount == 0 && !credentials.equals(SessionCredentials.NEW_SESSION)
+                ? FIRST_RESUME_TIMEOUT
+                : Comparators.min(
+                    HANDSHAKE_TIMEOUT.multipliedBy(increaseCount + 1), MAX_HANDSHAKE_TIMEOUT);
         if (serveConnection(config.servers().get(serverIndex), timeout)) {
           failureCount = 0;
         } else {

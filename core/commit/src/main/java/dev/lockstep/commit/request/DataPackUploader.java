@@ -33,10 +33,10 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   /** On the writer: attaches a small {@code pack} if the sequencer offered that, or uploads it. */
   public DataPackState attachOrUpload(StagingPrefix prefix, byte[] pack, boolean isOffered) {
     ByteString changeSet = DataPack.readChangeSet(prefix.getDataPackKey(), pack);
-if (!isOffered || pack.length > MAX_ATTACHED_PACK_BYTES) {
+    if (!isOffered || pack.length > MAX_ATTACHED_PACK_BYTES) {
       return new DataPackState.Uploading(startUpload(prefix, pack), changeSet);
     }
-    
+
     int fileBytes = pack.length - changeSet.size() - PackTrailer.FIXED_BYTES;
     return new DataPackState.Attached(
         UnsafeByteOperations.unsafeWrap(pack, 0, fileBytes), changeSet);

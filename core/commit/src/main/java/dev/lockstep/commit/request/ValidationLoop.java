@@ -51,10 +51,10 @@ public final class ValidationLoop {
             .setAttempt(attempt)
             .setChangeSet(
                 switch (dataPack) {
-case DataPackState.Attached attached -> attached.changeSet();
-case DataPackState.Uploading uploading -> uploading.changeSet();
-case DataPackState.Stored _ -> changeSet.toBytes();
-})
+                  case DataPackState.Attached attached -> attached.changeSet();
+                  case DataPackState.Uploading uploading -> uploading.changeSet();
+                  case DataPackState.Stored _ -> changeSet.toBytes();
+                })
             .setValidatedVersion(changeSet.readSet().baseVersion())
             .setRecordsRowConflict(recording != ConflictRecording.NONE)
             .setRecordsSchemaConflict(recording == ConflictRecording.ALL);

@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.format.change.ChangeSource;
 import com.google.common.collect.Sets;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
@@ -11,6 +10,7 @@ import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.CallerRunsPool;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.ConflictScreen;
 import dev.lockstep.format.edit.ChangeRefusedException;
 import dev.lockstep.format.edit.HeadEditor;
@@ -54,8 +54,9 @@ final class BatchBuilder {
       long epoch,
       OutcomeWriter outcomeWriter,
       Reservations reservations,
-      RecentChanges recentChanges, Publisher publisher) {
-this.recentChanges = recentChanges;
+      RecentChanges recentChanges,
+      Publisher publisher) {
+    this.recentChanges = recentChanges;
     this.context = context;
     this.epoch = epoch;
     this.outcomeWriter = outcomeWriter;
@@ -165,7 +166,10 @@ this.recentChanges = recentChanges;
 
   private boolean isUndecided(Proposal.Commit commit) {
     return !ConflictScreen.findUndecided(
-            editor.getSnapshot(commit.nodeSource()), commit.changeSet(), commit.screenedVersion(), recentChanges.createSource(commit.changeSet(), ChangeSource.MANIFESTS))
+            editor.getSnapshot(commit.nodeSource()),
+            commit.changeSet(),
+            commit.screenedVersion(),
+            recentChanges.createSource(commit.changeSet(), ChangeSource.MANIFESTS))
         .isEmpty();
   }
 

@@ -46,7 +46,8 @@ final class CommitHandler {
       IntentTable intents,
       SerialSection serialSection,
       Publisher publisher,
-      Reservations reservations, RecentChanges recentChanges) {
+      Reservations reservations,
+      RecentChanges recentChanges) {
     this.nodeCache = context.nodeCache();
     this.throttle = context.hooks().throttle();
     this.screen = new PublishedScreen(nodeCache, recentChanges, context.scheduler());

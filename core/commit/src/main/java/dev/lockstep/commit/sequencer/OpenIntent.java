@@ -1,9 +1,8 @@
 package dev.lockstep.commit.sequencer;
 
-import com.google.protobuf.ByteString;
-import dev.lockstep.format.change.ChangeSet;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Revision;
 import dev.lockstep.commit.intent.Intent;
@@ -13,6 +12,7 @@ import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.change.ChangeSet;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

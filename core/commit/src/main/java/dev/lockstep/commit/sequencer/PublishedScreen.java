@@ -87,9 +87,9 @@ final class PublishedScreen {
 
   private Verdict checkCached(RootPointer published, ChangeSet changeSet, long checkedVersion) {
     Snapshot snapshot = Snapshot.open(nodeCache.getCachedOnlyReader(), published);
-    ChangeSource source =
-        recentChanges.createSource(changeSet, PublishedScreen::listCached);
-    List<TableRead> undecided = ConflictScreen.findUndecided(snapshot, changeSet, checkedVersion, source);
+    ChangeSource source = recentChanges.createSource(changeSet, PublishedScreen::listCached);
+    List<TableRead> undecided =
+        ConflictScreen.findUndecided(snapshot, changeSet, checkedVersion, source);
     return createVerdict(snapshot, changeSet, checkedVersion, undecided, source);
   }
 
@@ -102,7 +102,11 @@ final class PublishedScreen {
     Snapshot snapshot = Snapshot.open(reader, published);
     ChangeLoader loader =
         new ChangeLoader(() -> new VersionIndex(reader, Head.read(reader, published)), scheduler);
-    ChangeSource loadingSource = recentChanges.createSource(changeSet, (table, version) -> loader.loadChanges(table, version, RecentChanges.MAX_CHANGES_PER_TABLE));
+    ChangeSource loadingSource =
+        recentChanges.createSource(
+            changeSet,
+            (table, version) ->
+                loader.loadChanges(table, version, RecentChanges.MAX_CHANGES_PER_TABLE));
     ChangeSource source = (table, version) -> loadChanges(loadingSource, table, version);
     List<TableRead> undecided =
         scheduler.filterConcurrently(

@@ -1,14 +1,13 @@
 package dev.lockstep.commit.sequencer;
 
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.ValueSignature;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ChangeSource;
+import dev.lockstep.format.change.ValueSignature;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent changes of the tables that commits have read in one term, unpublished ones included.
@@ -68,13 +68,18 @@ final class RecentChanges {
       oldestNeededVersion = version;
     }
 
-    /** Appends the known changes in (version, maxVersion] that may intersect {@code read}, and returns the version they reach. */
-    synchronized long copyChanges(long version, long maxVersion, @Nullable ValueSignature read, List<TableChange> target) {
+    /**
+     * Appends the known changes in (version, maxVersion] that may intersect {@code read}, and
+     * returns the version they reach.
+     */
+    synchronized long copyChanges(
+        long version, long maxVersion, @Nullable ValueSignature read, List<TableChange> target) {
       oldestNeededVersion = Math.min(oldestNeededVersion, version);
       if (version < startVersion || version >= endVersion) {
         return version;
       }
-      for (SignedChange signed : changes.subList(countChangesUpTo(version), countChangesUpTo(maxVersion))) {
+      for (SignedChange signed :
+          changes.subList(countChangesUpTo(version), countChangesUpTo(maxVersion))) {
         if (read == null || signed.mayIntersect(read)) {
           target.add(signed.change);
         }
@@ -119,7 +124,8 @@ final class RecentChanges {
     }
 
     private int countChangesUpTo(long version) {
-      int index = Collections.binarySearch(Lists.transform(changes, signed -> signed.version), version);
+      int index =
+          Collections.binarySearch(Lists.transform(changes, signed -> signed.version), version);
       return index < 0 ? -index - 1 : index + 1;
     }
   }
@@ -135,12 +141,18 @@ final class RecentChanges {
     this.clock = clock;
   }
 
-  /** Returns the changes that may conflict with {@code changeSet}. {@code fallback} loads unknown ones. */
+  /**
+   * Returns the changes that may conflict with {@code changeSet}. {@code fallback} loads unknown
+   * ones.
+   */
   ChangeSource createSource(ChangeSet changeSet, ChangeSource fallback) {
-    return (table, version) -> listChanges(table, version, ValueSignature.findForReads(changeSet, table).orElse(null), fallback);
+    return (table, version) ->
+        listChanges(
+            table, version, ValueSignature.findForReads(changeSet, table).orElse(null), fallback);
   }
 
-  private Optional<List<TableChange>> listChanges(Table table, long version, @Nullable ValueSignature read, ChangeSource source) {
+  private Optional<List<TableChange>> listChanges(
+      Table table, long version, @Nullable ValueSignature read, ChangeSource source) {
     History history =
         Objects.requireNonNullElseGet(
             historiesByTableId.getIfPresent(table.getId()), () -> new History(version));

@@ -91,7 +91,8 @@ final class Term {
     RecentChanges recentChanges = new RecentChanges(scheduler);
     Publisher publisher = new Publisher(context, fence, root, intents, outcomes);
     BatchBuilder builder =
-        new BatchBuilder(context, fence.getEpoch(), outcomeWriter, reservations, recentChanges, publisher);
+        new BatchBuilder(
+            context, fence.getEpoch(), outcomeWriter, reservations, recentChanges, publisher);
     fence.startDedicatedTask("publication", publisher::runPublications);
     // From here on, the object store alone shows that earlier epochs' unpublished packs are void.
     CompletableFuture<RootPointer> firstPublication = builder.sealPack();

@@ -31,9 +31,7 @@ public final class ConflictScreen {
   public static List<TableRead> findUndecided(
       Snapshot snapshot, ChangeSet changeSet, long validatedVersion, ChangeSource source) {
     return changeSet.readSet().reads().stream()
-        .filter(
-            read ->
-                isUndecided(snapshot, changeSet, read, validatedVersion, source))
+        .filter(read -> isUndecided(snapshot, changeSet, read, validatedVersion, source))
         .toList();
   }
 

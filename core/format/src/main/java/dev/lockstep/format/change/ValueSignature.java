@@ -1,15 +1,16 @@
 package dev.lockstep.format.change;
 
-import java.util.Optional;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.TableChange;
-import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
 /**
  * A 256-bit hash set of the values that rows can have in one column. Writers of one table usually
  * differ in a column such as the tenant, so disjoint signatures rule out most conflicts without
@@ -61,7 +62,11 @@ public record ValueSignature(int columnId, long bits0, long bits1, long bits2, l
 
   /** {@code other} must have the same column. */
   public boolean intersects(ValueSignature other) {
-    return ((bits0 & other.bits0) | (bits1 & other.bits1) | (bits2 & other.bits2) | (bits3 & other.bits3)) != 0;
+    return ((bits0 & other.bits0)
+            | (bits1 & other.bits1)
+            | (bits2 & other.bits2)
+            | (bits3 & other.bits3))
+        != 0;
   }
 
   private static ValueSignature computeForFilter(Filter filter, int columnId) {
@@ -80,7 +85,9 @@ public record ValueSignature(int columnId, long bits0, long bits1, long bits2, l
         }
       }
     }
-    if (filter instanceof Filter.Range range && range.columnId() == columnId && range.isSingleValue()) {
+    if (filter instanceof Filter.Range range
+        && range.columnId() == columnId
+        && range.isSingleValue()) {
       int bitIndex = (Objects.hashCode(range.lower()) * 0x9E3779B9) >>> 24;
       long[] bits = new long[4];
       bits[bitIndex / Long.SIZE] = 1L << (bitIndex % Long.SIZE);
@@ -98,6 +105,11 @@ public record ValueSignature(int columnId, long bits0, long bits1, long bits2, l
   }
 
   private ValueSignature union(ValueSignature other) {
-    return new ValueSignature(columnId, bits0 | other.bits0, bits1 | other.bits1, bits2 | other.bits2, bits3 | other.bits3);
+    return new ValueSignature(
+        columnId,
+        bits0 | other.bits0,
+        bits1 | other.bits1,
+        bits2 | other.bits2,
+        bits3 | other.bits3);
   }
 }

@@ -1,11 +1,11 @@
 package dev.lockstep.format.edit;
 
-import dev.lockstep.format.change.ChangeSource;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.ConflictScreen;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.TableTarget;

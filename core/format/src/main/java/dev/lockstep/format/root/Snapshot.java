@@ -115,8 +115,14 @@ public final class Snapshot {
   private Optional<Dataset> readDataset(String name) {
     DatasetLookup lookup = lastLookup;
     if (lookup == null || !lookup.name().equals(name)) {
-      lookup = new DatasetLookup(name, Optional.ofNullable(hints.apply(Identifiers.normalize(name)))
-        .or(() -> Dataset.TREE.find(reader, getRootManifest().datasets(), Dataset.toKey(name))));
+      lookup =
+          new DatasetLookup(
+              name,
+              Optional.ofNullable(hints.apply(Identifiers.normalize(name)))
+                  .or(
+                      () ->
+                          Dataset.TREE.find(
+                              reader, getRootManifest().datasets(), Dataset.toKey(name))));
       lastLookup = lookup;
     }
     return lookup.dataset();

@@ -53,7 +53,8 @@ class ConflictScreenTest {
             List.of(changes),
             new ReadSet(baseVersion, List.of(new TableRead(table, predicates, true))),
             "");
-    return !ConflictScreen.findUndecided(warehouse.openColdSnapshot(), changeSet, baseVersion, ChangeSource.MANIFESTS)
+    return !ConflictScreen.findUndecided(
+            warehouse.openColdSnapshot(), changeSet, baseVersion, ChangeSource.MANIFESTS)
         .isEmpty();
   }
 

@@ -1,18 +1,20 @@
 package dev.lockstep.format.change;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.format.TestWarehouse;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Map;
-import java.util.List;
-import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.table.TableChange;
-import dev.lockstep.format.filter.Value;
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.format.TestWarehouse;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ValueSignatureTest {
   private final TestWarehouse warehouse = new TestWarehouse();
   private final TableTarget target = warehouse.createTable("fleet", "vehicles");
@@ -25,7 +27,8 @@ class ValueSignatureTest {
       warehouse.commit(
           index % 2 == 0
               ? createWrite()
-              : new Change.WriteRows(target, List.of(new EntryContent.PredicateDelete(createPredicate())), null));
+              : new Change.WriteRows(
+                  target, List.of(new EntryContent.PredicateDelete(createPredicate())), null));
     }
     Table table = warehouse.openColdSnapshot().getTable(target.name());
     List<TableChange> changes = table.listChangesSince(baseVersion, 100).orElseThrow();
@@ -35,12 +38,18 @@ class ValueSignatureTest {
       Change.WriteRows write = createWrite();
       TableRead read = new TableRead(target, List.of(createPredicate()), random.nextBoolean());
       Optional<ValueSignature> signature =
-          ValueSignature.findForReads(new ChangeSet(List.of(write), new ReadSet(baseVersion, List.of(read)), ""), table);
+          ValueSignature.findForReads(
+              new ChangeSet(List.of(write), new ReadSet(baseVersion, List.of(read)), ""), table);
       for (TableChange change : changes) {
         if (signature.isPresent()
-            && !signature.get().intersects(ValueSignature.computeForChange(change, signature.get().columnId()))) {
+            && !signature
+                .get()
+                .intersects(ValueSignature.computeForChange(change, signature.get().columnId()))) {
           clearedCount++;
-          assertThat(ConflictScreen.mayConflict(read, List.of(write), table.getSchema().primaryKey(), change)).isFalse();
+          assertThat(
+                  ConflictScreen.mayConflict(
+                      read, List.of(write), table.getSchema().primaryKey(), change))
+              .isFalse();
         }
       }
     }
@@ -62,8 +71,10 @@ class ValueSignatureTest {
       case 0 -> new Filter.IsNull(1);
       case 1 -> new Filter.Range(1, value, true, null, false);
       case 2 -> Filter.equalTo(2, value);
-      case 16, 17, 18, 19 -> new Filter.And(List.of(createFilter(depth - 1), createFilter(depth - 1)));
-      case 20, 21, 22, 23 -> new Filter.Or(List.of(createFilter(depth - 1), createFilter(depth - 1)));
+      case 16, 17, 18, 19 ->
+          new Filter.And(List.of(createFilter(depth - 1), createFilter(depth - 1)));
+      case 20, 21, 22, 23 ->
+          new Filter.Or(List.of(createFilter(depth - 1), createFilter(depth - 1)));
       default -> Filter.equalTo(1, value);
     };
   }

@@ -23,7 +23,7 @@ public final class Checkpointer {
 
   private static final long MIN_CHECKPOINT_GARBAGE_BYTES = 64 << 10;
   private static final long MAX_QUIET_REWRITE_BYTES = 1 << 20;
-  
+
   /** Each copies 512 KiB, and about that much survives each second at 1,000 commits/s. */
   private static final int MAX_COMMITS_PER_STEP = 32;
 

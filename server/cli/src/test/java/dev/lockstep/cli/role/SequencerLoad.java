@@ -1,57 +1,58 @@
 package dev.lockstep.cli.role;
 
-import java.net.InetSocketAddress;
+import com.google.common.collect.Maps;
+import com.google.common.math.Quantiles;
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.Operation;
+import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
+import dev.lockstep.catalogserver.WitnessClient;
+import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cluster.SequencerRpc;
+import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.proto.MemberMessage;
+import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.cluster.rpc.RpcMethod;
+import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.cluster.rpc.RpcServer;
+import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.CommitConfig;
+import dev.lockstep.commit.CommitService;
+import dev.lockstep.commit.Committer;
+import dev.lockstep.commit.OpenResult;
+import dev.lockstep.commit.election.NodeIdentity;
+import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.request.ConflictChecker;
+import dev.lockstep.commit.request.ConflictRecording;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.FormatVersion;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.s3.S3ObjectStore;
+import java.io.IOException;
+import java.io.StringReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Properties;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.OptionalLong;
-import java.util.UUID;
-import java.util.Properties;
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.StringReader;
-import java.io.IOException;
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.commit.request.ConflictRecording;
-import dev.lockstep.commit.request.ConflictChecker;
-import dev.lockstep.commit.outcome.Fingerprint;
-import dev.lockstep.commit.OpenResult;
-import dev.lockstep.commit.Attempt;
-import dev.lockstep.commit.Committer;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.data.DataPack;
-import dev.lockstep.catalog.Operation;
-import dev.lockstep.format.FormatVersion;
-import dev.lockstep.cluster.membership.Duty;
-import dev.lockstep.cluster.rpc.RpcMethod;
-import dev.lockstep.cluster.rpc.RpcServer;
-import dev.lockstep.catalog.Catalog;
-import dev.lockstep.format.pack.NodeCache;
-import dev.lockstep.catalogserver.WitnessClient;
-import dev.lockstep.cluster.SequencerRpc;
-import dev.lockstep.commit.election.NodeIdentity;
-import dev.lockstep.commit.CommitConfig;
-import dev.lockstep.cluster.rpc.RpcClient;
-import dev.lockstep.storage.s3.S3ObjectStore;
-import dev.lockstep.storage.ObjectStore;
-import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
-import dev.lockstep.cli.option.ConfigValues;
-import dev.lockstep.cluster.rpc.RpcSecurity;
-import dev.lockstep.commit.CommitService;
-import dev.lockstep.commit.runtime.SystemScheduler;
-import dev.lockstep.commit.runtime.Scheduler;
-import com.google.common.math.Quantiles;
-import com.google.common.collect.Maps;
-import dev.lockstep.cluster.proto.MemberMessage;
+
 /**
  * Loads a running sequencer with the change sets of the reference workload and of its compaction,
  * without their files, and with followers that discard the feed. The cluster's nodes must have only
@@ -80,7 +81,9 @@ final class SequencerLoad {
     int scale = Integer.parseInt(arguments[1]);
     SequencerLoad load = new SequencerLoad(joinCluster(configFile, 90 * scale));
     load.startWriters(60 * scale, 200 * scale);
-    for (long elapsed = 0; elapsed < Long.parseLong(arguments[2]); elapsed += REPORT_INTERVAL.toSeconds()) {
+    for (long elapsed = 0;
+        elapsed < Long.parseLong(arguments[2]);
+        elapsed += REPORT_INTERVAL.toSeconds()) {
       SCHEDULER.sleep(REPORT_INTERVAL);
       load.printInterval();
     }
@@ -108,28 +111,39 @@ final class SequencerLoad {
   }
 
   private static void startFollower(String name, Catalog catalog, RpcSecurity security) {
-    RpcServer server = RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), security);
+    RpcServer server =
+        RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), security);
     for (String method : List.of("PushNodes", "PushHead")) {
       server.registerMethod(
           new RpcMethod<>(method, RpcMethod.Codec.BYTES, RpcMethod.Codec.BYTES), _ -> new byte[0]);
     }
     String address = "127.0.0.1:" + server.getPort();
     MemberMessage member =
-        MemberMessage.newBuilder().setName(name).setRpcAddress(address).setUrl("http://" + address)
-            .addDuties(Duty.QUERY.name()).setCoreCount(1).setFormatVersion(FormatVersion.CURRENT).build();
-    var _ = catalog.transact(new Operation.CreateEphemeral("/members/" + name, member.toByteString()));
+        MemberMessage.newBuilder()
+            .setName(name)
+            .setRpcAddress(address)
+            .setUrl("http://" + address)
+            .addDuties(Duty.QUERY.name())
+            .setCoreCount(1)
+            .setFormatVersion(FormatVersion.CURRENT)
+            .build();
+    var _ =
+        catalog.transact(new Operation.CreateEphemeral("/members/" + name, member.toByteString()));
   }
 
   private void startWriters(int datasetCount, int writerCount) {
     double weightSum = IntStream.rangeClosed(1, datasetCount).mapToDouble(rank -> 1.0 / rank).sum();
     for (int rank = 1; rank <= datasetCount; rank++) {
-      SyntheticDataset dataset = new SyntheticDataset(rank, (int) Math.max(1, Math.round(writerCount / weightSum / rank)));
+      SyntheticDataset dataset =
+          new SyntheticDataset(rank, (int) Math.max(1, Math.round(writerCount / weightSum / rank)));
       SCHEDULER.execute(
           () -> {
-            SCHEDULER.sleep(Duration.ofNanos(SCHEDULER.getRandom().nextLong(COMMIT_INTERVAL.toNanos())));
+            SCHEDULER.sleep(
+                Duration.ofNanos(SCHEDULER.getRandom().nextLong(COMMIT_INTERVAL.toNanos())));
             var _ = commitChanges(_ -> dataset.createSchema());
             SCHEDULER.execute(() -> runCompactions(dataset));
-            IntStream.range(0, dataset.writerCount).forEach(writer -> SCHEDULER.execute(() -> runWriter(dataset, writer)));
+            IntStream.range(0, dataset.writerCount)
+                .forEach(writer -> SCHEDULER.execute(() -> runWriter(dataset, writer)));
           });
     }
   }
@@ -155,7 +169,9 @@ final class SequencerLoad {
   private void runCompactions(SyntheticDataset dataset) {
     while (true) {
       SCHEDULER.sleep(Duration.ofMillis(500));
-      dataset.planCompaction().ifPresent(
+      dataset
+          .planCompaction()
+          .ifPresent(
               compaction -> {
                 while (commitChanges(compaction).isEmpty()) {
                   SCHEDULER.sleep(COMMIT_INTERVAL);
@@ -167,10 +183,17 @@ final class SequencerLoad {
   private OptionalLong commitChanges(Function<DataPack, ChangeSet> changes) {
     Committer committer = commits.getCommitter();
     try (Attempt attempt =
-        ((OpenResult.Opened) committer.openAttempt(UUID.randomUUID().toString(), new Fingerprint(1))).attempt()) {
+        ((OpenResult.Opened)
+                committer.openAttempt(UUID.randomUUID().toString(), new Fingerprint(1)))
+            .attempt()) {
       DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
       ChangeSet changeSet = changes.apply(pack);
-      if (committer.uploadAndSubmit(attempt, changeSet, pack.finish(changeSet.toBytes()), ConflictChecker.CONSERVATIVE, ConflictRecording.ALL)
+      if (committer.uploadAndSubmit(
+              attempt,
+              changeSet,
+              pack.finish(changeSet.toBytes()),
+              ConflictChecker.CONSERVATIVE,
+              ConflictRecording.ALL)
           instanceof Outcome.Committed(long version)) {
         return OptionalLong.of(version);
       }
@@ -188,7 +211,10 @@ final class SequencerLoad {
     System.out.printf(
         "commits_per_s=%d latency_ms=%s max_gap_ms=%d refused=%d failed=%d%n",
         latencies.size() / REPORT_INTERVAL.toSeconds(),
-        latencies.isEmpty() ? "none" : Maps.transformValues(Quantiles.percentiles().indexes(50, 99, 100).compute(latencies), Math::round),
+        latencies.isEmpty()
+            ? "none"
+            : Maps.transformValues(
+                Quantiles.percentiles().indexes(50, 99, 100).compute(latencies), Math::round),
         Duration.ofNanos(maxGapNanos.getThenReset()).toMillis(),
         refusalCount.sumThenReset(),
         failureCount.sumThenReset());

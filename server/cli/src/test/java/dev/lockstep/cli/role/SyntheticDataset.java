@@ -1,38 +1,39 @@
 package dev.lockstep.cli.role;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.random.RandomGenerator;
-import java.util.function.Function;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.Optional;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.filter.Bounds;
-import dev.lockstep.format.filter.ColumnBounds;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.table.Sequences;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.change.TableRead;
-import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.data.DataPack;
-import dev.lockstep.format.change.ReadSet;
-import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.format.schema.ColumnType;
-import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.filter.Value;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Sequences;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
 /** Builds one dataset's change sets for {@link SequencerLoad}. Thread-safe. */
 final class SyntheticDataset {
   /** Overwrites {@code tenants} in the odd tables, and appends to the even ones. */
@@ -46,7 +47,9 @@ final class SyntheticDataset {
   private static final int TIME_COLUMN_ID = 2;
   private static final TableSchema SCHEMA =
       TableSchema.create(
-          IntStream.rangeClosed(1, 8).mapToObj(id -> new Column(id, "c" + id, ColumnType.of(TypeKind.BIGINT), true)).toList(),
+          IntStream.rangeClosed(1, 8)
+              .mapToObj(id -> new Column(id, "c" + id, ColumnType.of(TypeKind.BIGINT), true))
+              .toList(),
           List.of(),
           List.of());
 
@@ -64,25 +67,40 @@ final class SyntheticDataset {
     List<Change> changes = new ArrayList<>(List.of(new Change.CreateDataset("dataset_" + rank)));
     IntStream.range(0, TABLE_COUNT)
         .mapToObj(this::getTarget)
-        .forEach(target -> changes.add(new Change.CreateTable(target.name(), target.tableId(), SCHEMA)));
+        .forEach(
+            target -> changes.add(new Change.CreateTable(target.name(), target.tableId(), SCHEMA)));
     return new ChangeSet(changes, ReadSet.EMPTY, "");
   }
 
   Batch drawBatch(int writer) {
     RandomGenerator random = ThreadLocalRandom.current();
-    long[] tenants = random.longs(4, 0, TENANTS_PER_WRITER).map(index -> index * writerCount + writer).toArray();
+    long[] tenants =
+        random.longs(4, 0, TENANTS_PER_WRITER).map(index -> index * writerCount + writer).toArray();
     if (random.nextDouble() < OVERLAP_FRACTION) {
       tenants[0] = random.nextInt(TENANTS_PER_WRITER * writerCount);
     }
     return new Batch(
-        random.ints(0, TABLE_COUNT).distinct().limit(random.nextInt(10, TABLE_COUNT)).boxed().toList(),
+        random
+            .ints(0, TABLE_COUNT)
+            .distinct()
+            .limit(random.nextInt(10, TABLE_COUNT))
+            .boxed()
+            .toList(),
         LongStream.of(tenants).mapToObj(Value::ofLong).toList());
   }
 
   ChangeSet createChanges(Batch batch, long baseVersion, DataPack pack) {
-    Filter tenants = Filter.or(batch.tenants().stream().map(tenant -> Filter.equalTo(TENANT_COLUMN_ID, tenant)).toList());
+    Filter tenants =
+        Filter.or(
+            batch.tenants().stream()
+                .map(tenant -> Filter.equalTo(TENANT_COLUMN_ID, tenant))
+                .toList());
     RowPredicate predicate =
-        RowPredicate.of(Filter.and(List.of(tenants, new Filter.Range(TIME_COLUMN_ID, Value.ofLong(0), true, null, false))), SCHEMA);
+        RowPredicate.of(
+            Filter.and(
+                List.of(
+                    tenants, new Filter.Range(TIME_COLUMN_ID, Value.ofLong(0), true, null, false))),
+            SCHEMA);
     List<Change> changes = new ArrayList<>();
     List<TableRead> reads = new ArrayList<>();
     for (int index : batch.tableIndexes()) {
@@ -117,19 +135,34 @@ final class SyntheticDataset {
     return Optional.of(
         pack -> {
           List<Change> changes = new ArrayList<>();
-          inputs.forEach((index, keys) -> changes.add(
-              new Change.Compact(getTarget(index), version, keys, List.of(createRows(pack, List.of(Value.ofLong(0)))))));
+          inputs.forEach(
+              (index, keys) ->
+                  changes.add(
+                      new Change.Compact(
+                          getTarget(index),
+                          version,
+                          keys,
+                          List.of(createRows(pack, List.of(Value.ofLong(0)))))));
           return new ChangeSet(changes, ReadSet.EMPTY, "");
         });
   }
 
   private TableTarget getTarget(int tableIndex) {
-    return new TableTarget(new TableName("dataset_" + rank, "table_" + tableIndex), (long) rank * TABLE_COUNT + tableIndex, SCHEMA.id());
+    return new TableTarget(
+        new TableName("dataset_" + rank, "table_" + tableIndex),
+        (long) rank * TABLE_COUNT + tableIndex,
+        SCHEMA.id());
   }
 
   private static EntryContent createRows(DataPack pack, List<Value> tenants) {
     ColumnBounds range = ColumnBounds.of(Value.ofLong(1), Value.ofLong(1L << 40), false);
-    Bounds bounds = new Bounds(Maps.toMap(SCHEMA.getColumnIds(), id -> id == TENANT_COLUMN_ID ? ColumnBounds.ofValues(tenants, false) : range));
-    return new EntryContent.Rows(new DataFile(pack.addFile(new byte[8]), 50, SCHEMA.id(), SCHEMA.getColumnIds(), List.of(), bounds));
+    Bounds bounds =
+        new Bounds(
+            Maps.toMap(
+                SCHEMA.getColumnIds(),
+                id -> id == TENANT_COLUMN_ID ? ColumnBounds.ofValues(tenants, false) : range));
+    return new EntryContent.Rows(
+        new DataFile(
+            pack.addFile(new byte[8]), 50, SCHEMA.id(), SCHEMA.getColumnIds(), List.of(), bounds));
   }
 }
