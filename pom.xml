@@ -47,7 +47,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
-    <grpc.version>1.85.1</grpc.version>
+    <netty.version>4.1.137.Final</netty.version>
     <iceberg.version>1.12.0</iceberg.version>
     <test.heap>3g</test.heap>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/(lint/)?generated-.*</errorprone.options>
@@ -63,9 +63,9 @@
         <scope>import</scope>
       </dependency>
       <dependency>
-        <groupId>io.grpc</groupId>
-        <artifactId>grpc-bom</artifactId>
-        <version>${grpc.version}</version>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-bom</artifactId>
+        <version>${netty.version}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

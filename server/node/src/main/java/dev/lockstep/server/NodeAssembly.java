@@ -320,7 +320,7 @@ final class NodeAssembly {
         : Optional.empty();
   }
 
-  /** Reveals a wrong address or certificate, and loads gRPC before a peer is waiting for it. */
+  /** Reveals a wrong address or certificate, and loads Netty before a peer is waiting for it. */
   private void checkAdvertisedAddress() {
     try {
       rpcClient.checkReachable(membership.getSelf().rpcAddress(), SELF_CHECK_TIMEOUT);

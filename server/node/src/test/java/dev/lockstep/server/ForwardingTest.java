@@ -59,7 +59,7 @@ class ForwardingTest extends SingleNodeTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final RpcSecurity SECURITY = new RpcSecurity("secret", null);
   private static final RpcMethod<ForwardedQuery, ResultBatch> STREAM_PAGE =
-      RpcMethod.createStreaming(
+      new RpcMethod<>(
           "StreamPage",
           Codec.forMessage(ForwardedQuery.parser()),
           Codec.forMessage(ResultBatch.parser()));

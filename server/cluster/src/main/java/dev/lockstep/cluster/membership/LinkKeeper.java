@@ -8,25 +8,24 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Pings every query node in turn, in random order. Behind a load balancer most links are idle, and
- * a query must not wait for a new connection, or for a network path that has expired. Not
- * thread-safe.
+ * Connects to every other node in turn, in random order. Behind a load balancer most links are
+ * idle, and a query or a failover must not wait for a new connection. Not thread-safe.
  */
 final class LinkKeeper {
-  /** 15 s, half of the shortest idle timeout of common networks. */
+  /** 15 s, so that a node that returns does not get all connections at once. */
   static final int TICKS_PER_ROUND = 150;
 
-  private final Consumer<String> pingSender;
+  private final Consumer<String> connector;
   private final Deque<Member> remainingMembers = new ArrayDeque<>();
   private int remainingTickCount;
 
-  LinkKeeper(Consumer<String> pingSender) {
-    this.pingSender = pingSender;
+  LinkKeeper(Consumer<String> connector) {
+    this.connector = connector;
   }
 
   void runTick(ClusterView view, Member self) {
     if (remainingTickCount == 0) {
-      List<Member> members = new ArrayList<>(ClusterView.filterQueryMembers(view.getMembers()));
+      List<Member> members = new ArrayList<>(view.getMembers());
       members.remove(self);
       Collections.shuffle(members);
       remainingMembers.addAll(members);
@@ -34,7 +33,7 @@ final class LinkKeeper {
     }
     int pingCount = Math.ceilDiv(remainingMembers.size(), remainingTickCount--);
     for (int i = 0; i < pingCount; i++) {
-      pingSender.accept(remainingMembers.remove().rpcAddress());
+      connector.accept(remainingMembers.remove().rpcAddress());
     }
   }
 }

@@ -86,7 +86,7 @@ public final class Membership implements AutoCloseable {
     this.rpcClient = rpcClient;
     this.clock = clock;
     this.loads = new LoadEstimator(clock);
-    this.links = new LinkKeeper(rpcClient::sendPing);
+    this.links = new LinkKeeper(rpcClient::keepConnected);
     this.lastReportNanos = clock.getNanos();
     this.subscriptions =
         List.of(

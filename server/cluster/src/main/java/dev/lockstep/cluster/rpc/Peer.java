@@ -1,29 +1,23 @@
 package dev.lockstep.cluster.rpc;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.Empty;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.Status;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The channel to one node, and its failure detector.
+ * The connection to one node, and its failure detector.
  *
- * <p>A deadline cannot tell a slow query from a frozen process, and gRPC's keepalive interval is at
- * least 10 s. So the detector measures silence: the time since the first request that was followed
- * by no response of any kind. Callers that wait send pings, which a live peer answers at once. An
- * idle peer gets no traffic.
+ * <p>A deadline cannot tell a slow query from a frozen process, whose kernel still answers
+ * keep-alive probes. So the detector measures silence: the time since the first request that was
+ * followed by no response of any kind. Callers that wait send pings, which a live peer answers at
+ * once. An idle peer gets no traffic.
  */
 final class Peer {
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
@@ -43,11 +37,15 @@ final class Peer {
   private static final int MAX_RECONNECT_DOUBLINGS = 3;
 
   private final String address;
-  private final ManagedChannel channel;
-  private final byte[] credential;
+  private final Connector connector;
+  private final EventLoop eventLoop = FrameHandler.EVENT_LOOPS.next();
   private final MonotonicClock clock;
   private final LongSupplier peerCount;
 
+  /** Changed only on the event loop. */
+  private volatile @Nullable ClientConnection connection;
+
+  private boolean isClosed;
   private boolean isAwaitingResponse;
   private long silenceStartNanos;
   private boolean hasFailed;
@@ -56,16 +54,10 @@ final class Peer {
   private long lastReconnectNanos;
   private int reconnectCount;
 
-  Peer(
-      String address,
-      ManagedChannel channel,
-      byte[] credential,
-      MonotonicClock clock,
-      LongSupplier peerCount) {
+  Peer(String address, Connector connector, MonotonicClock clock, LongSupplier peerCount) {
     this.peerCount = peerCount;
     this.address = address;
-    this.channel = channel;
-    this.credential = credential;
+    this.connector = connector;
     this.clock = clock;
     this.nextPingNanos = clock.getNanos();
     this.lastReconnectNanos = clock.getNanos();
@@ -73,58 +65,60 @@ final class Peer {
 
   /** Starts a call. Cancelling the future cancels the call. */
   CompletableFuture<byte[]> startCall(RpcMethod<?, ?> method, byte[] request, Duration timeout) {
-    ClientCall<byte[], byte[]> call =
-        createCall(
-            method, CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS));
-    CompletableFuture<byte[]> response = new CompletableFuture<>();
-    sendRequest(call, new ResponseListener(response), request, /* responseCount= */ 2);
-    var _ =
-        response.whenComplete(
-            (_, _) -> {
-              if (response.isCancelled()) {
-                call.cancel("the caller stopped waiting", null);
-              }
-            });
+    ResponseFuture response = new ResponseFuture(method, request);
+    sendRequest(response.call, timeout);
     return response;
   }
 
-  ClientCall<byte[], byte[]> createCall(RpcMethod<?, ?> method, CallOptions options) {
-    return channel.newCall(method.getDescriptor(), options);
-  }
-
-  void sendRequest(
-      ClientCall<byte[], byte[]> call,
-      ClientCall.Listener<byte[]> listener,
-      byte[] request,
-      int responseCount) {
-    Metadata headers = new Metadata();
-    headers.put(RpcHeaders.CREDENTIAL, credential);
+  void sendRequest(ClientCall call, @Nullable Duration timeout) {
     recordRequest();
-    call.start(listener, headers);
-    call.request(responseCount);
-    call.sendMessage(request);
-    call.halfClose();
+    eventLoop.execute(
+        () -> {
+          if (isClosed) {
+            call.listener.onFailure(
+                new PeerUnavailableException(
+                    address, "the client is closed", /* isSecretRefused= */ false));
+            return;
+          }
+          if (timeout != null) {
+            call.deadline =
+                eventLoop.schedule(
+                    () -> failCall(call, "no response within the timeout of " + timeout),
+                    timeout.toNanos(),
+                    TimeUnit.NANOSECONDS);
+          }
+          if (!isConnected()) {
+            connection = connector.openConnection(this, address, eventLoop);
+          }
+          requireNonNull(connection).startCall(call);
+        });
   }
 
-  /** Updates the failure detector for a failed call, and returns the error for its caller. */
-  LockstepException recordFailure(Status status, Metadata trailers) {
-    Optional<LockstepException> handlerError = RpcHeaders.decodeError(status, trailers);
-    if (handlerError.isPresent()) {
-      recordCompletion(false);
-      return handlerError.get();
-    }
-    boolean isSecretRefused = status.getCode() == Status.Code.UNAUTHENTICATED;
-    if (status.getCode() == Status.Code.UNAVAILABLE || isSecretRefused) {
-      recordCompletion(true);
-    } else if (status.getCode() == Status.Code.CANCELLED) {
-      // No response follows, so an idle peer would seem silent.
-      CompletableFuture.delayedExecutor(getPingDelayNanos(), TimeUnit.NANOSECONDS)
-          .execute(this::sendPing);
-    }
-    return new PeerUnavailableException(
-        address,
-        status.getCode() + " " + requireNonNullElse(status.getDescription(), ""),
-        isSecretRefused);
+  void sendCredit(ClientCall call, int byteCount) {
+    eventLoop.execute(
+        () ->
+            requireNonNull(call.connection)
+                .sendFrame(new Frame(Frame.Kind.CREDIT, call.id, byteCount, Frame.EMPTY)));
+  }
+
+  void cancelCall(ClientCall call) {
+    eventLoop.execute(
+        () -> {
+          if (failCall(call, "the call was cancelled")) {
+            // No response may follow, so an idle peer would seem silent.
+            var _ = eventLoop.schedule(this::sendPing, getPingDelayNanos(), TimeUnit.NANOSECONDS);
+          }
+        });
+  }
+
+  private static boolean failCall(ClientCall call, String reason) {
+    return call.connection != null && call.connection.cancelCall(call, reason);
+  }
+
+  /** Returns whether a connection is open, or being opened. */
+  boolean isConnected() {
+    ClientConnection current = connection;
+    return current != null && !current.isClosed();
   }
 
   PeerUnavailableException createSilenceError(Duration silenceTimeout) {
@@ -158,17 +152,26 @@ final class Peer {
     }
     if (startReconnect()) {
       // Calls in flight keep the old connection, which closes after the last of them.
-      channel.enterIdle();
+      eventLoop.execute(this::drainConnection);
     }
-    // gRPC's reconnect backoff grows to two minutes, which would hide a restarted node.
-    channel.resetConnectBackoff();
     var _ =
-        startCall(RpcMethod.PING, Empty.getDefaultInstance().toByteArray(), PING_TIMEOUT)
-            .whenComplete((_, _) -> finishPing());
+        startCall(RpcMethod.PING, Frame.EMPTY, PING_TIMEOUT).whenComplete((_, _) -> finishPing());
   }
 
   void close() {
-    channel.shutdown();
+    eventLoop.execute(
+        () -> {
+          isClosed = true;
+          drainConnection();
+        });
+  }
+
+  private void drainConnection() {
+    ClientConnection current = connection;
+    connection = null;
+    if (current != null) {
+      current.startDraining();
+    }
   }
 
   private synchronized boolean startReconnect() {
@@ -211,27 +214,29 @@ final class Peer {
     reconnectCount = 0;
   }
 
-  private final class ResponseListener extends ClientCall.Listener<byte[]> {
-    private final CompletableFuture<byte[]> response;
-    private byte @Nullable [] message;
+  private final class ResponseFuture extends CompletableFuture<byte[]>
+      implements ClientCall.Listener {
+    private final ClientCall call;
 
-    ResponseListener(CompletableFuture<byte[]> response) {
-      this.response = response;
+    ResponseFuture(RpcMethod<?, ?> method, byte[] request) {
+      call = new ClientCall(method, request, this);
     }
 
     @Override
-    public void onMessage(byte[] message) {
-      this.message = message;
+    public void onResponse(byte[] response, boolean isLast) {
+      complete(response);
     }
 
     @Override
-    public void onClose(Status status, Metadata trailers) {
-      if (status.isOk() && message != null) {
-        recordCompletion(false);
-        response.complete(message);
-      } else {
-        response.completeExceptionally(recordFailure(status, trailers));
-      }
+    public void onFailure(LockstepException error) {
+      completeExceptionally(error);
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      boolean isCancelled = super.cancel(mayInterruptIfRunning);
+      cancelCall(call);
+      return isCancelled;
     }
   }
 }

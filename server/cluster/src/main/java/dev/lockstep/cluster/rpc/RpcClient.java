@@ -9,21 +9,12 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.common.TlsFiles;
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.TlsChannelCredentials;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Calls other nodes by {@code host:port}. Connections open on first use and close when idle, so a
@@ -36,36 +27,15 @@ public final class RpcClient implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
-  /** Allows one retransmitted SYN. Later ones back off, which would prolong a partition. */
-  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
-
   private final LoadingCache<String, Peer> peers;
 
   public RpcClient(RpcSecurity security, MonotonicClock clock) {
-    ChannelCredentials channelCredentials = createCredentials(security.tls());
-    byte[] credential = RpcHeaders.deriveCredential(security.clusterSecret());
+    Connector connector = new Connector(security);
     peers =
         Caffeine.newBuilder()
             .expireAfterAccess(IDLE_TIMEOUT)
             .<String, Peer>removalListener((_, peer, _) -> requireNonNull(peer).close())
-            .build(
-                address ->
-                    new Peer(
-                        address,
-                        NettyChannelBuilder.forTarget(address, channelCredentials)
-                            .directExecutor()
-                            .withOption(
-                                ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                            // Closing a connection drops its unsent requests, which nobody awaits.
-                            .withOption(ChannelOption.SO_LINGER, 0)
-                            .disableRetry()
-                            .disableServiceConfigLookUp()
-                            .proxyDetector(_ -> null)
-                            .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
-                            .build(),
-                        credential,
-                        clock,
-                        this::countPeers));
+            .build(address -> new Peer(address, connector, clock, this::countPeers));
   }
 
   private long countPeers() {
@@ -114,8 +84,10 @@ public final class RpcClient implements AutoCloseable {
    */
   public <Q, R> ResponseStream<R> openStream(
       String address, RpcMethod<Q, R> method, Q request, Semaphore events) {
-    ResponseStream<R> stream = new ResponseStream<>(peers.get(address), method, events);
-    stream.sendRequest(method.getRequestCodec().encoder().apply(request));
+    ResponseStream<R> stream =
+        new ResponseStream<>(
+            peers.get(address), method, method.getRequestCodec().encoder().apply(request), events);
+    stream.sendRequest();
     return stream;
   }
 
@@ -125,14 +97,17 @@ public final class RpcClient implements AutoCloseable {
   }
 
   /** Opens the connection, or keeps it open, without blocking. */
-  public void sendPing(String address) {
-    peers.get(address).sendPing();
+  public void keepConnected(String address) {
+    Peer peer = peers.get(address);
+    if (!peer.isConnected() || !peer.isResponsive(SUSPICION_TIMEOUT)) {
+      peer.sendPing();
+    }
   }
 
   /** Throws if the peer is up and has another cluster secret. */
   public void checkSecret(String address) {
     try {
-      checkReachable(address, Duration.ofMillis(CONNECT_TIMEOUT_MILLIS));
+      checkReachable(address, Connector.CONNECT_TIMEOUT);
     } catch (PeerUnavailableException e) {
       if (e.isSecretRefused()) {
         throw e;
@@ -172,19 +147,6 @@ public final class RpcClient implements AutoCloseable {
       future.cancel(false);
       Thread.currentThread().interrupt();
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the call was interrupted", e);
-    }
-  }
-
-  private static ChannelCredentials createCredentials(@Nullable TlsFiles tls) {
-    if (tls == null) {
-      return InsecureChannelCredentials.create();
-    }
-    try {
-      return TlsChannelCredentials.newBuilder()
-          .trustManager(tls.trustedCertificate().toFile())
-          .build();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + tls.trustedCertificate(), e);
     }
   }
 }

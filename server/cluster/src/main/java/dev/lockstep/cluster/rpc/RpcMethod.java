@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.rpc;
 
-import com.google.common.io.ByteStreams;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -9,14 +8,6 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import io.grpc.Drainable;
-import io.grpc.KnownLength;
-import io.grpc.MethodDescriptor;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.function.Function;
 
 /** A call with its request and response encodings. */
@@ -54,42 +45,25 @@ public final class RpcMethod<Q, R> {
     }
   }
 
-  static final String SERVICE_NAME = "lockstep.Node";
   static final RpcMethod<Empty, Empty> PING = new RpcMethod<>("Ping", Codec.EMPTY, Codec.EMPTY);
 
-  private final MethodDescriptor<byte[], byte[]> descriptor;
+  private final String name;
   private final Codec<Q> requestCodec;
   private final Codec<R> responseCodec;
 
-  /** Creates a method with one response. */
   public RpcMethod(String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
-    this(name, MethodDescriptor.MethodType.UNARY, requestCodec, responseCodec);
-  }
-
-  /** Creates a method with a stream of responses. */
-  public static <Q, R> RpcMethod<Q, R> createStreaming(
-      String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
-    return new RpcMethod<>(
-        name, MethodDescriptor.MethodType.SERVER_STREAMING, requestCodec, responseCodec);
-  }
-
-  private RpcMethod(
-      String name,
-      MethodDescriptor.MethodType type,
-      Codec<Q> requestCodec,
-      Codec<R> responseCodec) {
-    // gRPC carries plain bytes, so that decoding runs on the caller's thread, not the event loop.
-    this.descriptor =
-        MethodDescriptor.newBuilder(new BytesMarshaller(), new BytesMarshaller())
-            .setType(type)
-            .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))
-            .build();
+    this.name = name;
     this.requestCodec = requestCodec;
     this.responseCodec = responseCodec;
   }
 
-  MethodDescriptor<byte[], byte[]> getDescriptor() {
-    return descriptor;
+  String getName() {
+    return name;
+  }
+
+  /** Returns what stands for the name on the wire. */
+  int getId() {
+    return name.hashCode();
   }
 
   Codec<Q> getRequestCodec() {
@@ -98,43 +72,5 @@ public final class RpcMethod<Q, R> {
 
   Codec<R> getResponseCodec() {
     return responseCodec;
-  }
-
-  /** For any other stream, gRPC allocates a copy buffer of 8 KiB per message. */
-  private static final class MessageStream extends ByteArrayInputStream
-      implements KnownLength, Drainable {
-    MessageStream(byte[] message) {
-      super(message);
-    }
-
-    @Override
-    public int drainTo(OutputStream target) throws IOException {
-      int byteCount = available();
-      target.write(buf, pos, byteCount);
-      pos = count;
-      return byteCount;
-    }
-  }
-
-  private static final class BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
-    @Override
-    public InputStream stream(byte[] value) {
-      return new MessageStream(value);
-    }
-
-    @Override
-    public byte[] parse(InputStream stream) {
-      try {
-        if (!(stream instanceof KnownLength)) {
-          return stream.readAllBytes();
-        }
-        // readAllBytes and readNBytes(int) collect chunks, and then copy them.
-        byte[] message = new byte[stream.available()];
-        ByteStreams.readFully(stream, message);
-        return message;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
   }
 }

@@ -1,7 +1,9 @@
 package dev.lockstep.cluster.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import dev.lockstep.common.TlsFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 public record RpcSecurity(String clusterSecret, @Nullable TlsFiles tls) {
   public RpcSecurity {
     checkArgument(!clusterSecret.isBlank(), "clusterSecret is blank");
+  }
+
+  /** Derives the credential, so that the secret itself is never sent. */
+  byte[] deriveCredential() {
+    return Hashing.hmacSha256(clusterSecret.getBytes(UTF_8))
+        .hashString("lockstep.Node", UTF_8)
+        .asBytes();
   }
 
   @Override

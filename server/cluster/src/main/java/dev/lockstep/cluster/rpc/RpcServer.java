@@ -1,38 +1,34 @@
 package dev.lockstep.cluster.rpc;
 
-import static java.util.Objects.requireNonNullElse;
+import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.protobuf.Empty;
+import dev.lockstep.cluster.rpc.Frame.Kind;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.TlsFiles;
-import io.grpc.HandlerRegistry;
-import io.grpc.InsecureServerCredentials;
-import io.grpc.Metadata;
-import io.grpc.Server;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerCredentials;
-import io.grpc.ServerMethodDefinition;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
-import io.grpc.TlsServerCredentials;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.stub.ServerCalls;
-import io.grpc.stub.StreamObserver;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,150 +37,181 @@ public final class RpcServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
-  private final Map<String, ServerMethodDefinition<?, ?>> methodsByName = new ConcurrentHashMap<>();
+  /** {@code starter} runs on the event loop. */
+  private record Registration(String name, BiConsumer<Frame, ServerConnection> starter) {}
+
+  private final Map<Integer, Registration> registrationsById = new ConcurrentHashMap<>();
   private final Map<RpcMethod<?, ?>, Function<?, ?>> localHandlers = new ConcurrentHashMap<>();
-  private final byte[] credential;
-  private final Server server;
+  private final ChannelGroup channels =
+      new DefaultChannelGroup(FrameHandler.EVENT_LOOPS.next(), /* stayClosed= */ true);
+
+  /** Each running handler holds one, so that {@link #close} can wait for all of them. */
+  private final Semaphore permits = new Semaphore(Integer.MAX_VALUE);
+
+  private final Channel listener;
+  private final int port;
+  private volatile boolean isClosed;
 
   private RpcServer(InetSocketAddress listenAddress, RpcSecurity security) throws IOException {
-    credential = RpcHeaders.deriveCredential(security.clusterSecret());
-    server =
-        NettyServerBuilder.forAddress(listenAddress, createCredentials(security.tls()))
-            .directExecutor()
-            .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
-            .fallbackHandlerRegistry(
-                new HandlerRegistry() {
+    byte[] credential = security.deriveCredential();
+    SslContext tls =
+        security.tls() == null
+            ? null
+            : SslContextBuilder.forServer(
+                    security.tls().certificate().toFile(), security.tls().privateKey().toFile())
+                .build();
+    // On the event loop, so that a node whose virtual threads are busy does not seem frozen.
+    registerStarter(
+        RpcMethod.PING,
+        (request, connection) ->
+            connection.sendFrame(new Frame(Kind.LAST_RESPONSE, request.callId())));
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(FrameHandler.EVENT_LOOPS)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            // The probes of a live client make those of the server unnecessary.
+            .childOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+                3 * Connector.KEEP_ALIVE_SECONDS)
+            .childHandler(
+                new ChannelInitializer<>() {
                   @Override
-                  public @Nullable ServerMethodDefinition<?, ?> lookupMethod(
-                      String methodName, @Nullable String authority) {
-                    return methodsByName.get(methodName);
+                  protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new ServerConnection(
+                                channel.eventLoop(), credential, RpcServer.this::handleRequest));
+                    channels.add(channel);
                   }
                 })
-            .build();
+            .bind(listenAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw binding.cause() instanceof IOException e ? e : new IOException(binding.cause());
+    }
+    listener = binding.channel();
+    port = ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
   /** Starts listening. A call to a method that is not registered yet fails as unavailable. */
   public static RpcServer start(InetSocketAddress listenAddress, RpcSecurity security) {
     try {
-      RpcServer rpcServer = new RpcServer(listenAddress, security);
-      // On the event loop, so that a node whose virtual threads are busy does not seem frozen.
-      rpcServer.registerMethod(RpcMethod.PING, _ -> Empty.getDefaultInstance(), Runnable::run);
-      rpcServer.server.start();
-      return rpcServer;
+      return new RpcServer(listenAddress, security);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot serve RPC on " + listenAddress, e);
     }
   }
 
   public int getPort() {
-    return server.getPort();
+    return port;
   }
 
   /** Registers {@code handler}, which may block. The caller receives its LockstepException. */
   public <Q, R> void registerMethod(RpcMethod<Q, R> method, Function<Q, R> handler) {
     localHandlers.put(method, handler);
-    registerMethod(method, handler, Futures.VIRTUAL_THREADS);
+    registerStarter(
+        method,
+        (request, connection) ->
+            startHandler(
+                method,
+                request,
+                connection,
+                () -> {
+                  R response =
+                      handler.apply(method.getRequestCodec().decoder().apply(request.payload()));
+                  byte[] payload = method.getResponseCodec().encoder().apply(response);
+                  connection.sendResponse(
+                      new Frame(Kind.LAST_RESPONSE, request.callId(), 0, payload));
+                }));
   }
 
   /** Runs this node's own handler of {@code method}, with no encoding and no socket. */
   @SuppressWarnings("unchecked") // registerMethod pairs each method with a handler of its types.
   public <Q, R> CompletableFuture<R> startLocalCall(RpcMethod<Q, R> method, Q request) {
     Function<Q, R> handler = (Function<Q, R>) localHandlers.get(method);
-    return handler == null || server.isShutdown()
-        ? CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException())
+    return handler == null || isClosed
+        ? CompletableFuture.failedFuture(
+            new LockstepException(ErrorCode.UNAVAILABLE, "the node is starting or stopping"))
         : CompletableFuture.supplyAsync(() -> handler.apply(request), Futures.VIRTUAL_THREADS);
-  }
-
-  private <Q, R> void registerMethod(
-      RpcMethod<Q, R> method, Function<Q, R> handler, Executor executor) {
-    ServerCallHandler<byte[], byte[]> callHandler =
-        ServerCalls.asyncUnaryCall(
-            (request, observer) ->
-                executor.execute(() -> handleCall(method, handler, request, observer)));
-    registerHandler(method, callHandler);
   }
 
   /** Registers the {@code handler} of a streaming method. The call ends when it returns. */
   public <Q, R> void registerStream(
       RpcMethod<Q, R> method, BiConsumer<Q, ResponseSink<R>> handler) {
-    registerHandler(
+    registerStarter(
         method,
-        (call, _) -> {
-          ResponseSink<R> sink = new ResponseSink<>(call, method.getResponseCodec());
-          call.request(1);
-          return sink.createListener(
-              request ->
-                  Futures.VIRTUAL_THREADS.execute(
-                      () -> {
-                        try {
-                          handler.accept(method.getRequestCodec().decoder().apply(request), sink);
-                          call.close(Status.OK, new Metadata());
-                        } catch (RuntimeException | Error e) {
-                          // The caller has no deadline, so even an Error must end the call.
-                          StatusRuntimeException error = encodeFailure(method, e);
-                          call.close(
-                              error.getStatus(),
-                              requireNonNullElse(error.getTrailers(), new Metadata()));
-                        }
-                      }));
+        (request, connection) -> {
+          ResponseSink<R> sink = connection.openSink(request.callId(), method.getResponseCodec());
+          startHandler(
+              method,
+              request,
+              connection,
+              () -> {
+                handler.accept(method.getRequestCodec().decoder().apply(request.payload()), sink);
+                sink.endCall();
+              });
         });
-  }
-
-  private void registerHandler(
-      RpcMethod<?, ?> method, ServerCallHandler<byte[], byte[]> callHandler) {
-    methodsByName.put(
-        method.getDescriptor().getFullMethodName(),
-        ServerMethodDefinition.create(method.getDescriptor(), requireCredential(callHandler)));
   }
 
   /** Stops accepting calls, and waits briefly for those in progress. */
   @Override
   public void close() {
-    server.shutdown();
+    isClosed = true;
+    var _ = listener.close().awaitUninterruptibly();
     try {
-      server.awaitTermination(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      if (permits.tryAcquire(Integer.MAX_VALUE, SHUTDOWN_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+        permits.release(Integer.MAX_VALUE);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    server.shutdownNow();
+    var _ = channels.close().awaitUninterruptibly();
+    // The port is free only after the next selection, which precedes a delayed task.
+    var _ =
+        listener.eventLoop().schedule(() -> {}, 1, TimeUnit.MILLISECONDS).awaitUninterruptibly();
   }
 
-  private ServerCallHandler<byte[], byte[]> requireCredential(
-      ServerCallHandler<byte[], byte[]> handler) {
-    return (call, headers) -> {
-      if (MessageDigest.isEqual(credential, headers.get(RpcHeaders.CREDENTIAL))) {
-        return handler.startCall(call, headers);
-      }
-      call.close(Status.UNAUTHENTICATED.withDescription("cluster-secret differs"), new Metadata());
-      return new ServerCall.Listener<>() {};
-    };
+  private void registerStarter(
+      RpcMethod<?, ?> method, BiConsumer<Frame, ServerConnection> starter) {
+    Registration previous =
+        registrationsById.put(method.getId(), new Registration(method.getName(), starter));
+    checkArgument(
+        previous == null || previous.name().equals(method.getName()),
+        "method %s has the id of %s",
+        method.getName(),
+        previous);
   }
 
-  private static <Q, R> void handleCall(
-      RpcMethod<Q, R> method,
-      Function<Q, R> handler,
-      byte[] request,
-      StreamObserver<byte[]> observer) {
-    try {
-      R response = handler.apply(method.getRequestCodec().decoder().apply(request));
-      observer.onNext(method.getResponseCodec().encoder().apply(response));
-      observer.onCompleted();
-    } catch (RuntimeException e) {
-      observer.onError(encodeFailure(method, e));
+  private void handleRequest(Frame request, ServerConnection connection) {
+    Registration registration = registrationsById.get(request.argument());
+    if (registration == null || isClosed) {
+      connection.sendFrame(new Frame(Kind.REJECTION, request.callId()));
+    } else {
+      registration.starter().accept(request, connection);
     }
   }
 
-  private static StatusRuntimeException encodeFailure(RpcMethod<?, ?> method, Throwable failure) {
-    if (failure instanceof LockstepException error) {
-      return RpcHeaders.encodeError(error);
-    }
-    LOG.error("RPC failed: method={}", method.getDescriptor().getBareMethodName(), failure);
-    return Status.INTERNAL.asRuntimeException();
-  }
-
-  private static ServerCredentials createCredentials(@Nullable TlsFiles tls) throws IOException {
-    return tls == null
-        ? InsecureServerCredentials.create()
-        : TlsServerCredentials.create(tls.certificate().toFile(), tls.privateKey().toFile());
+  private void startHandler(
+      RpcMethod<?, ?> method, Frame request, ServerConnection connection, Runnable handler) {
+    permits.acquireUninterruptibly();
+    Futures.VIRTUAL_THREADS.execute(
+        () -> {
+          try {
+            handler.run();
+          } catch (LockstepException e) {
+            connection.sendResponse(Frame.encodeError(request.callId(), e));
+          } catch (RuntimeException | Error e) {
+            // A stream has no deadline, so even an Error must end the call.
+            LOG.error("RPC failed: method={}", method.getName(), e);
+            connection.sendResponse(new Frame(Kind.FAILURE, request.callId()));
+          } finally {
+            permits.release();
+          }
+        });
   }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 final class LinkKeeperTest {
   @Test
-  void pingsEveryOtherNodeOncePerRoundWithoutBursts() {
+  void connectsToEveryOtherNodeOncePerRoundWithoutBursts() {
     List<Member> members = RoutePlannerTest.createMembers(1000);
     ClusterView view = new ClusterView(members, Map.of(), "");
     List<String> addresses = new ArrayList<>();

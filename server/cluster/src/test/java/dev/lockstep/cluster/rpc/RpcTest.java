@@ -8,7 +8,6 @@ import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -124,13 +123,7 @@ class RpcTest {
     AtomicLong nowNanos = new AtomicLong();
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     server.registerMethod(ECHO, _ -> response.join());
-    Peer peer =
-        new Peer(
-            address,
-            NettyChannelBuilder.forTarget(address).usePlaintext().proxyDetector(_ -> null).build(),
-            RpcHeaders.deriveCredential(SECURITY.clusterSecret()),
-            nowNanos::get,
-            () -> 1000);
+    Peer peer = new Peer(address, new Connector(SECURITY), nowNanos::get, () -> 1000);
     try {
       peer.sendPing();
       while (peer.isPinging()) {

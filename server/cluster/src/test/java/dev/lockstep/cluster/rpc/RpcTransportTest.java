@@ -19,13 +19,16 @@ import org.junit.jupiter.api.Test;
 
 class RpcTransportTest {
   private static final RpcSecurity SECURITY = new RpcSecurity("cluster-secret", null);
-  private static final RpcMethod<byte[], byte[]> ECHO = new RpcMethod<>("Echo", Codec.BYTES, Codec.BYTES);
-  private static final RpcMethod<byte[], byte[]> STREAM = RpcMethod.createStreaming("Stream", Codec.BYTES, Codec.BYTES);
+  private static final RpcMethod<byte[], byte[]> ECHO =
+      new RpcMethod<>("Echo", Codec.BYTES, Codec.BYTES);
+  private static final RpcMethod<byte[], byte[]> STREAM =
+      new RpcMethod<>("Stream", Codec.BYTES, Codec.BYTES);
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final int MESSAGE_COUNT = 200;
 
   @AutoClose
-  private final RpcServer server = RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY);
+  private final RpcServer server =
+      RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY);
 
   @AutoClose private final RpcClient client = new RpcClient(SECURITY, MonotonicClock.SYSTEM);
   private final String address = "127.0.0.1:" + server.getPort();
@@ -35,8 +38,10 @@ class RpcTransportTest {
   void keepsConcurrentMessagesOfAllSizesApart() {
     server.registerMethod(ECHO, request -> request);
 
-    List<CompletableFuture<byte[]>> responses = IntStream.range(0, MESSAGE_COUNT)
-        .mapToObj(seed -> client.startCall(address, ECHO, createMessage(seed), TIMEOUT)).toList();
+    List<CompletableFuture<byte[]>> responses =
+        IntStream.range(0, MESSAGE_COUNT)
+            .mapToObj(seed -> client.startCall(address, ECHO, createMessage(seed), TIMEOUT))
+            .toList();
 
     for (int seed = 0; seed < MESSAGE_COUNT; seed++) {
       assertThat(responses.get(seed).join()).isEqualTo(createMessage(seed));
@@ -45,7 +50,11 @@ class RpcTransportTest {
 
   @Test
   void streamsResponsesInOrder() {
-    server.registerStream(STREAM, (_, sink) -> IntStream.range(0, MESSAGE_COUNT).forEach(seed -> sink.sendResponse(createMessage(seed))));
+    server.registerStream(
+        STREAM,
+        (_, sink) ->
+            IntStream.range(0, MESSAGE_COUNT)
+                .forEach(seed -> sink.sendResponse(createMessage(seed))));
 
     try (ResponseStream<byte[]> stream = openStream()) {
       for (int seed = 0; seed < MESSAGE_COUNT; seed++) {
@@ -59,15 +68,17 @@ class RpcTransportTest {
     AtomicInteger sentCount = new AtomicInteger();
     CompletableFuture<Integer> end = new CompletableFuture<>();
     server.registerMethod(ECHO, request -> request);
-    server.registerStream(STREAM, (_, sink) -> {
-      try {
-        while (sentCount.incrementAndGet() < 1000) {
-          sink.sendResponse(new byte[256 << 10]);
-        }
-      } finally {
-        end.complete(sentCount.get());
-      }
-    });
+    server.registerStream(
+        STREAM,
+        (_, sink) -> {
+          try {
+            while (sentCount.incrementAndGet() < 1000) {
+              sink.sendResponse(new byte[256 << 10]);
+            }
+          } finally {
+            end.complete(sentCount.get());
+          }
+        });
 
     try (ResponseStream<byte[]> stream = openStream()) {
       readResponse(stream);
@@ -92,7 +103,8 @@ class RpcTransportTest {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     server.registerMethod(ECHO, _ -> response.join());
 
-    assertThatThrownBy(() -> client.call(address, ECHO, new byte[0], Duration.ofMillis(20), TIMEOUT))
+    assertThatThrownBy(
+            () -> client.call(address, ECHO, new byte[0], Duration.ofMillis(20), TIMEOUT))
         .isInstanceOf(PeerUnavailableException.class);
     response.complete(new byte[0]);
   }

@@ -26,7 +26,7 @@ import org.slf4j.MDC;
 /** Executes the pages that other nodes forward, and streams their encoded results back. */
 public final class ForwardedQueryHandler {
   static final RpcMethod<ForwardedQuery, ResultBatch> STREAM_PAGE =
-      RpcMethod.createStreaming(
+      new RpcMethod<>(
           "StreamPage",
           Codec.forMessage(ForwardedQuery.parser()),
           Codec.forBulkMessage(ResultBatch.parser()));
@@ -132,7 +132,8 @@ public final class ForwardedQueryHandler {
           batch
               .setContent(UnsafeByteOperations.unsafeWrap(buffer.toByteArray()))
               .setIsLast(isLast)
-              .build());
+              .build(),
+          isLast);
       buffer.reset();
     }
   }
