@@ -48,6 +48,12 @@ public final class Membership implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * Spreads the reads of a new view, whose burst would delay the witnesses on the catalog's hosts.
+   */
+  private static final Duration VIEW_CHECK_INTERVAL_PER_MEMBER = Duration.ofMillis(1);
+
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
   private static final RpcMethod<LoadReportMessage, Empty> REPORT_LOAD =
       new RpcMethod<>("ReportLoad", Codec.forMessage(LoadReportMessage.parser()), Codec.EMPTY);
@@ -74,6 +80,7 @@ public final class Membership implements AutoCloseable {
   private @Nullable ViewPublisher publisher;
   private @Nullable Revision registration;
   private long lastReportNanos;
+  private long lastViewCheckNanos;
 
   public Membership(
       Member self,
@@ -88,6 +95,7 @@ public final class Membership implements AutoCloseable {
     this.loads = new LoadEstimator(clock);
     this.links = new LinkKeeper(rpcClient::keepConnected);
     this.lastReportNanos = clock.getNanos();
+    this.lastViewCheckNanos = clock.getNanos();
     this.subscriptions =
         List.of(
             catalog.watch(VIEW_PATH, () -> hasViewChanged.set(true)),
@@ -209,7 +217,12 @@ public final class Membership implements AutoCloseable {
       } else {
         stopPublisher();
       }
-      runIfRequested(hasViewChanged, this::loadView);
+      if (clock.hasElapsed(
+          lastViewCheckNanos,
+          VIEW_CHECK_INTERVAL_PER_MEMBER.multipliedBy(view.getMembers().size()))) {
+        lastViewCheckNanos = clock.getNanos();
+        runIfRequested(hasViewChanged, this::loadView);
+      }
       reportLoadIfDue();
       links.runTick(view, self);
     } catch (RuntimeException e) {
