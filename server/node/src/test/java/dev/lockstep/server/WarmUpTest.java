@@ -36,7 +36,10 @@ class WarmUpTest {
       TestCluster.waitForMembers(2, active, joining);
       assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
 
+      assertThat(joining.get("/ready").getText()).contains("warming up");
+      joining.get("/ready?allow_standby=true").expectOk();
       services.membership().endStandby();
+      joining.get("/ready").expectOk();
       TestCluster.waitUntil(() -> listAnsweringNodes(joining).contains("node-1"));
     }
   }

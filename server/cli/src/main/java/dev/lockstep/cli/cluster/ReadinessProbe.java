@@ -16,7 +16,7 @@ final class ReadinessProbe {
     return switch (process.role()) {
       case CATALOG -> MemberRole.probeRole(process.getMemberAddress()) != MemberRole.UNAVAILABLE;
       case STORE -> respondsWithOk(process.getUrl().resolve("/-/ready"));
-      case NODE -> respondsWithOk(process.getUrl().resolve("/ready"));
+      case NODE -> respondsWithOk(process.getUrl().resolve("/ready?allow_standby=true"));
     };
   }
 

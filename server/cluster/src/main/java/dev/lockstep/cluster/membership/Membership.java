@@ -54,6 +54,7 @@ public final class Membership implements AutoCloseable {
    */
   private static final Duration VIEW_CHECK_INTERVAL_PER_MEMBER = Duration.ofMillis(1);
 
+  private static final Duration MAX_VIEW_DELAY = Duration.ofSeconds(4);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
   private static final RpcMethod<LoadReportMessage, Empty> REPORT_LOAD =
       new RpcMethod<>("ReportLoad", Codec.forMessage(LoadReportMessage.parser()), Codec.EMPTY);
@@ -77,6 +78,7 @@ public final class Membership implements AutoCloseable {
   private final List<Consumer<ClusterView>> viewListeners = new CopyOnWriteArrayList<>();
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile boolean isStandby;
+  private volatile long standbyStartNanos;
   private @Nullable ViewPublisher publisher;
   private @Nullable Revision registration;
   private long lastReportNanos;
@@ -139,6 +141,16 @@ public final class Membership implements AutoCloseable {
   public void requestStandby() {
     loadView();
     isStandby = view.hasRoutes();
+    standbyStartNanos = clock.getNanos();
+  }
+
+  /** Returns whether this node is warming up, while others answer its share of the queries. */
+  public boolean isOnStandby() {
+    // After a quick restart, the view still describes the previous process.
+    return isStandby
+        && (view.isStandby(self)
+            || (!clock.hasElapsed(standbyStartNanos, MAX_VIEW_DELAY)
+                && ClusterView.filterQueryMembers(view.getMembers()).size() > 1));
   }
 
   /** Ends the standby, so that this node receives its share of the queries. */

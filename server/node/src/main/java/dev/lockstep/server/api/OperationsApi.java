@@ -15,6 +15,7 @@ import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Status, probes and metrics. */
 final class OperationsApi {
@@ -75,6 +76,12 @@ final class OperationsApi {
     Membership membership = services.membership();
     if (!membership.getView().getMembers().contains(membership.getSelf())) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the node has not joined the cluster yet");
+    }
+    if (membership.isOnStandby()
+        && !exchange.findQueryParameter("allow_standby").equals(Optional.of("true"))) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the node is warming up; it answers requests, but more slowly than other nodes");
     }
     services.commits().getHeadTracker().readLatest();
     getHealth(exchange);

@@ -40,6 +40,7 @@ public final class ReplicaWarmer {
           Codec.forMessage(StringValue.parser()),
           Codec.forMessage(WorkingSet.parser()));
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final int MAX_STANDBY_PASSES = 20;
 
   private final LocalExecutor executor;
   private final Membership membership;
@@ -65,16 +66,29 @@ public final class ReplicaWarmer {
     membership.addViewListener(this::startLoads);
   }
 
-  /** Loads the datasets that a standby node is about to serve, and waits for that. */
+  /**
+   * Loads the datasets that a standby node is about to serve. It repeats their queries, so that the
+   * JVM compiles the operators that they use.
+   */
   void loadAll() {
     startLoads(membership.getView());
     loadsByDataset.values().forEach(CompletableFuture::join);
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    for (int pass = 0;
+        pass < MAX_STANDBY_PASSES
+            && membership.isOnStandby()
+            && !MonotonicClock.SYSTEM.hasElapsed(startNanos, TIMEOUT);
+        pass++) {
+      ClusterView view = membership.getView();
+      view.listRoutedDatasets(membership.getSelf())
+          .forEach(dataset -> loadDataset(view, dataset, startNanos));
+    }
   }
 
   /** Returns whether another replica should answer for {@code dataset}. */
   boolean isWarming(String dataset) {
     CompletableFuture<Void> load = loadsByDataset.get(dataset);
-    return load != null && !load.isDone();
+    return (load != null && !load.isDone()) || membership.isOnStandby();
   }
 
   private void startLoads(ClusterView view) {
@@ -87,13 +101,13 @@ public final class ReplicaWarmer {
               _ ->
                   executor.getWorkingSets().listQueries(dataset).isEmpty()
                       ? CompletableFuture.runAsync(
-                          () -> loadDataset(view, dataset), Futures.VIRTUAL_THREADS)
+                          () -> loadDataset(view, dataset, MonotonicClock.SYSTEM.getNanos()),
+                          Futures.VIRTUAL_THREADS)
                       : CompletableFuture.completedFuture(null));
     }
   }
 
-  private void loadDataset(ClusterView view, String dataset) {
-    long startNanos = MonotonicClock.SYSTEM.getNanos();
+  private void loadDataset(ClusterView view, String dataset, long startNanos) {
     for (ForwardedQuery query : fetchQueries(view, dataset)) {
       if (MonotonicClock.SYSTEM.hasElapsed(startNanos, TIMEOUT)) {
         return;

@@ -517,7 +517,9 @@ paths:
   /ready:
     get:
       operationId: getReadiness
-      summary: Whether the node reaches the catalog, has joined the cluster and is not draining.
+      summary: Whether the node reaches the catalog, has joined the cluster, and is neither on standby nor draining.
+      parameters:
+        - {name: allow_standby, in: query, description: Also succeed while the node warms up on standby., schema: {type: boolean}}
       security: []
       responses:
         "200": {$ref: "#/components/responses/Probe"}

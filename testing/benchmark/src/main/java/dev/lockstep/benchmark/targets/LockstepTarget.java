@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 public final class LockstepTarget implements Target {
 
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration QUERY_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   /** Several times the 30 s in which the cluster promises to resolve an intent. */
@@ -173,7 +174,7 @@ public final class LockstepTarget implements Target {
     List<URI> urls = Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList();
     this.httpEndpoints = urls.stream().map(HttpEndpoint::new).toList();
     this.postgresEndpoints = urls.stream().map(url -> createPostgresEndpoint(url, token)).toList();
-    this.nodes = new NodePool(urls, MonotonicClock.SYSTEM);
+    this.nodes = new NodePool(urls, this::isReady, MonotonicClock.SYSTEM);
     this.queryNodes = nodes.findNodes(queryUrls);
     this.commitNodes = nodes.findNodes(commitUrls);
   }
@@ -503,6 +504,21 @@ public final class LockstepTarget implements Target {
           0, e.toString().getBytes(StandardCharsets.UTF_8), node, "", "", Duration.ZERO);
     } finally {
       nodes.recordRequestEnd(node);
+    }
+  }
+
+  private boolean isReady(int node) {
+    try {
+      return httpEndpoints
+          .get(node)
+          .sendRequest(
+              "/ready",
+              Map.of(),
+              new byte[0],
+              READINESS_TIMEOUT,
+              response -> response.getCode() == 200);
+    } catch (IOException _) {
+      return false;
     }
   }
 

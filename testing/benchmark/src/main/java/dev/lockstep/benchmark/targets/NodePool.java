@@ -4,6 +4,8 @@ import dev.lockstep.common.MonotonicClock;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntPredicate;
@@ -11,11 +13,11 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
- * Chooses a random node for each request. Like the passive health check of a load balancer, it
- * avoids nodes that have just failed or are silent. Thread-safe.
+ * Chooses a random node for each request. Like a load balancer, it avoids a node that is silent,
+ * and takes a failed one back once its readiness check passes. Thread-safe.
  */
 final class NodePool {
-  private static final Duration SUSPENSION = Duration.ofSeconds(2);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(250);
   private static final long NOT_WAITING = Long.MIN_VALUE;
@@ -26,15 +28,15 @@ final class NodePool {
   /** For each node, when the first request after its last response was sent. */
   private final AtomicLongArray silenceStartNanos;
 
-  private final AtomicLongArray suspendedUntilNanos;
+  private final IntPredicate readinessCheck;
+  private final Map<Integer, Long> lastCheckNanosBySuspendedNode = new ConcurrentHashMap<>();
 
-  NodePool(List<URI> urls, MonotonicClock clock) {
+  NodePool(List<URI> urls, IntPredicate readinessCheck, MonotonicClock clock) {
+    this.readinessCheck = readinessCheck;
     this.clock = clock;
     this.urls = List.copyOf(urls);
     silenceStartNanos =
         new AtomicLongArray(LongStream.generate(() -> NOT_WAITING).limit(urls.size()).toArray());
-    suspendedUntilNanos =
-        new AtomicLongArray(LongStream.generate(clock::getNanos).limit(urls.size()).toArray());
   }
 
   URI getUrl(int node) {
@@ -49,10 +51,7 @@ final class NodePool {
   /** Returns an available node of the first list that has one, else any node of the last list. */
   int chooseNode(List<Integer> preferredNodes, List<Integer> otherNodes, IntPredicate isExcluded) {
     Predicate<Integer> isAvailable =
-        node ->
-            !isExcluded.test(node)
-                && !isSilent(node)
-                && clock.getNanos() - suspendedUntilNanos.get(node) >= 0;
+        node -> !isExcluded.test(node) && !isSilent(node) && !isSuspended(node);
     for (List<Integer> nodes : List.of(preferredNodes, otherNodes)) {
       if (nodes.isEmpty()) {
         continue;
@@ -87,6 +86,22 @@ final class NodePool {
   }
 
   void suspendNode(int node) {
-    suspendedUntilNanos.set(node, clock.getNanos() + SUSPENSION.toNanos());
+    lastCheckNanosBySuspendedNode.put(node, clock.getNanos());
+  }
+
+  /** Also starts the next check of a suspended node. */
+  private boolean isSuspended(int node) {
+    Long lastCheckNanos = lastCheckNanosBySuspendedNode.get(node);
+    if (lastCheckNanos != null
+        && clock.hasElapsed(lastCheckNanos, CHECK_INTERVAL)
+        && lastCheckNanosBySuspendedNode.replace(node, lastCheckNanos, clock.getNanos())) {
+      Thread.startVirtualThread(
+          () -> {
+            if (readinessCheck.test(node)) {
+              lastCheckNanosBySuspendedNode.remove(node);
+            }
+          });
+    }
+    return lastCheckNanos != null;
   }
 }

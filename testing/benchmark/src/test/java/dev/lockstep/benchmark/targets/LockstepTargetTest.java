@@ -2,6 +2,7 @@ package dev.lockstep.benchmark.targets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import dev.lockstep.benchmark.TestSettings;
 import dev.lockstep.benchmark.data.Commit;
@@ -22,10 +23,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -148,7 +151,9 @@ class LockstepTargetTest {
     AtomicLong nowNanos = new AtomicLong();
     NodePool pool =
         new NodePool(
-            List.of(URI.create("http://a.test"), URI.create("http://b.test")), nowNanos::get);
+            List.of(URI.create("http://a.test"), URI.create("http://b.test")),
+            _ -> true,
+            nowNanos::get);
     IntSupplier chooser = () -> pool.chooseNode(List.of(0), List.of(1), _ -> false);
 
     pool.recordRequestStart(0);
@@ -157,6 +162,30 @@ class LockstepTargetTest {
     assertThat(chooser.getAsInt()).isOne();
     pool.recordRequestEnd(0);
     assertThat(chooser.getAsInt()).isZero();
+  }
+
+  @Test
+  @Timeout(30)
+  void avoidsFailedNodeUntilItIsReady() throws InterruptedException {
+    AtomicLong nowNanos = new AtomicLong();
+    SynchronousQueue<Boolean> readiness = new SynchronousQueue<>();
+    NodePool pool =
+        new NodePool(
+            List.of(URI.create("http://a.test"), URI.create("http://b.test")),
+            _ -> Uninterruptibles.takeUninterruptibly(readiness),
+            nowNanos::get);
+    IntSupplier chooser = () -> pool.chooseNode(List.of(0), List.of(1), _ -> false);
+
+    pool.suspendNode(0);
+    for (boolean isReady : List.of(false, false, true)) {
+      nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+      assertThat(chooser.getAsInt()).isOne();
+      readiness.put(isReady);
+    }
+
+    while (chooser.getAsInt() != 0) {
+      Thread.sleep(1);
+    }
   }
 
   private URI startNode(int status, String responseBody) throws IOException {
