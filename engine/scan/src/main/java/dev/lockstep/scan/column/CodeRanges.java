@@ -21,7 +21,7 @@ public final class CodeRanges {
   /**
    * If there are several ranges and they are close together: a bit for each code from the least.
    */
-  private final @Nullable BitSet bitmap;
+  private final long @Nullable [] bitmap;
 
   /**
    * The codes from {@code first} to {@code last} equal a value. If there is none, {@code first} is
@@ -40,7 +40,7 @@ public final class CodeRanges {
     bitmap = createBitmap();
   }
 
-  private @Nullable BitSet createBitmap() {
+  private long @Nullable [] createBitmap() {
     long maxSpan = Math.min(1 << 24, (long) count * MAX_BITMAP_BITS_PER_RANGE);
     if (count < 2 || Long.compareUnsigned(uppers[count - 1] - lowers[0], maxSpan) > 0) {
       return null;
@@ -49,7 +49,7 @@ public final class CodeRanges {
     for (int i = count - 1; i >= 0; i--) {
       bits.set((int) (lowers[i] - lowers[0]), (int) (uppers[i] - lowers[0]) + 1);
     }
-    return bits;
+    return bits.toLongArray();
   }
 
   /** Returns the ranges for a column whose codes are its values. */
@@ -135,8 +135,25 @@ public final class CodeRanges {
     if (bitmap == null) {
       return findOverlap(code, code) >= 0;
     }
-    return code >= lowers[0] && code <= uppers[count - 1] && bitmap.get((int) (code - lowers[0]));
-  }
+    return testBit(bitmap, code - lowers[0], uppers[count - 1] - lowers[0]) != 0; }
+
+/** Returns 1 if {@code index} is from 0 to {@code maxIndex} and its bit is set, or else 0. */
+private static long testBit(long[] words, long index, long maxIndex) {
+long inside = ~(index | (maxIndex - index)) >> 63;
+return words[(int) (index & inside) >>> 6] >>> index & inside & 1;
+}
+
+/** Returns the mask of those of the first {@code codeCount} of {@code codes} that it contains. */
+long matchCodes(long[] codes, int codeCount) {
+long[] words = bitmap;
+long least = lowers[0];
+long span = uppers[count - 1] - least;
+long matches = 0;
+for (int i = codeCount - 1; i >= 0; i--) {
+matches = matches << 1 | (words != null ? testBit(words, codes[i] - least, span) : contains(codes[i]) ? 1 : 0);
+}
+return matches;
+}
 
   long getLower(int index) {
     return lowers[index];

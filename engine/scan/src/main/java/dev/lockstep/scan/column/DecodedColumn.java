@@ -17,7 +17,7 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
     this.codes = codes;
   }
 
-  /** Packs {@code decoded}, whose array it overwrites. */
+  /** Packs {@code decoded}, whose array it overwrites and may keep. */
   public static DecodedColumn of(VectorDecoder.Result decoded) {
     List<Object> dictionary = decoded.dictionary();
     if (dictionary != null) {
@@ -54,20 +54,18 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
     return Long.BYTES;
   }
 
-  /** Appends the values at the first {@code count} of {@code rows} to {@code target}. */
-  public final void appendRows(int[] rows, int count, Vector target) {
-    int offset = target.getSize();
-    target.resize(offset + count);
-    copyValues(rows, count, target, offset);
-    if (codes.hasNulls()) {
-      boolean[] nulls = target.getWritableNulls();
-      for (int i = 0; i < count; i++) {
-        nulls[offset + i] = codes.isNull(rows[i]);
-      }
-    }
-  }
+  /** Returns whether {@link #appendRows} uses its buffer. */
+public final boolean needsBuffer() { return !(this instanceof LongColumn); }
 
-  abstract void copyValues(int[] rows, int count, Vector target, int offset);
+/** Appends the values of {@code rows} to {@code target}. {@code buffer} has room for their codes. */
+public final void appendRows(RowSelection rows, Vector target, long[] buffer) {
+int offset = target.getSize();
+target.resize(offset + rows.count());
+copyValues(rows, target, offset, buffer);
+if (codes.hasNulls()) { codes.copyNulls(rows, target.getWritableNulls(), offset); }
+}
+
+abstract void copyValues(RowSelection rows, Vector target, int offset, long[] buffer);
 
   /** Returns an object that is equal for values that are equal in SQL. The row is not NULL. */
   abstract Object getKey(int row);

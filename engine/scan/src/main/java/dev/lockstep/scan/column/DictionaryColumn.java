@@ -62,7 +62,7 @@ public final class DictionaryColumn extends DecodedColumn {
               : Vector.narrowInteger(dictionary[i]);
       hasOnlyLongs &= dictionary[i] instanceof Long;
     }
-    if (!hasOnlyLongs) {
+    if (!hasOnlyLongs && nulls.cardinality() < indexes.length) {
       return new DictionaryColumn(new PackedCodes(indexes, nulls), dictionary, null);
     }
     for (int row = 0; row < indexes.length; row++) {
@@ -146,21 +146,15 @@ public final class DictionaryColumn extends DecodedColumn {
   }
 
   @Override
-  void copyValues(int[] rows, int count, Vector target, int offset) {
-    boolean isDecimal = dictionary[0] instanceof Number;
-    boolean hasNulls = codes.hasNulls();
-    Object[] values = target.getObjects();
-    for (int i = 0; i < count; i++) {
-      if (hasNulls && codes.isNull(rows[i])) {
-        continue;
-      }
-      if (isDecimal) {
-        target.setValue(offset + i, getKey(rows[i]));
-      } else {
-        values[offset + i] = getKey(rows[i]);
-      }
-    }
-  }
+void copyValues(RowSelection rows, Vector target, int offset, long[] buffer) {
+codes.copyRows(rows, buffer, 0);
+boolean isDecimal = dictionary[0] instanceof Number;
+long nullCode = codes.getNullCode();
+Object[] values = target.getObjects();
+for (int i = 0, count = rows.count(); i < count; i++) {
+if (buffer[i] == nullCode) { continue; }
+if (isDecimal) { target.setValue(offset + i, dictionary[(int) buffer[i]]); } else { values[offset + i] = dictionary[(int) buffer[i]]; }
+} }
 
   @Override
   Object getKey(int row) {

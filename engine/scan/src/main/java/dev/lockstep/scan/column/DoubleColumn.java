@@ -28,14 +28,15 @@ final class DoubleColumn extends DecodedColumn {
   }
 
   private double getValue(int row) {
-    return Double.longBitsToDouble(invertIfNegative(codes.getCode(row) + NEGATIVE_NAN_COUNT));
-  }
+    return decode(codes.getCode(row)); }
+
+private static double decode(long code) { return Double.longBitsToDouble(invertIfNegative(code + NEGATIVE_NAN_COUNT)); }
 
   @Override
-  void copyValues(int[] rows, int count, Vector target, int offset) {
-    double[] values = target.getDoubles();
-    for (int i = 0; i < count; i++) {
-      values[offset + i] = getValue(rows[i]);
+  void copyValues(RowSelection rows, Vector target, int offset, long[] buffer) {
+codes.copyRows(rows, buffer, 0);
+double[] values = target.getDoubles();
+for (int i = 0, count = rows.count(); i < count; i++) { values[offset + i] = decode(buffer[i]);
     }
   }
 

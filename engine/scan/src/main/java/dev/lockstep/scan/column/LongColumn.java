@@ -10,20 +10,10 @@ final class LongColumn extends DecodedColumn {
   }
 
   @Override
-  void copyValues(int[] rows, int count, Vector target, int offset) {
-    if (target.getLayout() == Layout.LONGS) {
-      long[] values = target.getLongs();
-      for (int i = 0; i < count; i++) {
-        values[offset + i] = codes.getCode(rows[i]);
-      }
-      return;
-    }
-    for (int i = 0; i < count; i++) {
-      if (!codes.isNull(rows[i])) {
-        target.setValue(offset + i, getKey(rows[i]));
-      }
-    }
-  }
+  void copyValues(RowSelection rows, Vector target, int offset, long[] buffer) {
+if (target.getLayout() == Layout.LONGS) { codes.copyRows(rows, target.getLongs(), offset); return; }
+for (int i = 0; i < rows.count(); i++) {
+if (!codes.isNull(rows.getRow(i))) { target.setValue(offset + i, getKey(rows.getRow(i))); } } }
 
   @Override
   Object getKey(int row) {

@@ -1,28 +1,30 @@
 package dev.lockstep.scan.column;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.BitSet;
 
 /**
- * One nullable 64-bit code per row, stored as its distance from the least code in as few bytes as
- * the column needs. It has bounds for each block of 64 rows, which is one word of a row mask, and
+ * One nullable 64-bit code per row, stored as its distance from the least code in the narrowest array that has room. It has bounds for each block of 64 rows, which is one word of a row mask, and
  * for each group of 64 blocks. Immutable.
  */
 public final class PackedCodes {
   public static final int BLOCK_ROWS = Long.SIZE;
   public static final int GROUP_BLOCKS = 64;
 
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  /** With fewer candidates in a block, testing each is faster than testing all rows. */
+private static final int MIN_DENSE_ROW_COUNT = 12;
 
   private final int rowCount;
   private final long base;
   private final long maxCode;
-  private final int byteWidth;
-  private final long mask;
-  private final byte[] bytes;
+  
+/** A byte[], char[] or int[] of unsigned distances, a long[] of codes, or null if all are equal. */
+private final @Nullable Object array;
+
   private final long[] nullWords;
 
   // The least and the greatest code in turn. Without a code, the least exceeds the greatest.
@@ -31,7 +33,7 @@ public final class PackedCodes {
 
   PackedCodes(long[] codes, BitSet nulls) {
     rowCount = codes.length;
-    nullWords = nulls.toLongArray();
+    nullWords = Arrays.copyOf(nulls.toLongArray(), nulls.isEmpty() ? 0 : Math.ceilDiv(rowCount, BLOCK_ROWS));
     blockBounds = new long[2 * Math.ceilDiv(rowCount, BLOCK_ROWS)];
     for (int block = 0; 2 * block < blockBounds.length; block++) {
       long min = Long.MAX_VALUE;
@@ -51,14 +53,28 @@ public final class PackedCodes {
     long[] bounds = mergeBounds(groupBounds, groupBounds.length);
     base = bounds[0];
     maxCode = bounds[1];
-    long span = bounds[0] > bounds[1] ? 0 : bounds[1] - bounds[0];
-    byteWidth = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(span), Byte.SIZE);
-    mask = byteWidth == Long.BYTES ? -1 : (1L << (byteWidth * Byte.SIZE)) - 1;
-    bytes = new byte[rowCount * byteWidth + Long.BYTES];
-    for (int row = 0; row < rowCount; row++) {
-      WORDS.set(bytes, row * byteWidth, codes[row] - base);
-    }
-  }
+    array = base > maxCode || (base == maxCode && !hasNulls()) ? null : packCodes(codes, nulls);
+}
+
+/** Overwrites {@code codes}. A NULL gets the code after the greatest. */
+private Object packCodes(long[] codes, BitSet nulls) {
+for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) { codes[row] = maxCode + 1; }
+long span = maxCode - base;
+if (span < 0 || span >= Integer.MAX_VALUE) { return codes; }
+if (span < 0xFF) {
+byte[] bytes = new byte[rowCount];
+for (int row = 0; row < bytes.length; row++) { bytes[row] = (byte) (codes[row] - base); }
+return bytes;
+}
+if (span < Character.MAX_VALUE) {
+char[] chars = new char[rowCount];
+for (int row = 0; row < chars.length; row++) { chars[row] = (char) (codes[row] - base); }
+return chars;
+}
+int[] ints = new int[rowCount];
+for (int row = 0; row < ints.length; row++) { ints[row] = (int) (codes[row] - base); }
+return ints;
+}
 
   private static long[] mergeBounds(long[] bounds, int factor) {
     long[] merged = new long[2 * Math.ceilDiv(bounds.length / 2, factor)];
@@ -78,8 +94,57 @@ public final class PackedCodes {
 
   /** Returns any value for a NULL. */
   long getCode(int row) {
-    return base + ((long) WORDS.get(bytes, row * byteWidth) & mask);
-  }
+    if (array instanceof byte[] bytes) { return base + (bytes[row] & 0xFF); }
+if (array instanceof char[] chars) { return base + chars[row]; }
+if (array instanceof int[] ints) { return base + ints[row]; }
+return array instanceof long[] longs ? longs[row] : base;
+}
+
+/** Writes the codes of {@code count} rows from {@code firstRow} on to {@code target}. */
+void copyRun(int firstRow, int count, long[] target, int offset) {
+long least = base;
+if (array instanceof byte[] bytes) {
+for (int i = 0; i < count; i++) { target[offset + i] = least + (bytes[firstRow + i] & 0xFF); }
+} else if (array instanceof char[] chars) {
+for (int i = 0; i < count; i++) { target[offset + i] = least + chars[firstRow + i]; }
+} else if (array instanceof int[] ints) {
+for (int i = 0; i < count; i++) { target[offset + i] = least + ints[firstRow + i]; }
+} else if (array != null) {
+System.arraycopy(array, firstRow, target, offset, count);
+} else {
+Arrays.fill(target, offset, offset + count, least);
+}
+}
+
+void copyRows(RowSelection selection, long[] target, int offset) {
+int[] rows = selection.rows();
+int count = selection.count();
+long least = base;
+if (rows == null || array == null) {
+copyRun(selection.firstRow(), count, target, offset);
+} else if (array instanceof byte[] bytes) {
+for (int i = 0; i < count; i++) { target[offset + i] = least + (bytes[rows[i]] & 0xFF); }
+} else if (array instanceof char[] chars) {
+for (int i = 0; i < count; i++) { target[offset + i] = least + chars[rows[i]]; }
+} else if (array instanceof int[] ints) {
+for (int i = 0; i < count; i++) { target[offset + i] = least + ints[rows[i]]; }
+} else if (array instanceof long[] longs) {
+for (int i = 0; i < count; i++) { target[offset + i] = longs[rows[i]]; }
+}
+}
+
+void copyNulls(RowSelection selection, boolean[] target, int offset) {
+long[] words = nullWords;
+int[] rows = selection.rows();
+int firstRow = selection.firstRow();
+for (int i = 0, count = selection.count(); i < count; i++) {
+int row = rows == null ? firstRow + i : rows[i];
+target[offset + i] = (words[row >>> 6] >>> row & 1) != 0;
+}
+}
+
+/** Returns the code that {@link #copyRows} writes for a NULL. No other row has it, unless it overflows. */
+long getNullCode() { return maxCode + 1; }
 
   boolean hasNulls() {
     return nullWords.length > 0;
@@ -107,8 +172,11 @@ public final class PackedCodes {
     return ranges.findOverlap(groupBounds[2 * group], groupBounds[2 * group + 1]) >= 0;
   }
 
-  /** Returns the rows among {@code candidates} of a block whose codes lie in {@code ranges}. */
-  public long matchBlock(int block, long candidates, CodeRanges ranges) {
+  /** Returns the rows among {@code candidates} of a block whose codes lie in {@code ranges}.
+*
+* @param buffer has room for the codes of a block
+*/
+public long matchBlock(int block, long candidates, CodeRanges ranges, long[] buffer) {
     long min = blockBounds[2 * block];
     long max = blockBounds[2 * block + 1];
     int rangeIndex = ranges.findOverlap(min, max);
@@ -121,36 +189,35 @@ public final class PackedCodes {
     if (lower <= min && max <= upper) {
       return rows;
     }
-    boolean isOnlyRange = upper >= max || ranges.findOverlap(upper + 1, max) < 0;
-    if (isOnlyRange && rows < 0 && Long.bitCount(rows) > BLOCK_ROWS / 2) {
-      return rows & matchFullBlock(block, Math.max(lower, min), Math.min(upper, max));
-    }
-    long matches = 0;
-    for (; rows != 0; rows &= rows - 1) {
-      int bit = Long.numberOfTrailingZeros(rows);
-      long code = getCode(block * BLOCK_ROWS + bit);
-      boolean isMatch =
-          isOnlyRange
-              ? Long.compareUnsigned(code - lower, upper - lower) <= 0
-              : ranges.contains(code);
-      matches |= (isMatch ? 1L : 0L) << bit;
-    }
-    return matches;
-  }
+    int firstRow = block * BLOCK_ROWS;
+if (Long.bitCount(rows) < MIN_DENSE_ROW_COUNT) {
+for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
+int bit = Long.numberOfTrailingZeros(remaining);
+rows ^= (ranges.contains(getCode(firstRow + bit)) ? 0L : 1L) << bit;
+}
+return rows;
+}
+int count = Math.min(BLOCK_ROWS, rowCount - firstRow);
+copyRun(firstRow, count, buffer, 0);
+boolean isOnlyRange = upper >= max || ranges.findOverlap(upper + 1, max) < 0;
+return rows & (isOnlyRange ? matchRange(buffer, count, lower, upper) : ranges.matchCodes(buffer, count));
+}
 
-  /** Tests all rows of a block whose last row exists, without a branch that depends on the data. */
-  private long matchFullBlock(int block, long lower, long upper) {
-    long limit = upper - lower + Long.MIN_VALUE;
-    long matches = 0;
-    for (int bit = 0; bit < BLOCK_ROWS; bit++) {
-      matches |=
-          (getCode(block * BLOCK_ROWS + bit) - lower + Long.MIN_VALUE <= limit ? 1L : 0L) << bit;
-    }
-    return matches;
-  }
+/** Has no branch that depends on the data: the sign of {@code borrow} is an unsigned comparison. */
+private static long matchRange(long[] codes, int count, long lower, long upper) {
+long span = upper - lower;
+long misses = 0;
+for (int i = count - 1; i >= 0; i--) {
+long distance = codes[i] - lower;
+long borrow = (~span & distance) | ((~span | distance) & (span - distance));
+misses = misses << 1 | borrow >>> 63;
+}
+return ~misses;
+}
 
-  long getByteCount() {
-    return bytes.length
+long getByteCount() {
+long width = switch (array) { case null -> 0; case byte[] _ -> Byte.BYTES; case char[] _ -> Character.BYTES; case int[] _ -> Integer.BYTES; default -> Long.BYTES; };
+return width * rowCount
         + (long) Long.BYTES * (nullWords.length + blockBounds.length + groupBounds.length);
   }
 }

@@ -178,10 +178,11 @@ final class ColumnFilter implements CompiledFilter {
         decoded instanceof DictionaryColumn dictionary ? dictionary.findCodes(ranges) : plainCodes;
     return decoded.getCodes().isCoveredBy(codes)
         ? RowMatcher.Constant.ALL
-        : new CodeMatcher(decoded.getCodes(), codes, matchesNull);
+        : new CodeMatcher(decoded.getCodes(), codes, matchesNull, new long[Math.min(PackedCodes.BLOCK_ROWS, segment.getRowCount())]);
   }
 
-  private record CodeMatcher(PackedCodes codes, CodeRanges ranges, boolean matchesNull)
+  @SuppressWarnings("ArrayRecordComponent")
+private record CodeMatcher(PackedCodes codes, CodeRanges ranges, boolean matchesNull, long[] buffer)
       implements RowMatcher {
     @Override
     public boolean mayMatchGroup(int group) {
@@ -190,7 +191,7 @@ final class ColumnFilter implements CompiledFilter {
 
     @Override
     public long matchBlock(int block, long candidates) {
-      return codes.matchBlock(block, candidates, ranges)
+      return codes.matchBlock(block, candidates, ranges, buffer)
           | (matchesNull ? candidates & codes.getNullMask(block) : 0);
     }
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.filter;
 
+import java.util.Arrays;
 import com.google.common.collect.Iterables;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.file.BoundsSource;
@@ -62,15 +63,16 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
 
   @Override
   public RowMatcher bindSegment(ScanContext context, Segment segment) {
-    if (operands.isEmpty()) {
-      return isConjunction ? RowMatcher.Constant.ALL : RowMatcher.Constant.NONE;
-    }
+    
     RowMatcher[] matchers = new RowMatcher[operands.size()];
-    for (int i = 0; i < matchers.length; i++) {
-      matchers[i] = operands.get(i).bindSegment(context, segment);
-    }
-    return new JunctionMatcher(isConjunction, matchers);
-  }
+    RowMatcher neutral = isConjunction ? RowMatcher.Constant.ALL : RowMatcher.Constant.NONE;
+int count = 0;
+for (int i = 0; i < matchers.length; i++) {
+matchers[count] = operands.get(i).bindSegment(context, segment);
+count += neutral.equals(matchers[count]) ? 0 : 1;
+}
+return switch (count) { case 0 -> neutral; case 1 -> matchers[0]; default -> new JunctionMatcher(isConjunction, Arrays.copyOf(matchers, count)); };
+}
 
   private static final class JunctionMatcher implements RowMatcher {
     private final boolean isConjunction;

@@ -2,7 +2,7 @@ package dev.lockstep.scan.filter;
 
 import dev.lockstep.scan.column.PackedCodes;
 
-/** A filter that is bound to the columns of one segment. */
+/** A filter that is bound to the columns of one segment. Not thread-safe. */
 public interface RowMatcher {
   /** Returns false only if no row matches in a group of {@link PackedCodes#GROUP_BLOCKS} blocks. */
   boolean mayMatchGroup(int group);

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.scan.column.RowSelection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
@@ -27,7 +28,10 @@ final class BatchBuilder {
   private final List<ColumnRef> refs;
   private final List<Vector> vectors;
   private final List<DecodedColumn> sources;
-  private int[] rows = new int[PackedCodes.BLOCK_ROWS];
+  private boolean needsBuffer;
+private int[] rows = {};
+private long[] buffer = {};
+private int capacity;
   private long cacheableBytes;
   private long maxRowBytes;
   private int rowCount;
@@ -42,8 +46,7 @@ final class BatchBuilder {
     this.vectors = new ArrayList<>(columns.size());
     this.sources = new ArrayList<>(columns.size());
     for (Column column : columns) {
-      vectors.add(new Vector(Layout.of(column.type().kind())));
-    }
+      vectors.add(new Vector(Layout.of(column.type().kind()))); }
   }
 
   void clearRows() {
@@ -66,6 +69,7 @@ final class BatchBuilder {
         cacheableBytes -= segment.hasColumn(ref.id()) ? source.getByteCount() : 0;
       }
       sources.add(source);
+needsBuffer |= source.needsBuffer();
       maxRowBytes += source.getMaxValueBytes();
       segmentBytes += segment.hasColumn(ref.id()) ? source.getByteCount() : 0;
       if (segmentBytes > MAX_SEGMENT_BYTES) {
@@ -78,28 +82,45 @@ final class BatchBuilder {
   }
 
   /** Appends rows until the cursor ends or the batch is full. */
-  void appendRows(RowCursor cursor) {
-    int maxCount =
-        (int)
-            Math.min(
-                Batch.TARGET_ROW_COUNT - rowCount,
-                Math.ceilDiv(MAX_BATCH_BYTES - byteCount, maxRowBytes));
-    int count = cursor.readRows(rows, 0, Math.min(maxCount, rows.length));
-    while (count < maxCount && cursor.hasRows()) {
-      rows = Arrays.copyOf(rows, Math.min(Batch.TARGET_ROW_COUNT, 4 * rows.length));
-      count = cursor.readRows(rows, count, Math.min(maxCount, rows.length));
-    }
-    for (int i = 0; i < vectors.size(); i++) {
-      if (rowCount == 0) {
-        // Spare capacity for the rows of small files, which follow, avoids doubling the arrays.
-        vectors.get(i).resize(Math.min(Batch.TARGET_ROW_COUNT, count + count / 8 + 16));
-        vectors.get(i).resize(0);
-      }
-      sources.get(i).appendRows(rows, count, vectors.get(i));
-    }
-    rowCount += count;
-    byteCount += count * maxRowBytes;
-  }
+void appendRuns(RowCursor cursor) {
+while (!isFull() && cursor.hasRows()) {
+appendSelection(cursor.isAtRun() ? cursor.readRun(countFreeRows()) : listRows(cursor, /* stopsAtRun= */ true));
+}
+}
+
+/** Like {@link #appendRuns}, but slower, and supports {@link #getAppendedRow}. */
+void appendRows(RowCursor cursor) {
+appendSelection(listRows(cursor, /* stopsAtRun= */ false));
+}
+
+private int countFreeRows() {
+return (int) Math.min(Batch.TARGET_ROW_COUNT - rowCount, Math.ceilDiv(MAX_BATCH_BYTES - byteCount, maxRowBytes));
+}
+
+private RowSelection listRows(RowCursor cursor, boolean stopsAtRun) {
+int maxCount = countFreeRows();
+int count = 0;
+while (count < maxCount && cursor.hasRows() && !(stopsAtRun && cursor.isAtRun())) {
+if (count == rows.length) { rows = Arrays.copyOf(rows, Math.clamp(8L * count, PackedCodes.BLOCK_ROWS / 2, Batch.TARGET_ROW_COUNT)); }
+count = cursor.readBlock(rows, count, Math.min(maxCount, rows.length));
+}
+return new RowSelection(rows, 0, count);
+}
+
+private void appendSelection(RowSelection selection) {
+int count = selection.count();
+if (rowCount + count > capacity) {
+// Few steps keep the garbage small both for short scans and for long ones.
+capacity = Math.min(Batch.TARGET_ROW_COUNT, rowCount == 0 ? count + count / 8 + 16 : 6 * (rowCount + count));
+}
+if (needsBuffer && buffer.length < count) { buffer = new long[capacity]; }
+for (int i = 0; i < vectors.size(); i++) {
+vectors.get(i).ensureCapacity(capacity);
+sources.get(i).appendRows(selection, vectors.get(i), buffer);
+}
+rowCount += count;
+byteCount += count * maxRowBytes;
+}
 
   /** Returns the row of the segment that the last {@link #appendRows} appended at {@code index}. */
   int getAppendedRow(int index) {

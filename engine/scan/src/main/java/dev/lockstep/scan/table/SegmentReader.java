@@ -51,7 +51,7 @@ final class SegmentReader implements BatchSource {
         }
         builder.openSegment(current.segment());
       }
-      builder.appendRows(current.cursor());
+      builder.appendRuns(current.cursor());
     }
     isFirstBatch = false;
     return builder.isEmpty() ? null : builder.toBatch();

@@ -94,19 +94,7 @@ public final class Vector {
 
   /** Keeps the first values. Added ones are undefined and not NULL. It may replace the arrays. */
   public void resize(int newSize) {
-    int capacity = Math.max(newSize, 2 * size);
-    switch (layout) {
-      case LONGS -> longs = longs.length < newSize ? Arrays.copyOf(longs, capacity) : longs;
-      case DOUBLES ->
-          doubles = doubles.length < newSize ? Arrays.copyOf(doubles, capacity) : doubles;
-      case OBJECTS -> {
-        if (objects.length < newSize) {
-          Object[] grown = new Object[capacity];
-          System.arraycopy(objects, 0, grown, 0, size);
-          objects = grown;
-        }
-      }
-    }
+    if (newSize > getCapacity()) { ensureCapacity(Math.max(newSize, 2 * size)); }
     int oldSize = size;
     size = newSize;
     if (mayHaveNulls && newSize > oldSize) {
@@ -114,7 +102,20 @@ public final class Vector {
     }
   }
 
-  private void clearNulls(int start) {
+  /** Makes room for {@code capacity} values. It may replace the arrays. */
+public void ensureCapacity(int capacity) {
+if (capacity > getCapacity()) {
+switch (layout) {
+case LONGS -> longs = Arrays.copyOf(longs, capacity);
+case DOUBLES -> doubles = Arrays.copyOf(doubles, capacity);
+case OBJECTS -> { Object[] grown = new Object[capacity]; System.arraycopy(objects, 0, grown, 0, size); objects = grown; }
+} } }
+
+private int getCapacity() {
+return layout == Layout.LONGS ? longs.length : layout == Layout.DOUBLES ? doubles.length : objects.length;
+}
+
+private void clearNulls(int start) {
     if (nulls.length < size) {
       nulls = Arrays.copyOf(nulls, Math.max(size, 2 * start));
     }
