@@ -43,7 +43,10 @@ final class JoinProbe implements Operator {
   private final List<ColumnRef> conditionColumns = new ArrayList<>();
   private final List<Vector> conditionBuffers = new ArrayList<>();
 
-  private final boolean[] matchedBuildRows;
+  /** Whether each probe row has one pair, which may have the table's row of NULLs. */
+private final boolean pairsEveryRow;
+
+private final boolean[] matchedBuildRows;
   private boolean[] matchedProbeRows = {};
   private long remainingPairCount;
   private boolean isFinished;
@@ -78,6 +81,7 @@ final class JoinProbe implements Operator {
     this.context = context;
     keyProjection = new Projection(probeSide.keys(), context);
     lookup = table.keys.createLookup();
+pairsEveryRow = probeSide.keepsUnmatchedRows() && !buildSide.tracksMatches() && node.type().returnsPairs() && !node.type().isAsOf() && conditions.isEmpty() && table.hasUniqueKeys() && table.rows.rowCount() > 0;
     matchedBuildRows = new boolean[buildSide.tracksMatches() ? table.rows.rowCount() : 0];
     remainingPairCount = FREE_PAIR_COUNT + (long) PAIRS_PER_INPUT_ROW * table.rows.rowCount();
     conditionEvaluator =
@@ -141,7 +145,7 @@ final class JoinProbe implements Operator {
             : Math.max(batch.rowCount(), Batch.TARGET_ROW_COUNT);
     probeRows = Capacity.ensureLength(probeRows, capacity);
     buildRows = Capacity.ensureLength(buildRows, capacity);
-    hasPendingProbeRows = probeSide.tracksMatches();
+    hasPendingProbeRows = probeSide.tracksMatches() && !pairsEveryRow;
     if (hasPendingProbeRows) {
       matchedProbeRows = new boolean[batch.rowCount()];
     }
@@ -153,8 +157,11 @@ final class JoinProbe implements Operator {
       markMatchesByKey();
       return NO_ROWS;
     }
-    int count;
-    if (node.type().isAsOf()) {
+    if (pairsEveryRow) {
+var _ = findUniqueRows();
+return gatherPairs(node.outputs(), outputBuffers, batch.rowCount());
+}
+int count; if (node.type().isAsOf()) {
       count = pairNearestRows();
     } else {
       count = table.hasUniqueKeys() ? pairUniqueRows() : pairAllRows();
@@ -178,11 +185,11 @@ final class JoinProbe implements Operator {
 
   /** Takes linear time even if both sides repeat a key. */
   private void markMatchesByKey() {
-    for (; nextRow < batch.rowCount(); nextRow++) {
-      int id = keyIds[nextRow];
-      if (probeSide.isLeft()) {
-        matchedProbeRows[nextRow] = id != KeyTable.ABSENT;
-      } else if (id != KeyTable.ABSENT && !matchedBuildRows[table.rowsByKey[table.offsets[id]]]) {
+    if (probeSide.isLeft()) {
+for (int row = 0; row < matchedProbeRows.length; row++) { matchedProbeRows[row] = keyIds[row] != KeyTable.ABSENT; }
+nextRow = batch.rowCount();
+}
+for (; nextRow < batch.rowCount(); nextRow++) { int id = keyIds[nextRow]; if (id != KeyTable.ABSENT && !matchedBuildRows[table.rowsByKey[table.offsets[id]]]) {
         for (int i = table.offsets[id]; i < table.offsets[id + 1]; i++) {
           matchedBuildRows[table.rowsByKey[i]] = true;
         }
@@ -200,19 +207,34 @@ final class JoinProbe implements Operator {
     }
   }
 
-  private int pairUniqueRows() {
-    int count = 0;
-    nextRow = batch.rowCount();
-    for (int row = 0; row < batch.rowCount(); row++) {
-      probeRows[count] = row;
-      buildRows[count] = keyIds[row];
-      count += ~keyIds[row] >>> 31;
-    }
-    for (int i = 0; i < count; i++) {
-      buildRows[i] = table.rowsByKey[buildRows[i]];
-    }
-    return count;
-  }
+  /** Sets the build row of each probe row, and returns whether none is the row of NULLs. */
+private boolean findUniqueRows() {
+nextRow = batch.rowCount();
+int[] ids = keyIds;
+int[] rowsByKey = table.rowsByKey;
+int[] target = buildRows;
+int rowCountWithNulls = table.rows.rowCount() + 1;
+int signs = 0;
+for (int row = 0, end = nextRow; row < end; row++) {
+int id = ids[row];
+signs |= id;
+target[row] = rowsByKey[id + (rowCountWithNulls & id >> 31)];
+}
+return signs >= 0;
+}
+
+private int pairUniqueRows() {
+if (findUniqueRows() && conditionEvaluator == null && !probeSide.tracksMatches()) { return batch.rowCount(); }
+int[] ids = keyIds;
+int[] probes = probeRows;
+int[] builds = buildRows;
+int count = 0;
+for (int row = 0, end = batch.rowCount(); row < end; row++) {
+probes[count] = row;
+builds[count] = builds[row];
+count += ~ids[row] >>> 31;
+}
+return count; }
 
   private int pairNearestRows() {
     int count = 0;
@@ -253,11 +275,11 @@ final class JoinProbe implements Operator {
     for (ColumnRef column : columns) {
       Vector buffer = getBuffer(buffers, vectors.size());
       if (belongsTo(buildSide, column)) {
-        Batches.copyValues(getVector(table.rows, column), buildRows, count, buffer);
+        buffer.setCodes(getVector(table.rows, column), buildRows, count);
       } else if (keepsProbeBatch) {
         buffer = getVector(batch, column);
       } else {
-        Batches.copyValues(getVector(batch, column), probeRows, count, buffer);
+        buffer.copySelected(getVector(batch, column), probeRows, count);
       }
       vectors.add(buffer);
     }
@@ -276,7 +298,7 @@ final class JoinProbe implements Operator {
       ColumnRef column = node.outputs().get(i);
       Vector buffer = getBuffer(outputBuffers, i);
       if (belongsTo(side, column)) {
-        Batches.copyValues(getVector(rows, column), selectedPairs, count, buffer);
+        buffer.copySelected(getVector(rows, column), selectedPairs, count);
       } else {
         buffer.reset(column.type().getLayout(), count);
         Arrays.fill(buffer.getWritableNulls(), 0, count, true);

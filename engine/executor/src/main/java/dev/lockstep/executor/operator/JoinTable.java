@@ -13,7 +13,9 @@ import java.util.List;
 
 /** The rows of a join's build side, grouped by key. Immutable, so threads can share it. */
 final class JoinTable {
-  final Batch rows;
+  /** For an outer join, its vectors have a further row of NULLs, which is also last in {@link #rowsByKey}. */
+final Batch rows;
+
   final KeyTable keys;
 
   /** The rows of the key {@code id} are from {@code offsets[id]} to {@code offsets[id + 1]}. */
@@ -63,7 +65,11 @@ final class JoinTable {
     for (int id = 0; id < keys.getSize(); id++) {
       offsets[id + 1] += offsets[id];
     }
-    int[] grouped = new int[rows.rowCount()];
+    int[] grouped = new int[rows.rowCount() + 1];
+grouped[rows.rowCount()] = rows.rowCount();
+if (build.isLeft() ? node.type().keepsUnmatchedRight() : node.type().keepsUnmatchedLeft()) {
+rows.vectors().forEach(vector -> vector.appendValue(null));
+}
     for (int row = rows.rowCount() - 1; row >= 0; row--) {
       grouped[--offsets[keyIds[row]]] = row;
     }

@@ -29,16 +29,12 @@ public final class Batches {
       if (i == targets.size()) {
         targets.add(new Vector(source.getLayout()));
       }
-      copyValues(source, indexes, count, targets.get(i));
+      targets.get(i).copySelected(source, indexes, count);
     }
     return new Batch(targets, count);
   }
 
-  /** Replaces the content of {@code target} with selected values of {@code source}. */
-  public static void copyValues(Vector source, int[] indexes, int count, Vector target) {
-    target.reset(source.getLayout(), 0);
-    target.appendSelected(source, indexes, count);
-  }
+  
 
   public static Batch copyRange(Batch batch, int start, int count) {
     List<Vector> vectors = new ArrayList<>();

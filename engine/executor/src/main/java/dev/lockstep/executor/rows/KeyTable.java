@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Numbers distinct keys from 0. NULL equals NULL, NaN equals NaN, and -0.0 equals 0.0.
  *
  * <p>A batch is hashed one column at a time, matched by its 64-bit hashes alone, and then verified
- * one column at a time. Only the rows that fail verification compare whole keys. Integer keys of a
- * small range also get a {@link DenseIndex}, once the rows that were looked up justify it.
+ * one column at a time. Only the rows that fail verification compare whole keys. A {@link DenseIndex} spares most rows of large batches all that.
  */
 public final class KeyTable {
   /** The id of a key that the table lacks. */
@@ -25,11 +24,10 @@ public final class KeyTable {
   /** A table that fits in the L2 cache is kept sparse, so that its probes are predictable. */
   private static final int MAX_SPARSE_SLOT_COUNT = 1 << 16;
 
-  private static final long DENSE_ELEMENTS_PER_ROW = 16;
-  private static final long DENSE_ELEMENTS_PER_KEY = 64;
+  private static final int MIN_DENSE_ROW_COUNT = 128;
 
   private final RowBuffer keys;
-  private final Lookup insertion = new Lookup();
+  private final Lookup insertion = new Lookup(/* inserts= */ true);
 
   /** Open addressing with linear probing. Each slot holds an id plus one, or 0. */
   private int[] slots = new int[64];
@@ -52,11 +50,9 @@ public final class KeyTable {
   }
 
   /** Adds the absent keys, and returns the id of each row, valid until the next call. */
-  public int[] insertKeys(Batch batch) {
-    DenseIndex index = insertion.prepareIndex(batch);
-    if (index != null && index.findKeys(batch, insertion.ids)) {
-      return insertion.ids;
-    }
+  public int[] insertKeys(Batch batch) { return insertion.findKeys(batch); }
+
+private int[] insertByHashes(Batch batch) {
     int[] ids = insertion.matchHashes(batch);
     if (insertion.hasAbsentRows) {
       int firstNewId = size;
@@ -84,8 +80,9 @@ public final class KeyTable {
     return ids;
   }
 
-  public Lookup createLookup() {
-    return new Lookup();
+  /** Returns a reader of this table, which must get no further keys. */
+public Lookup createLookup() {
+    return new Lookup(/* inserts= */ false);
   }
 
   /** The buffers of one thread that reads the table. */
@@ -95,35 +92,25 @@ public final class KeyTable {
     private boolean hasAbsentRows;
 
     private @Nullable DenseIndex denseIndex;
-    private long hashedRowCount;
-    private long nextAttemptRowCount = Batch.TARGET_ROW_COUNT;
+    private final boolean inserts;
 
-    private Lookup() {}
-
-    /** Returns an index of all keys that can serve {@code batch}, if there is one. */
-    private @Nullable DenseIndex prepareIndex(Batch batch) {
-      ids = Capacity.ensureLength(ids, batch.rowCount());
-      if (denseIndex == null || denseIndex.getKeyCount() < size) {
-        denseIndex = null;
-        if (size > 0 && hashedRowCount >= Math.max(nextAttemptRowCount, size)) {
-          nextAttemptRowCount = hashedRowCount + hashedRowCount / 2;
-          denseIndex =
-              DenseIndex.create(
-                  getKeys(),
-                  Math.min(DENSE_ELEMENTS_PER_ROW * hashedRowCount, DENSE_ELEMENTS_PER_KEY * size));
-        }
-      }
-      return denseIndex != null && DenseIndex.acceptsKeys(batch) ? denseIndex : null;
-    }
+private Lookup(boolean inserts) { this.inserts = inserts; }
 
     /**
      * Returns the id of each row or {@link #ABSENT}. The caller may modify it until the next call.
      */
     public int[] findKeys(Batch batch) {
-      DenseIndex index = prepareIndex(batch);
-      if (index != null) {
-        var _ = index.findKeys(batch, ids);
-      } else if (!verifyIds(batch, matchHashes(batch), /* adoptsInstances= */ false)) {
+      if (batch.rowCount() >= MIN_DENSE_ROW_COUNT && !batch.vectors().isEmpty()) {
+denseIndex = denseIndex == null ? new DenseIndex(this::findByHashes) : denseIndex;
+int[] cachedIds = denseIndex.findIds(batch);
+if (cachedIds != null) { return cachedIds; }
+}
+return findByHashes(batch);
+}
+
+private int[] findByHashes(Batch batch) {
+if (inserts) { return insertByHashes(batch); }
+if (!verifyIds(batch, matchHashes(batch), /* adoptsInstances= */ false)) {
         for (int i = 0; i < batch.rowCount(); i++) {
           ids[i] = findKey(hashes[i], batch, i);
         }
@@ -133,14 +120,15 @@ public final class KeyTable {
 
     private int[] matchHashes(Batch batch) {
       int rowCount = batch.rowCount();
-      hashes = Capacity.ensureLength(hashes, rowCount);
-      hashedRowCount += rowCount;
+      ids = Capacity.ensureLength(ids, rowCount);
       if (batch.vectors().isEmpty()) {
         Arrays.fill(ids, 0, rowCount, size - 1);
         hasAbsentRows = size == 0;
+hashes = Capacity.ensureLength(hashes, hasAbsentRows ? rowCount : 0);
         return ids;
       }
-      Arrays.fill(hashes, 0, rowCount, 0);
+      hashes = Capacity.ensureLength(hashes, rowCount);
+Arrays.fill(hashes, 0, rowCount, 0);
       for (Vector vector : batch.vectors()) {
         addToHashes(vector, hashes, rowCount);
       }

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.rows;
 
+import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.executor.expression.Ordering;
 import dev.lockstep.executor.plan.SortKey;
 import dev.lockstep.scan.vector.Batch;
@@ -37,7 +38,7 @@ public final class RowSorter {
       List<SortKey> keys, List<Vector> left, List<Vector> right) {
     if (left.isEmpty()
         || right.isEmpty()
-        || !DenseIndex.acceptsKeys(new Batch(List.of(left.getFirst(), right.getFirst()), 0))) {
+        || !hasOnlyLongs(left.getFirst()) || !hasOnlyLongs(right.getFirst())) {
       return (leftRow, rightRow) -> compareRows(keys, left, leftRow, right, rightRow);
     }
     long[] leftValues = left.getFirst().getLongs();
@@ -210,4 +211,6 @@ public final class RowSorter {
       }
     }
   }
+
+private static boolean hasOnlyLongs(Vector vector) { return vector.getLayout() == Layout.LONGS && !vector.mayHaveNulls(); }
 }

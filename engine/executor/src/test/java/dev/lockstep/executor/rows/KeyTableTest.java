@@ -24,7 +24,7 @@ final class KeyTableTest {
       Random random = new Random(seed);
       long[] bases = random.ints(1 + seed % 3, 0, BASES.length).mapToLong(i -> BASES[i]).toArray();
       KeyTable table = new KeyTable(_ -> {});
-      KeyTable.Lookup lookup = table.createLookup();
+      
       Map<List<Object>, Integer> expectedIds = new HashMap<>();
       for (int round = 0; round < 30; round++) {
         // The range grows in steps, so dense indexes are built, used and outgrown.
@@ -37,8 +37,10 @@ final class KeyTableTest {
         checkIds(table.getKeys(), IntStream.range(0, table.getSize()).toArray(), expectedIds);
         assertThat(table.getSize()).isEqualTo(expectedIds.size());
 
-        Batch probed = createBatch(random, bases, 7, true);
-        checkIds(probed, lookup.findKeys(probed), expectedIds);
+        KeyTable.Lookup lookup = table.createLookup();
+for (int extent : new int[] {2, 7, 7}) {
+Batch probed = createBatch(random, bases, extent, true);
+checkIds(probed, lookup.findKeys(probed), expectedIds); }
       }
     }
   }

@@ -156,8 +156,10 @@ if (buffer[i] == nullCode) { continue; }
 if (isDecimal) { target.setValue(offset + i, dictionary[(int) buffer[i]]); } else { values[offset + i] = dictionary[(int) buffer[i]]; }
 } }
 
-  @Override
-  Object getKey(int row) {
+  Object getEntry(int code) { return dictionary[code]; }
+
+@Override
+Object getKey(int row) {
     return dictionary[(int) codes.getCode(row)];
   }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.scan.table;
 
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.scan.column.DictionaryMerger;
 import dev.lockstep.scan.column.RowSelection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -28,7 +30,8 @@ final class BatchBuilder {
   private final List<ColumnRef> refs;
   private final List<Vector> vectors;
   private final List<DecodedColumn> sources;
-  private boolean needsBuffer;
+  private final @Nullable DictionaryMerger[] mergers;
+private boolean needsBuffer;
 private int[] rows = {};
 private long[] buffer = {};
 private int capacity;
@@ -45,8 +48,10 @@ private int capacity;
     this.cacheableBytes = cacheableBytes;
     this.vectors = new ArrayList<>(columns.size());
     this.sources = new ArrayList<>(columns.size());
-    for (Column column : columns) {
-      vectors.add(new Vector(Layout.of(column.type().kind()))); }
+    this.mergers = new DictionaryMerger[columns.size()];
+for (Column column : columns) {
+mergers[vectors.size()] = Layout.of(column.type().kind()) == Layout.OBJECTS ? new DictionaryMerger() : null;
+vectors.add(new Vector(Layout.of(column.type().kind()))); }
   }
 
   void clearRows() {
@@ -68,7 +73,9 @@ private int capacity;
         source = segment.loadColumn(context, ref, /* retains= */ cacheableBytes > 0);
         cacheableBytes -= segment.hasColumn(ref.id()) ? source.getByteCount() : 0;
       }
-      sources.add(source);
+      DictionaryMerger merger = mergers[sources.size()];
+if (merger != null) { merger.openColumn(source); }
+sources.add(source);
 needsBuffer |= source.needsBuffer();
       maxRowBytes += source.getMaxValueBytes();
       segmentBytes += segment.hasColumn(ref.id()) ? source.getByteCount() : 0;
@@ -113,10 +120,13 @@ if (rowCount + count > capacity) {
 // Few steps keep the garbage small both for short scans and for long ones.
 capacity = Math.min(Batch.TARGET_ROW_COUNT, rowCount == 0 ? count + count / 8 + 16 : 6 * (rowCount + count));
 }
-if (needsBuffer && buffer.length < count) { buffer = new long[capacity]; }
+if (needsBuffer && buffer.length < capacity) { buffer = new long[capacity]; }
 for (int i = 0; i < vectors.size(); i++) {
-vectors.get(i).ensureCapacity(capacity);
-sources.get(i).appendRows(selection, vectors.get(i), buffer);
+DictionaryMerger merger = mergers[i];
+Vector target = vectors.get(i);
+if (merger == null || !merger.appendRows(selection, target, buffer)) {
+target.ensureCapacity(capacity);
+sources.get(i).appendRows(selection, target, buffer); }
 }
 rowCount += count;
 byteCount += count * maxRowBytes;
