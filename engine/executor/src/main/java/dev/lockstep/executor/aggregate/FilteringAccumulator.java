@@ -1,5 +1,6 @@
 package dev.lockstep.executor.aggregate;
 
+import dev.lockstep.executor.rows.Selections;
 import dev.lockstep.scan.vector.Vector;
 import java.util.List;
 
@@ -11,14 +12,8 @@ final class FilteringAccumulator extends ForwardingAccumulator {
 
   @Override
   public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
-    Vector condition = inputs.getLast();
-    long[] flags = condition.getLongs();
     int[] rows = getRowBuffer(end - start);
-    int count = 0;
-    for (int i = start; i < end; i++) {
-      rows[count] = i;
-      count += condition.isNull(i) ? 0 : (int) flags[i];
-    }
+int count = Selections.selectTrueRows(inputs.getLast(), start, end, rows);
     forwardRows(inputs.subList(0, inputs.size() - 1), groups, rows, count);
   }
 

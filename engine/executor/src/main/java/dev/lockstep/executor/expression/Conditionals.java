@@ -110,15 +110,17 @@ final class Conditionals {
     }
 
     private void chooseRows(Vector tested) {
-      int chosenCount = 0;
-      for (int i = 0; i < undecided.count; i++) {
-        int row = undecided.indexes[i];
-        chosen.indexes[chosenCount] = row;
-        undecided.indexes[i - chosenCount] = row;
-        if (!tested.isNull(row)) {
-          chosenCount += hasConditions ? (int) tested.getLongs()[row] : 1;
-        }
-      }
+      int[] rows = undecided.indexes;
+int[] chosenRows = chosen.indexes;
+long[] values = hasConditions ? tested.getLongs() : null;
+boolean[] nulls = tested.mayHaveNulls() ? tested.getNulls() : null;
+int chosenCount = 0;
+for (int i = 0, count = undecided.count; i < count; i++) {
+int row = rows[i];
+chosenRows[chosenCount] = row;
+rows[i - chosenCount] = row;
+chosenCount += (values == null ? 1 : (int) values[row]) & (nulls == null ? 1 : nulls[row] ? 0 : 1);
+}
       chosen.count = chosenCount;
       undecided.count -= chosenCount;
     }
@@ -126,20 +128,23 @@ final class Conditionals {
 
   /** Copies the value at each of {@code sourceIndexes} to the corresponding one of {@code rows}. */
   private static void copyRows(Vector source, int[] sourceIndexes, Vector target, RowSet rows) {
-    Layout layout = source.getLayout() == target.getLayout() ? source.getLayout() : Layout.OBJECTS;
-    for (int i = 0; i < rows.count; i++) {
-      int index = sourceIndexes[i];
-      if (source.isNull(index)) {
-        target.setNull(rows.indexes[i]);
-      } else if (layout == Layout.LONGS) {
-        target.getLongs()[rows.indexes[i]] = source.getLongs()[index];
-      } else if (layout == Layout.DOUBLES) {
-        target.getDoubles()[rows.indexes[i]] = source.getDoubles()[index];
-      } else {
-        target.setValue(rows.indexes[i], source.getValue(index));
-      }
-    }
-  }
+    int[] indexes = rows.indexes;
+int count = rows.count;
+if (source.getLayout() != target.getLayout() || source.getLayout() == Layout.OBJECTS) {
+for (int i = 0; i < count; i++) { target.setValue(indexes[i], source.getValue(sourceIndexes[i])); }
+return;
+}
+if (source.getLayout() == Layout.LONGS) {
+long[] values = source.getLongs(); long[] output = target.getLongs();
+for (int i = 0; i < count; i++) { output[indexes[i]] = values[sourceIndexes[i]]; }
+} else {
+double[] values = source.getDoubles(); double[] output = target.getDoubles();
+for (int i = 0; i < count; i++) { output[indexes[i]] = values[sourceIndexes[i]]; }
+}
+if (source.mayHaveNulls()) {
+boolean[] nulls = source.getNulls(); boolean[] output = target.getWritableNulls();
+for (int i = 0; i < count; i++) { output[indexes[i]] = nulls[sourceIndexes[i]]; }
+} }
 
   private static final class RowSet {
     int[] indexes = {};
@@ -153,9 +158,8 @@ final class Conditionals {
 
     void selectAll(int rowCount) {
       ensureCapacity(rowCount);
-      for (int i = 0; i < rowCount; i++) {
-        indexes[i] = i;
-      }
+      int[] rows = indexes;
+for (int i = 0; i < rowCount; i++) { rows[i] = i; }
       count = rowCount;
     }
   }
@@ -190,9 +194,7 @@ final class Conditionals {
         return evaluator.evaluate(batch);
       }
       for (int i = 0; i < columnIndexes.length; i++) {
-        Vector source = batch.getVector(columnIndexes[i]);
-        columns.get(i).reset(source.getLayout(), 0);
-        columns.get(i).appendSelected(source, rows.indexes, rows.count);
+        columns.get(i).copySelected(batch.getVector(columnIndexes[i]), rows.indexes, rows.count);
       }
       Vector dense = evaluator.evaluate(new Batch(columns, rows.count));
       if (rows.count == batch.rowCount()) {

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.expression;
 
+import dev.lockstep.executor.rows.Selections;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.Expression.Constant;
@@ -20,13 +21,7 @@ public interface Evaluator {
   /** Writes the indexes of the rows for which a predicate is true, and returns their number. */
   default int selectRows(Batch batch, int[] indexes) {
     Vector result = evaluate(batch);
-    long[] values = result.getLongs();
-    int count = 0;
-    for (int i = 0; i < batch.rowCount(); i++) {
-      indexes[count] = i;
-      count += result.isNull(i) ? 0 : (int) values[i];
-    }
-    return count;
+    return Selections.selectTrueRows(result, 0, batch.rowCount(), indexes);
   }
 
   /** Creates an evaluator without limits, for a constant or for single rows. */
@@ -37,9 +32,10 @@ public interface Evaluator {
   /** Creates the evaluator of an expression whose parameters have been substituted. */
   static Evaluator create(Expression expression, EvaluationContext context) {
     Evaluator evaluator = createNode(expression, context);
-    return expression instanceof ColumnRef
-        ? evaluator
-        : new AccountedEvaluator(expression, evaluator, context);
+    return switch (expression) {
+case ColumnRef _ -> evaluator;
+case Call call -> new MemoizingEvaluator(call, new AccountedEvaluator(call, evaluator, context), context);
+default -> new AccountedEvaluator(expression, evaluator, context); };
   }
 
   private static Evaluator createNode(Expression expression, EvaluationContext context) {

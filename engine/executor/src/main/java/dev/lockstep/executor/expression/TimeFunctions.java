@@ -138,11 +138,7 @@ final class TimeFunctions {
   private static Kernel createFormatter(Call call, String format) {
     LongUnaryOperator converter = EpochTimes.getConverter(call, 0);
     var _ = TextFormats.applyFormat(format, 0);
-    // Rows of one minute share their text, unless it shows seconds.
-    long stepMicros =
-        Stream.of("%S", "%g", "%f").anyMatch(format::contains)
-            ? 1
-            : EpochTimes.getUnitMicros("minute");
+    long stepMicros = TextFormats.findStepMicros(format);
     return (inputs, result, rowCount) -> {
       Map<Long, String> textsByStep = new HashMap<>();
       for (int i = 0; i < rowCount; i++) {
