@@ -13,7 +13,7 @@ final class FilteringAccumulator extends ForwardingAccumulator {
   @Override
   public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
     int[] rows = getRowBuffer(end - start);
-int count = Selections.selectTrueRows(inputs.getLast(), start, end, rows);
+    int count = Selections.selectTrueRows(inputs.getLast(), start, end, rows);
     forwardRows(inputs.subList(0, inputs.size() - 1), groups, rows, count);
   }
 

@@ -31,7 +31,8 @@ final class AccountedEvaluator implements Evaluator {
   public Vector evaluate(Batch batch) {
     Vector result = delegate.evaluate(batch);
     long byteCount =
-        createsText && result.getDictionary() == null ? Batches.estimateBytes(result, 0, batch.rowCount())
+        createsText && result.getDictionary() == null
+            ? Batches.estimateBytes(result, 0, batch.rowCount())
             : (long) Long.BYTES * batch.rowCount();
     if (byteCount > reservedBytes) {
       context.reserveBytes(byteCount - reservedBytes);

@@ -111,16 +111,17 @@ final class Conditionals {
 
     private void chooseRows(Vector tested) {
       int[] rows = undecided.indexes;
-int[] chosenRows = chosen.indexes;
-long[] values = hasConditions ? tested.getLongs() : null;
-boolean[] nulls = tested.mayHaveNulls() ? tested.getNulls() : null;
-int chosenCount = 0;
-for (int i = 0, count = undecided.count; i < count; i++) {
-int row = rows[i];
-chosenRows[chosenCount] = row;
-rows[i - chosenCount] = row;
-chosenCount += (values == null ? 1 : (int) values[row]) & (nulls == null ? 1 : nulls[row] ? 0 : 1);
-}
+      int[] chosenRows = chosen.indexes;
+      long[] values = hasConditions ? tested.getLongs() : null;
+      boolean[] nulls = tested.mayHaveNulls() ? tested.getNulls() : null;
+      int chosenCount = 0;
+      for (int i = 0, count = undecided.count; i < count; i++) {
+        int row = rows[i];
+        chosenRows[chosenCount] = row;
+        rows[i - chosenCount] = row;
+        chosenCount +=
+            (values == null ? 1 : (int) values[row]) & (nulls == null ? 1 : nulls[row] ? 0 : 1);
+      }
       chosen.count = chosenCount;
       undecided.count -= chosenCount;
     }
@@ -129,22 +130,34 @@ chosenCount += (values == null ? 1 : (int) values[row]) & (nulls == null ? 1 : n
   /** Copies the value at each of {@code sourceIndexes} to the corresponding one of {@code rows}. */
   private static void copyRows(Vector source, int[] sourceIndexes, Vector target, RowSet rows) {
     int[] indexes = rows.indexes;
-int count = rows.count;
-if (source.getLayout() != target.getLayout() || source.getLayout() == Layout.OBJECTS) {
-for (int i = 0; i < count; i++) { target.setValue(indexes[i], source.getValue(sourceIndexes[i])); }
-return;
-}
-if (source.getLayout() == Layout.LONGS) {
-long[] values = source.getLongs(); long[] output = target.getLongs();
-for (int i = 0; i < count; i++) { output[indexes[i]] = values[sourceIndexes[i]]; }
-} else {
-double[] values = source.getDoubles(); double[] output = target.getDoubles();
-for (int i = 0; i < count; i++) { output[indexes[i]] = values[sourceIndexes[i]]; }
-}
-if (source.mayHaveNulls()) {
-boolean[] nulls = source.getNulls(); boolean[] output = target.getWritableNulls();
-for (int i = 0; i < count; i++) { output[indexes[i]] = nulls[sourceIndexes[i]]; }
-} }
+    int count = rows.count;
+    if (source.getLayout() != target.getLayout() || source.getLayout() == Layout.OBJECTS) {
+      for (int i = 0; i < count; i++) {
+        target.setValue(indexes[i], source.getValue(sourceIndexes[i]));
+      }
+      return;
+    }
+    if (source.getLayout() == Layout.LONGS) {
+      long[] values = source.getLongs();
+      long[] output = target.getLongs();
+      for (int i = 0; i < count; i++) {
+        output[indexes[i]] = values[sourceIndexes[i]];
+      }
+    } else {
+      double[] values = source.getDoubles();
+      double[] output = target.getDoubles();
+      for (int i = 0; i < count; i++) {
+        output[indexes[i]] = values[sourceIndexes[i]];
+      }
+    }
+    if (source.mayHaveNulls()) {
+      boolean[] nulls = source.getNulls();
+      boolean[] output = target.getWritableNulls();
+      for (int i = 0; i < count; i++) {
+        output[indexes[i]] = nulls[sourceIndexes[i]];
+      }
+    }
+  }
 
   private static final class RowSet {
     int[] indexes = {};
@@ -159,7 +172,9 @@ for (int i = 0; i < count; i++) { output[indexes[i]] = nulls[sourceIndexes[i]]; 
     void selectAll(int rowCount) {
       ensureCapacity(rowCount);
       int[] rows = indexes;
-for (int i = 0; i < rowCount; i++) { rows[i] = i; }
+      for (int i = 0; i < rowCount; i++) {
+        rows[i] = i;
+      }
       count = rowCount;
     }
   }

@@ -1,10 +1,10 @@
 package dev.lockstep.executor.expression;
 
-import dev.lockstep.executor.rows.Selections;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.Expression.Parameter;
+import dev.lockstep.executor.rows.Selections;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
@@ -33,9 +33,11 @@ public interface Evaluator {
   static Evaluator create(Expression expression, EvaluationContext context) {
     Evaluator evaluator = createNode(expression, context);
     return switch (expression) {
-case ColumnRef _ -> evaluator;
-case Call call -> new MemoizingEvaluator(call, new AccountedEvaluator(call, evaluator, context), context);
-default -> new AccountedEvaluator(expression, evaluator, context); };
+      case ColumnRef _ -> evaluator;
+      case Call call ->
+          new MemoizingEvaluator(call, new AccountedEvaluator(call, evaluator, context), context);
+      default -> new AccountedEvaluator(expression, evaluator, context);
+    };
   }
 
   private static Evaluator createNode(Expression expression, EvaluationContext context) {

@@ -78,13 +78,20 @@ final class TextFormats {
     return text.toString();
   }
 
-  /** Returns a duration within whose multiples since the epoch the text of {@code format} is constant. */
-static long findStepMicros(String format) {
-if (CharMatcher.anyOf("Sgf").matchesAnyOf(format)) { return 1; }
-return CharMatcher.anyOf("HIpM").matchesAnyOf(format) ? EpochTimes.getUnitMicros("minute") : EpochTimes.DAY_MICROS;
-}
+  /**
+   * Returns a duration within whose multiples since the epoch the text of {@code format} is
+   * constant.
+   */
+  static long findStepMicros(String format) {
+    if (CharMatcher.anyOf("Sgf").matchesAnyOf(format)) {
+      return 1;
+    }
+    return CharMatcher.anyOf("HIpM").matchesAnyOf(format)
+        ? EpochTimes.getUnitMicros("minute")
+        : EpochTimes.DAY_MICROS;
+  }
 
-private static String formatField(char specifier, LocalDateTime time) {
+  private static String formatField(char specifier, LocalDateTime time) {
     return switch (specifier) {
       case 'Y' -> padDigits(time.getYear(), 4);
       case 'y' -> padDigits(time.getYear() % 100, 2);

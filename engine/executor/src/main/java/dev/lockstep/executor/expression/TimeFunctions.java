@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 
 /** Functions that truncate, compare, construct and format times. */
 final class TimeFunctions {

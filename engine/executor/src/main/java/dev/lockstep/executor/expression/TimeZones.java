@@ -1,10 +1,10 @@
 package dev.lockstep.executor.expression;
 
-import com.google.common.math.LongMath;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import com.google.common.math.LongMath;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.ValueType.Kind;
 import dev.lockstep.format.schema.Timestamps;
@@ -35,7 +35,7 @@ final class TimeZones {
   private static final Set<String> VERIFIED_FINGERPRINTS = readFingerprints();
   private static final Map<String, ZoneRules> RULES_BY_NAME = new ConcurrentHashMap<>();
   private static final Map<String, Long> STEPS_BY_NAME = new ConcurrentHashMap<>();
-private static final Set<String> ZONE_NAMES = ZoneId.getAvailableZoneIds();
+  private static final Set<String> ZONE_NAMES = ZoneId.getAvailableZoneIds();
   private static final long MIN_MICROS = Timestamps.toMicros(START) + EpochTimes.DAY_MICROS;
   private static final long MAX_MICROS = Timestamps.toMicros(END) - EpochTimes.DAY_MICROS;
 
@@ -54,18 +54,30 @@ private static final Set<String> ZONE_NAMES = ZoneId.getAvailableZoneIds();
         .skipInputs(1);
   }
 
-  /** Returns the greatest duration that divides a day, and all offsets and transitions of a supported zone. */
-static long getStepMicros(String name) {
-return STEPS_BY_NAME.computeIfAbsent(name, _ -> {
-ZoneRules rules = ZoneId.of(name).getRules();
-long seconds = LongMath.gcd(EpochTimes.DAY_MICROS / EpochTimes.SECOND_MICROS, Math.abs(rules.getOffset(START).getTotalSeconds()));
-for (ZoneOffsetTransition transition : listTransitions(rules)) {
-seconds = LongMath.gcd(LongMath.gcd(seconds, transition.toEpochSecond()), Math.abs(transition.getOffsetAfter().getTotalSeconds()));
-}
-return seconds * EpochTimes.SECOND_MICROS; });
-}
+  /**
+   * Returns the greatest duration that divides a day, and all offsets and transitions of a
+   * supported zone.
+   */
+  static long getStepMicros(String name) {
+    return STEPS_BY_NAME.computeIfAbsent(
+        name,
+        _ -> {
+          ZoneRules rules = ZoneId.of(name).getRules();
+          long seconds =
+              LongMath.gcd(
+                  EpochTimes.DAY_MICROS / EpochTimes.SECOND_MICROS,
+                  Math.abs(rules.getOffset(START).getTotalSeconds()));
+          for (ZoneOffsetTransition transition : listTransitions(rules)) {
+            seconds =
+                LongMath.gcd(
+                    LongMath.gcd(seconds, transition.toEpochSecond()),
+                    Math.abs(transition.getOffsetAfter().getTotalSeconds()));
+          }
+          return seconds * EpochTimes.SECOND_MICROS;
+        });
+  }
 
-static boolean isVerified(String name) {
+  static boolean isVerified(String name) {
     return VERIFIED_FINGERPRINTS.contains(computeFingerprint(name));
   }
 

@@ -7,7 +7,6 @@ import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
-import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.executor.rows.Capacity;
 import dev.lockstep.executor.rows.KeyTable;
 import dev.lockstep.scan.vector.Batch;
@@ -44,9 +43,9 @@ final class JoinProbe implements Operator {
   private final List<Vector> conditionBuffers = new ArrayList<>();
 
   /** Whether each probe row has one pair, which may have the table's row of NULLs. */
-private final boolean pairsEveryRow;
+  private final boolean pairsEveryRow;
 
-private final boolean[] matchedBuildRows;
+  private final boolean[] matchedBuildRows;
   private boolean[] matchedProbeRows = {};
   private long remainingPairCount;
   private boolean isFinished;
@@ -81,7 +80,14 @@ private final boolean[] matchedBuildRows;
     this.context = context;
     keyProjection = new Projection(probeSide.keys(), context);
     lookup = table.keys.createLookup();
-pairsEveryRow = probeSide.keepsUnmatchedRows() && !buildSide.tracksMatches() && node.type().returnsPairs() && !node.type().isAsOf() && conditions.isEmpty() && table.hasUniqueKeys() && table.rows.rowCount() > 0;
+    pairsEveryRow =
+        probeSide.keepsUnmatchedRows()
+            && !buildSide.tracksMatches()
+            && node.type().returnsPairs()
+            && !node.type().isAsOf()
+            && conditions.isEmpty()
+            && table.hasUniqueKeys()
+            && table.rows.rowCount() > 0;
     matchedBuildRows = new boolean[buildSide.tracksMatches() ? table.rows.rowCount() : 0];
     remainingPairCount = FREE_PAIR_COUNT + (long) PAIRS_PER_INPUT_ROW * table.rows.rowCount();
     conditionEvaluator =
@@ -158,10 +164,11 @@ pairsEveryRow = probeSide.keepsUnmatchedRows() && !buildSide.tracksMatches() && 
       return NO_ROWS;
     }
     if (pairsEveryRow) {
-var _ = findUniqueRows();
-return gatherPairs(node.outputs(), outputBuffers, batch.rowCount());
-}
-int count; if (node.type().isAsOf()) {
+      var _ = findUniqueRows();
+      return gatherPairs(node.outputs(), outputBuffers, batch.rowCount());
+    }
+    int count;
+    if (node.type().isAsOf()) {
       count = pairNearestRows();
     } else {
       count = table.hasUniqueKeys() ? pairUniqueRows() : pairAllRows();
@@ -186,10 +193,14 @@ int count; if (node.type().isAsOf()) {
   /** Takes linear time even if both sides repeat a key. */
   private void markMatchesByKey() {
     if (probeSide.isLeft()) {
-for (int row = 0; row < matchedProbeRows.length; row++) { matchedProbeRows[row] = keyIds[row] != KeyTable.ABSENT; }
-nextRow = batch.rowCount();
-}
-for (; nextRow < batch.rowCount(); nextRow++) { int id = keyIds[nextRow]; if (id != KeyTable.ABSENT && !matchedBuildRows[table.rowsByKey[table.offsets[id]]]) {
+      for (int row = 0; row < matchedProbeRows.length; row++) {
+        matchedProbeRows[row] = keyIds[row] != KeyTable.ABSENT;
+      }
+      nextRow = batch.rowCount();
+    }
+    for (; nextRow < batch.rowCount(); nextRow++) {
+      int id = keyIds[nextRow];
+      if (id != KeyTable.ABSENT && !matchedBuildRows[table.rowsByKey[table.offsets[id]]]) {
         for (int i = table.offsets[id]; i < table.offsets[id + 1]; i++) {
           matchedBuildRows[table.rowsByKey[i]] = true;
         }
@@ -208,33 +219,36 @@ for (; nextRow < batch.rowCount(); nextRow++) { int id = keyIds[nextRow]; if (id
   }
 
   /** Sets the build row of each probe row, and returns whether none is the row of NULLs. */
-private boolean findUniqueRows() {
-nextRow = batch.rowCount();
-int[] ids = keyIds;
-int[] rowsByKey = table.rowsByKey;
-int[] target = buildRows;
-int rowCountWithNulls = table.rows.rowCount() + 1;
-int signs = 0;
-for (int row = 0, end = nextRow; row < end; row++) {
-int id = ids[row];
-signs |= id;
-target[row] = rowsByKey[id + (rowCountWithNulls & id >> 31)];
-}
-return signs >= 0;
-}
+  private boolean findUniqueRows() {
+    nextRow = batch.rowCount();
+    int[] ids = keyIds;
+    int[] rowsByKey = table.rowsByKey;
+    int[] target = buildRows;
+    int rowCountWithNulls = table.rows.rowCount() + 1;
+    int signs = 0;
+    for (int row = 0, end = nextRow; row < end; row++) {
+      int id = ids[row];
+      signs |= id;
+      target[row] = rowsByKey[id + (rowCountWithNulls & id >> 31)];
+    }
+    return signs >= 0;
+  }
 
-private int pairUniqueRows() {
-if (findUniqueRows() && conditionEvaluator == null && !probeSide.tracksMatches()) { return batch.rowCount(); }
-int[] ids = keyIds;
-int[] probes = probeRows;
-int[] builds = buildRows;
-int count = 0;
-for (int row = 0, end = batch.rowCount(); row < end; row++) {
-probes[count] = row;
-builds[count] = builds[row];
-count += ~ids[row] >>> 31;
-}
-return count; }
+  private int pairUniqueRows() {
+    if (findUniqueRows() && conditionEvaluator == null && !probeSide.tracksMatches()) {
+      return batch.rowCount();
+    }
+    int[] ids = keyIds;
+    int[] probes = probeRows;
+    int[] builds = buildRows;
+    int count = 0;
+    for (int row = 0, end = batch.rowCount(); row < end; row++) {
+      probes[count] = row;
+      builds[count] = builds[row];
+      count += ~ids[row] >>> 31;
+    }
+    return count;
+  }
 
   private int pairNearestRows() {
     int count = 0;

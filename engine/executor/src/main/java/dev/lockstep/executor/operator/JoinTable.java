@@ -13,8 +13,11 @@ import java.util.List;
 
 /** The rows of a join's build side, grouped by key. Immutable, so threads can share it. */
 final class JoinTable {
-  /** For an outer join, its vectors have a further row of NULLs, which is also last in {@link #rowsByKey}. */
-final Batch rows;
+  /**
+   * For an outer join, its vectors have a further row of NULLs, which is also last in {@link
+   * #rowsByKey}.
+   */
+  final Batch rows;
 
   final KeyTable keys;
 
@@ -66,10 +69,10 @@ final Batch rows;
       offsets[id + 1] += offsets[id];
     }
     int[] grouped = new int[rows.rowCount() + 1];
-grouped[rows.rowCount()] = rows.rowCount();
-if (build.isLeft() ? node.type().keepsUnmatchedRight() : node.type().keepsUnmatchedLeft()) {
-rows.vectors().forEach(vector -> vector.appendValue(null));
-}
+    grouped[rows.rowCount()] = rows.rowCount();
+    if (build.isLeft() ? node.type().keepsUnmatchedRight() : node.type().keepsUnmatchedLeft()) {
+      rows.vectors().forEach(vector -> vector.appendValue(null));
+    }
     for (int row = rows.rowCount() - 1; row >= 0; row--) {
       grouped[--offsets[keyIds[row]]] = row;
     }

@@ -34,8 +34,6 @@ public final class Batches {
     return new Batch(targets, count);
   }
 
-  
-
   public static Batch copyRange(Batch batch, int start, int count) {
     List<Vector> vectors = new ArrayList<>();
     for (Vector source : batch.vectors()) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Numbers distinct keys from 0. NULL equals NULL, NaN equals NaN, and -0.0 equals 0.0.
  *
  * <p>A batch is hashed one column at a time, matched by its 64-bit hashes alone, and then verified
- * one column at a time. Only the rows that fail verification compare whole keys. A {@link DenseIndex} spares most rows of large batches all that.
+ * one column at a time. Only the rows that fail verification compare whole keys. A {@link
+ * DenseIndex} spares most rows of large batches all that.
  */
 public final class KeyTable {
   /** The id of a key that the table lacks. */
@@ -50,9 +51,11 @@ public final class KeyTable {
   }
 
   /** Adds the absent keys, and returns the id of each row, valid until the next call. */
-  public int[] insertKeys(Batch batch) { return insertion.findKeys(batch); }
+  public int[] insertKeys(Batch batch) {
+    return insertion.findKeys(batch);
+  }
 
-private int[] insertByHashes(Batch batch) {
+  private int[] insertByHashes(Batch batch) {
     int[] ids = insertion.matchHashes(batch);
     if (insertion.hasAbsentRows) {
       int firstNewId = size;
@@ -81,7 +84,7 @@ private int[] insertByHashes(Batch batch) {
   }
 
   /** Returns a reader of this table, which must get no further keys. */
-public Lookup createLookup() {
+  public Lookup createLookup() {
     return new Lookup(/* inserts= */ false);
   }
 
@@ -94,23 +97,29 @@ public Lookup createLookup() {
     private @Nullable DenseIndex denseIndex;
     private final boolean inserts;
 
-private Lookup(boolean inserts) { this.inserts = inserts; }
+    private Lookup(boolean inserts) {
+      this.inserts = inserts;
+    }
 
     /**
      * Returns the id of each row or {@link #ABSENT}. The caller may modify it until the next call.
      */
     public int[] findKeys(Batch batch) {
       if (batch.rowCount() >= MIN_DENSE_ROW_COUNT && !batch.vectors().isEmpty()) {
-denseIndex = denseIndex == null ? new DenseIndex(this::findByHashes) : denseIndex;
-int[] cachedIds = denseIndex.findIds(batch);
-if (cachedIds != null) { return cachedIds; }
-}
-return findByHashes(batch);
-}
+        denseIndex = denseIndex == null ? new DenseIndex(this::findByHashes) : denseIndex;
+        int[] cachedIds = denseIndex.findIds(batch);
+        if (cachedIds != null) {
+          return cachedIds;
+        }
+      }
+      return findByHashes(batch);
+    }
 
-private int[] findByHashes(Batch batch) {
-if (inserts) { return insertByHashes(batch); }
-if (!verifyIds(batch, matchHashes(batch), /* adoptsInstances= */ false)) {
+    private int[] findByHashes(Batch batch) {
+      if (inserts) {
+        return insertByHashes(batch);
+      }
+      if (!verifyIds(batch, matchHashes(batch), /* adoptsInstances= */ false)) {
         for (int i = 0; i < batch.rowCount(); i++) {
           ids[i] = findKey(hashes[i], batch, i);
         }
@@ -124,11 +133,11 @@ if (!verifyIds(batch, matchHashes(batch), /* adoptsInstances= */ false)) {
       if (batch.vectors().isEmpty()) {
         Arrays.fill(ids, 0, rowCount, size - 1);
         hasAbsentRows = size == 0;
-hashes = Capacity.ensureLength(hashes, hasAbsentRows ? rowCount : 0);
+        hashes = Capacity.ensureLength(hashes, hasAbsentRows ? rowCount : 0);
         return ids;
       }
       hashes = Capacity.ensureLength(hashes, rowCount);
-Arrays.fill(hashes, 0, rowCount, 0);
+      Arrays.fill(hashes, 0, rowCount, 0);
       for (Vector vector : batch.vectors()) {
         addToHashes(vector, hashes, rowCount);
       }

@@ -1,9 +1,9 @@
 package dev.lockstep.executor.rows;
 
-import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.executor.expression.Ordering;
 import dev.lockstep.executor.plan.SortKey;
 import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +38,8 @@ public final class RowSorter {
       List<SortKey> keys, List<Vector> left, List<Vector> right) {
     if (left.isEmpty()
         || right.isEmpty()
-        || !hasOnlyLongs(left.getFirst()) || !hasOnlyLongs(right.getFirst())) {
+        || !hasOnlyLongs(left.getFirst())
+        || !hasOnlyLongs(right.getFirst())) {
       return (leftRow, rightRow) -> compareRows(keys, left, leftRow, right, rightRow);
     }
     long[] leftValues = left.getFirst().getLongs();
@@ -212,5 +213,7 @@ public final class RowSorter {
     }
   }
 
-private static boolean hasOnlyLongs(Vector vector) { return vector.getLayout() == Layout.LONGS && !vector.mayHaveNulls(); }
+  private static boolean hasOnlyLongs(Vector vector) {
+    return vector.getLayout() == Layout.LONGS && !vector.mayHaveNulls();
+  }
 }

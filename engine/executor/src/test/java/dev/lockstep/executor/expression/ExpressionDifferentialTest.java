@@ -78,6 +78,9 @@ final class ExpressionDifferentialTest {
     List<String> differences = new ArrayList<>();
     int comparedCount = 0;
     untestedNames.remove("error"); // It returns no value.
+    // Plain DuckDB lacks the functions of the PostgreSQL dialect, which bin/test-postgresql
+    // compares.
+    untestedNames.removeIf(name -> name.matches("lockstep_.*|(from|to)_numeric"));
     for (int i = 0; i < EXPRESSION_COUNT * (untestedNames.isEmpty() ? 1 : 4); i++) {
       comparedCount +=
           compareExpression(

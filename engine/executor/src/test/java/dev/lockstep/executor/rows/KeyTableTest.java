@@ -24,7 +24,7 @@ final class KeyTableTest {
       Random random = new Random(seed);
       long[] bases = random.ints(1 + seed % 3, 0, BASES.length).mapToLong(i -> BASES[i]).toArray();
       KeyTable table = new KeyTable(_ -> {});
-      
+
       Map<List<Object>, Integer> expectedIds = new HashMap<>();
       for (int round = 0; round < 30; round++) {
         // The range grows in steps, so dense indexes are built, used and outgrown.
@@ -38,9 +38,10 @@ final class KeyTableTest {
         assertThat(table.getSize()).isEqualTo(expectedIds.size());
 
         KeyTable.Lookup lookup = table.createLookup();
-for (int extent : new int[] {2, 7, 7}) {
-Batch probed = createBatch(random, bases, extent, true);
-checkIds(probed, lookup.findKeys(probed), expectedIds); }
+        for (int extent : new int[] {2, 7, 7}) {
+          Batch probed = createBatch(random, bases, extent, true);
+          checkIds(probed, lookup.findKeys(probed), expectedIds);
+        }
       }
     }
   }

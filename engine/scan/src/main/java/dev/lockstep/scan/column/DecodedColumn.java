@@ -55,17 +55,23 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
   }
 
   /** Returns whether {@link #appendRows} uses its buffer. */
-public final boolean needsBuffer() { return !(this instanceof LongColumn); }
+  public final boolean needsBuffer() {
+    return !(this instanceof LongColumn);
+  }
 
-/** Appends the values of {@code rows} to {@code target}. {@code buffer} has room for their codes. */
-public final void appendRows(RowSelection rows, Vector target, long[] buffer) {
-int offset = target.getSize();
-target.resize(offset + rows.count());
-copyValues(rows, target, offset, buffer);
-if (codes.hasNulls()) { codes.copyNulls(rows, target.getWritableNulls(), offset); }
-}
+  /**
+   * Appends the values of {@code rows} to {@code target}. {@code buffer} has room for their codes.
+   */
+  public final void appendRows(RowSelection rows, Vector target, long[] buffer) {
+    int offset = target.getSize();
+    target.resize(offset + rows.count());
+    copyValues(rows, target, offset, buffer);
+    if (codes.hasNulls()) {
+      codes.copyNulls(rows, target.getWritableNulls(), offset);
+    }
+  }
 
-abstract void copyValues(RowSelection rows, Vector target, int offset, long[] buffer);
+  abstract void copyValues(RowSelection rows, Vector target, int offset, long[] buffer);
 
   /** Returns an object that is equal for values that are equal in SQL. The row is not NULL. */
   abstract Object getKey(int row);

@@ -146,20 +146,29 @@ public final class DictionaryColumn extends DecodedColumn {
   }
 
   @Override
-void copyValues(RowSelection rows, Vector target, int offset, long[] buffer) {
-codes.copyRows(rows, buffer, 0);
-boolean isDecimal = dictionary[0] instanceof Number;
-long nullCode = codes.getNullCode();
-Object[] values = target.getObjects();
-for (int i = 0, count = rows.count(); i < count; i++) {
-if (buffer[i] == nullCode) { continue; }
-if (isDecimal) { target.setValue(offset + i, dictionary[(int) buffer[i]]); } else { values[offset + i] = dictionary[(int) buffer[i]]; }
-} }
+  void copyValues(RowSelection rows, Vector target, int offset, long[] buffer) {
+    codes.copyRows(rows, buffer, 0);
+    boolean isDecimal = dictionary[0] instanceof Number;
+    long nullCode = codes.getNullCode();
+    Object[] values = target.getObjects();
+    for (int i = 0, count = rows.count(); i < count; i++) {
+      if (buffer[i] == nullCode) {
+        continue;
+      }
+      if (isDecimal) {
+        target.setValue(offset + i, dictionary[(int) buffer[i]]);
+      } else {
+        values[offset + i] = dictionary[(int) buffer[i]];
+      }
+    }
+  }
 
-  Object getEntry(int code) { return dictionary[code]; }
+  Object getEntry(int code) {
+    return dictionary[code];
+  }
 
-@Override
-Object getKey(int row) {
+  @Override
+  Object getKey(int row) {
     return dictionary[(int) codes.getCode(row)];
   }
 

@@ -28,15 +28,19 @@ final class DoubleColumn extends DecodedColumn {
   }
 
   private double getValue(int row) {
-    return decode(codes.getCode(row)); }
+    return decode(codes.getCode(row));
+  }
 
-private static double decode(long code) { return Double.longBitsToDouble(invertIfNegative(code + NEGATIVE_NAN_COUNT)); }
+  private static double decode(long code) {
+    return Double.longBitsToDouble(invertIfNegative(code + NEGATIVE_NAN_COUNT));
+  }
 
   @Override
   void copyValues(RowSelection rows, Vector target, int offset, long[] buffer) {
-codes.copyRows(rows, buffer, 0);
-double[] values = target.getDoubles();
-for (int i = 0, count = rows.count(); i < count; i++) { values[offset + i] = decode(buffer[i]);
+    codes.copyRows(rows, buffer, 0);
+    double[] values = target.getDoubles();
+    for (int i = 0, count = rows.count(); i < count; i++) {
+      values[offset + i] = decode(buffer[i]);
     }
   }
 

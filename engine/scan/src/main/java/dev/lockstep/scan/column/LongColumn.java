@@ -11,9 +11,16 @@ final class LongColumn extends DecodedColumn {
 
   @Override
   void copyValues(RowSelection rows, Vector target, int offset, long[] buffer) {
-if (target.getLayout() == Layout.LONGS) { codes.copyRows(rows, target.getLongs(), offset); return; }
-for (int i = 0; i < rows.count(); i++) {
-if (!codes.isNull(rows.getRow(i))) { target.setValue(offset + i, getKey(rows.getRow(i))); } } }
+    if (target.getLayout() == Layout.LONGS) {
+      codes.copyRows(rows, target.getLongs(), offset);
+      return;
+    }
+    for (int i = 0; i < rows.count(); i++) {
+      if (!codes.isNull(rows.getRow(i))) {
+        target.setValue(offset + i, getKey(rows.getRow(i)));
+      }
+    }
+  }
 
   @Override
   Object getKey(int row) {

@@ -1,29 +1,29 @@
 package dev.lockstep.scan.column;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One nullable 64-bit code per row, stored as its distance from the least code in the narrowest array that has room. It has bounds for each block of 64 rows, which is one word of a row mask, and
- * for each group of 64 blocks. Immutable.
+ * One nullable 64-bit code per row, stored as its distance from the least code in the narrowest
+ * array that has room. It has bounds for each block of 64 rows, which is one word of a row mask,
+ * and for each group of 64 blocks. Immutable.
  */
 public final class PackedCodes {
   public static final int BLOCK_ROWS = Long.SIZE;
   public static final int GROUP_BLOCKS = 64;
 
   /** With fewer candidates in a block, testing each is faster than testing all rows. */
-private static final int MIN_DENSE_ROW_COUNT = 12;
+  private static final int MIN_DENSE_ROW_COUNT = 12;
 
   private final int rowCount;
   private final long base;
   private final long maxCode;
-  
-/** A byte[], char[] or int[] of unsigned distances, a long[] of codes, or null if all are equal. */
-private final @Nullable Object array;
+
+  /**
+   * A byte[], char[] or int[] of unsigned distances, a long[] of codes, or null if all are equal.
+   */
+  private final @Nullable Object array;
 
   private final long[] nullWords;
 
@@ -33,7 +33,9 @@ private final @Nullable Object array;
 
   PackedCodes(long[] codes, BitSet nulls) {
     rowCount = codes.length;
-    nullWords = Arrays.copyOf(nulls.toLongArray(), nulls.isEmpty() ? 0 : Math.ceilDiv(rowCount, BLOCK_ROWS));
+    nullWords =
+        Arrays.copyOf(
+            nulls.toLongArray(), nulls.isEmpty() ? 0 : Math.ceilDiv(rowCount, BLOCK_ROWS));
     blockBounds = new long[2 * Math.ceilDiv(rowCount, BLOCK_ROWS)];
     for (int block = 0; 2 * block < blockBounds.length; block++) {
       long min = Long.MAX_VALUE;
@@ -54,27 +56,37 @@ private final @Nullable Object array;
     base = bounds[0];
     maxCode = bounds[1];
     array = base > maxCode || (base == maxCode && !hasNulls()) ? null : packCodes(codes, nulls);
-}
+  }
 
-/** Overwrites {@code codes}. A NULL gets the code after the greatest. */
-private Object packCodes(long[] codes, BitSet nulls) {
-for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) { codes[row] = maxCode + 1; }
-long span = maxCode - base;
-if (span < 0 || span >= Integer.MAX_VALUE) { return codes; }
-if (span < 0xFF) {
-byte[] bytes = new byte[rowCount];
-for (int row = 0; row < bytes.length; row++) { bytes[row] = (byte) (codes[row] - base); }
-return bytes;
-}
-if (span < Character.MAX_VALUE) {
-char[] chars = new char[rowCount];
-for (int row = 0; row < chars.length; row++) { chars[row] = (char) (codes[row] - base); }
-return chars;
-}
-int[] ints = new int[rowCount];
-for (int row = 0; row < ints.length; row++) { ints[row] = (int) (codes[row] - base); }
-return ints;
-}
+  /** Overwrites {@code codes}. A NULL gets the code after the greatest. */
+  private Object packCodes(long[] codes, BitSet nulls) {
+    for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) {
+      codes[row] = maxCode + 1;
+    }
+    long span = maxCode - base;
+    if (span < 0 || span >= Integer.MAX_VALUE) {
+      return codes;
+    }
+    if (span < 0xFF) {
+      byte[] bytes = new byte[rowCount];
+      for (int row = 0; row < bytes.length; row++) {
+        bytes[row] = (byte) (codes[row] - base);
+      }
+      return bytes;
+    }
+    if (span < Character.MAX_VALUE) {
+      char[] chars = new char[rowCount];
+      for (int row = 0; row < chars.length; row++) {
+        chars[row] = (char) (codes[row] - base);
+      }
+      return chars;
+    }
+    int[] ints = new int[rowCount];
+    for (int row = 0; row < ints.length; row++) {
+      ints[row] = (int) (codes[row] - base);
+    }
+    return ints;
+  }
 
   private static long[] mergeBounds(long[] bounds, int factor) {
     long[] merged = new long[2 * Math.ceilDiv(bounds.length / 2, factor)];
@@ -94,57 +106,82 @@ return ints;
 
   /** Returns any value for a NULL. */
   long getCode(int row) {
-    if (array instanceof byte[] bytes) { return base + (bytes[row] & 0xFF); }
-if (array instanceof char[] chars) { return base + chars[row]; }
-if (array instanceof int[] ints) { return base + ints[row]; }
-return array instanceof long[] longs ? longs[row] : base;
-}
+    if (array instanceof byte[] bytes) {
+      return base + (bytes[row] & 0xFF);
+    }
+    if (array instanceof char[] chars) {
+      return base + chars[row];
+    }
+    if (array instanceof int[] ints) {
+      return base + ints[row];
+    }
+    return array instanceof long[] longs ? longs[row] : base;
+  }
 
-/** Writes the codes of {@code count} rows from {@code firstRow} on to {@code target}. */
-void copyRun(int firstRow, int count, long[] target, int offset) {
-long least = base;
-if (array instanceof byte[] bytes) {
-for (int i = 0; i < count; i++) { target[offset + i] = least + (bytes[firstRow + i] & 0xFF); }
-} else if (array instanceof char[] chars) {
-for (int i = 0; i < count; i++) { target[offset + i] = least + chars[firstRow + i]; }
-} else if (array instanceof int[] ints) {
-for (int i = 0; i < count; i++) { target[offset + i] = least + ints[firstRow + i]; }
-} else if (array != null) {
-System.arraycopy(array, firstRow, target, offset, count);
-} else {
-Arrays.fill(target, offset, offset + count, least);
-}
-}
+  /** Writes the codes of {@code count} rows from {@code firstRow} on to {@code target}. */
+  void copyRun(int firstRow, int count, long[] target, int offset) {
+    long least = base;
+    if (array instanceof byte[] bytes) {
+      for (int i = 0; i < count; i++) {
+        target[offset + i] = least + (bytes[firstRow + i] & 0xFF);
+      }
+    } else if (array instanceof char[] chars) {
+      for (int i = 0; i < count; i++) {
+        target[offset + i] = least + chars[firstRow + i];
+      }
+    } else if (array instanceof int[] ints) {
+      for (int i = 0; i < count; i++) {
+        target[offset + i] = least + ints[firstRow + i];
+      }
+    } else if (array != null) {
+      System.arraycopy(array, firstRow, target, offset, count);
+    } else {
+      Arrays.fill(target, offset, offset + count, least);
+    }
+  }
 
-void copyRows(RowSelection selection, long[] target, int offset) {
-int[] rows = selection.rows();
-int count = selection.count();
-long least = base;
-if (rows == null || array == null) {
-copyRun(selection.firstRow(), count, target, offset);
-} else if (array instanceof byte[] bytes) {
-for (int i = 0; i < count; i++) { target[offset + i] = least + (bytes[rows[i]] & 0xFF); }
-} else if (array instanceof char[] chars) {
-for (int i = 0; i < count; i++) { target[offset + i] = least + chars[rows[i]]; }
-} else if (array instanceof int[] ints) {
-for (int i = 0; i < count; i++) { target[offset + i] = least + ints[rows[i]]; }
-} else if (array instanceof long[] longs) {
-for (int i = 0; i < count; i++) { target[offset + i] = longs[rows[i]]; }
-}
-}
+  void copyRows(RowSelection selection, long[] target, int offset) {
+    int[] rows = selection.rows();
+    int count = selection.count();
+    long least = base;
+    if (rows == null || array == null) {
+      copyRun(selection.firstRow(), count, target, offset);
+    } else if (array instanceof byte[] bytes) {
+      for (int i = 0; i < count; i++) {
+        target[offset + i] = least + (bytes[rows[i]] & 0xFF);
+      }
+    } else if (array instanceof char[] chars) {
+      for (int i = 0; i < count; i++) {
+        target[offset + i] = least + chars[rows[i]];
+      }
+    } else if (array instanceof int[] ints) {
+      for (int i = 0; i < count; i++) {
+        target[offset + i] = least + ints[rows[i]];
+      }
+    } else if (array instanceof long[] longs) {
+      for (int i = 0; i < count; i++) {
+        target[offset + i] = longs[rows[i]];
+      }
+    }
+  }
 
-void copyNulls(RowSelection selection, boolean[] target, int offset) {
-long[] words = nullWords;
-int[] rows = selection.rows();
-int firstRow = selection.firstRow();
-for (int i = 0, count = selection.count(); i < count; i++) {
-int row = rows == null ? firstRow + i : rows[i];
-target[offset + i] = (words[row >>> 6] >>> row & 1) != 0;
-}
-}
+  void copyNulls(RowSelection selection, boolean[] target, int offset) {
+    long[] words = nullWords;
+    int[] rows = selection.rows();
+    int firstRow = selection.firstRow();
+    for (int i = 0, count = selection.count(); i < count; i++) {
+      int row = rows == null ? firstRow + i : rows[i];
+      target[offset + i] = (words[row >>> 6] >>> row & 1) != 0;
+    }
+  }
 
-/** Returns the code that {@link #copyRows} writes for a NULL. No other row has it, unless it overflows. */
-long getNullCode() { return maxCode + 1; }
+  /**
+   * Returns the code that {@link #copyRows} writes for a NULL. No other row has it, unless it
+   * overflows.
+   */
+  long getNullCode() {
+    return maxCode + 1;
+  }
 
   boolean hasNulls() {
     return nullWords.length > 0;
@@ -172,11 +209,12 @@ long getNullCode() { return maxCode + 1; }
     return ranges.findOverlap(groupBounds[2 * group], groupBounds[2 * group + 1]) >= 0;
   }
 
-  /** Returns the rows among {@code candidates} of a block whose codes lie in {@code ranges}.
-*
-* @param buffer has room for the codes of a block
-*/
-public long matchBlock(int block, long candidates, CodeRanges ranges, long[] buffer) {
+  /**
+   * Returns the rows among {@code candidates} of a block whose codes lie in {@code ranges}.
+   *
+   * @param buffer has room for the codes of a block
+   */
+  public long matchBlock(int block, long candidates, CodeRanges ranges, long[] buffer) {
     long min = blockBounds[2 * block];
     long max = blockBounds[2 * block + 1];
     int rangeIndex = ranges.findOverlap(min, max);
@@ -190,34 +228,46 @@ public long matchBlock(int block, long candidates, CodeRanges ranges, long[] buf
       return rows;
     }
     int firstRow = block * BLOCK_ROWS;
-if (Long.bitCount(rows) < MIN_DENSE_ROW_COUNT) {
-for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
-int bit = Long.numberOfTrailingZeros(remaining);
-rows ^= (ranges.contains(getCode(firstRow + bit)) ? 0L : 1L) << bit;
-}
-return rows;
-}
-int count = Math.min(BLOCK_ROWS, rowCount - firstRow);
-copyRun(firstRow, count, buffer, 0);
-boolean isOnlyRange = upper >= max || ranges.findOverlap(upper + 1, max) < 0;
-return rows & (isOnlyRange ? matchRange(buffer, count, lower, upper) : ranges.matchCodes(buffer, count));
-}
+    if (Long.bitCount(rows) < MIN_DENSE_ROW_COUNT) {
+      for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
+        int bit = Long.numberOfTrailingZeros(remaining);
+        rows ^= (ranges.contains(getCode(firstRow + bit)) ? 0L : 1L) << bit;
+      }
+      return rows;
+    }
+    int count = Math.min(BLOCK_ROWS, rowCount - firstRow);
+    copyRun(firstRow, count, buffer, 0);
+    boolean isOnlyRange = upper >= max || ranges.findOverlap(upper + 1, max) < 0;
+    return rows
+        & (isOnlyRange
+            ? matchRange(buffer, count, lower, upper)
+            : ranges.matchCodes(buffer, count));
+  }
 
-/** Has no branch that depends on the data: the sign of {@code borrow} is an unsigned comparison. */
-private static long matchRange(long[] codes, int count, long lower, long upper) {
-long span = upper - lower;
-long misses = 0;
-for (int i = count - 1; i >= 0; i--) {
-long distance = codes[i] - lower;
-long borrow = (~span & distance) | ((~span | distance) & (span - distance));
-misses = misses << 1 | borrow >>> 63;
-}
-return ~misses;
-}
+  /**
+   * Has no branch that depends on the data: the sign of {@code borrow} is an unsigned comparison.
+   */
+  private static long matchRange(long[] codes, int count, long lower, long upper) {
+    long span = upper - lower;
+    long misses = 0;
+    for (int i = count - 1; i >= 0; i--) {
+      long distance = codes[i] - lower;
+      long borrow = (~span & distance) | ((~span | distance) & (span - distance));
+      misses = misses << 1 | borrow >>> 63;
+    }
+    return ~misses;
+  }
 
-long getByteCount() {
-long width = switch (array) { case null -> 0; case byte[] _ -> Byte.BYTES; case char[] _ -> Character.BYTES; case int[] _ -> Integer.BYTES; default -> Long.BYTES; };
-return width * rowCount
+  long getByteCount() {
+    long width =
+        switch (array) {
+          case null -> 0;
+          case byte[] _ -> Byte.BYTES;
+          case char[] _ -> Character.BYTES;
+          case int[] _ -> Integer.BYTES;
+          default -> Long.BYTES;
+        };
+    return width * rowCount
         + (long) Long.BYTES * (nullWords.length + blockBounds.length + groupBounds.length);
   }
 }

@@ -178,11 +178,16 @@ final class ColumnFilter implements CompiledFilter {
         decoded instanceof DictionaryColumn dictionary ? dictionary.findCodes(ranges) : plainCodes;
     return decoded.getCodes().isCoveredBy(codes)
         ? RowMatcher.Constant.ALL
-        : new CodeMatcher(decoded.getCodes(), codes, matchesNull, new long[Math.min(PackedCodes.BLOCK_ROWS, segment.getRowCount())]);
+        : new CodeMatcher(
+            decoded.getCodes(),
+            codes,
+            matchesNull,
+            new long[Math.min(PackedCodes.BLOCK_ROWS, segment.getRowCount())]);
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-private record CodeMatcher(PackedCodes codes, CodeRanges ranges, boolean matchesNull, long[] buffer)
+  private record CodeMatcher(
+      PackedCodes codes, CodeRanges ranges, boolean matchesNull, long[] buffer)
       implements RowMatcher {
     @Override
     public boolean mayMatchGroup(int group) {

@@ -1,12 +1,12 @@
 package dev.lockstep.scan.filter;
 
-import java.util.Arrays;
 import com.google.common.collect.Iterables;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.file.BoundsSource;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,16 +63,22 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
 
   @Override
   public RowMatcher bindSegment(ScanContext context, Segment segment) {
-    
+
     RowMatcher[] matchers = new RowMatcher[operands.size()];
     RowMatcher neutral = isConjunction ? RowMatcher.Constant.ALL : RowMatcher.Constant.NONE;
-int count = 0;
-for (int i = 0; i < matchers.length; i++) {
-matchers[count] = operands.get(i).bindSegment(context, segment);
-count += neutral.equals(matchers[count]) ? 0 : 1;
-}
-return switch (count) { case 0 -> neutral; case 1 -> matchers[0]; default -> new JunctionMatcher(isConjunction, Arrays.copyOf(matchers, count)); };
-}
+    int count = 0;
+    for (int i = 0; i < matchers.length; i++) {
+      matchers[count] = operands.get(i).bindSegment(context, segment);
+      count += neutral.equals(matchers[count]) ? 0 : 1;
+    }
+    return switch (count) {
+      case 0 -> neutral;
+      case 1 -> matchers[0];
+      default ->
+          new JunctionMatcher(
+              isConjunction, Arrays.asList(matchers).subList(0, count).toArray(RowMatcher[]::new));
+    };
+  }
 
   private static final class JunctionMatcher implements RowMatcher {
     private final boolean isConjunction;

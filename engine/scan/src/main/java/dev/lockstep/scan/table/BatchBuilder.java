@@ -1,14 +1,13 @@
 package dev.lockstep.scan.table;
 
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.scan.column.DictionaryMerger;
-import dev.lockstep.scan.column.RowSelection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.DecodedColumn;
+import dev.lockstep.scan.column.DictionaryMerger;
 import dev.lockstep.scan.column.PackedCodes;
+import dev.lockstep.scan.column.RowSelection;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.vector.Batch;
@@ -17,6 +16,7 @@ import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers rows of successive segments into one reused batch. Not thread-safe. */
 final class BatchBuilder {
@@ -31,10 +31,10 @@ final class BatchBuilder {
   private final List<Vector> vectors;
   private final List<DecodedColumn> sources;
   private final @Nullable DictionaryMerger[] mergers;
-private boolean needsBuffer;
-private int[] rows = {};
-private long[] buffer = {};
-private int capacity;
+  private boolean needsBuffer;
+  private int[] rows = {};
+  private long[] buffer = {};
+  private int capacity;
   private long cacheableBytes;
   private long maxRowBytes;
   private int rowCount;
@@ -49,9 +49,11 @@ private int capacity;
     this.vectors = new ArrayList<>(columns.size());
     this.sources = new ArrayList<>(columns.size());
     this.mergers = new DictionaryMerger[columns.size()];
-for (Column column : columns) {
-mergers[vectors.size()] = Layout.of(column.type().kind()) == Layout.OBJECTS ? new DictionaryMerger() : null;
-vectors.add(new Vector(Layout.of(column.type().kind()))); }
+    for (Column column : columns) {
+      mergers[vectors.size()] =
+          Layout.of(column.type().kind()) == Layout.OBJECTS ? new DictionaryMerger() : null;
+      vectors.add(new Vector(Layout.of(column.type().kind())));
+    }
   }
 
   void clearRows() {
@@ -74,9 +76,11 @@ vectors.add(new Vector(Layout.of(column.type().kind()))); }
         cacheableBytes -= segment.hasColumn(ref.id()) ? source.getByteCount() : 0;
       }
       DictionaryMerger merger = mergers[sources.size()];
-if (merger != null) { merger.openColumn(source); }
-sources.add(source);
-needsBuffer |= source.needsBuffer();
+      if (merger != null) {
+        merger.openColumn(source);
+      }
+      sources.add(source);
+      needsBuffer |= source.needsBuffer();
       maxRowBytes += source.getMaxValueBytes();
       segmentBytes += segment.hasColumn(ref.id()) ? source.getByteCount() : 0;
       if (segmentBytes > MAX_SEGMENT_BYTES) {
@@ -89,48 +93,64 @@ needsBuffer |= source.needsBuffer();
   }
 
   /** Appends rows until the cursor ends or the batch is full. */
-void appendRuns(RowCursor cursor) {
-while (!isFull() && cursor.hasRows()) {
-appendSelection(cursor.isAtRun() ? cursor.readRun(countFreeRows()) : listRows(cursor, /* stopsAtRun= */ true));
-}
-}
+  void appendRuns(RowCursor cursor) {
+    while (!isFull() && cursor.hasRows()) {
+      appendSelection(
+          cursor.isAtRun()
+              ? cursor.readRun(countFreeRows())
+              : listRows(cursor, /* stopsAtRun= */ true));
+    }
+  }
 
-/** Like {@link #appendRuns}, but slower, and supports {@link #getAppendedRow}. */
-void appendRows(RowCursor cursor) {
-appendSelection(listRows(cursor, /* stopsAtRun= */ false));
-}
+  /** Like {@link #appendRuns}, but slower, and supports {@link #getAppendedRow}. */
+  void appendRows(RowCursor cursor) {
+    appendSelection(listRows(cursor, /* stopsAtRun= */ false));
+  }
 
-private int countFreeRows() {
-return (int) Math.min(Batch.TARGET_ROW_COUNT - rowCount, Math.ceilDiv(MAX_BATCH_BYTES - byteCount, maxRowBytes));
-}
+  private int countFreeRows() {
+    return (int)
+        Math.min(
+            Batch.TARGET_ROW_COUNT - rowCount,
+            Math.ceilDiv(MAX_BATCH_BYTES - byteCount, maxRowBytes));
+  }
 
-private RowSelection listRows(RowCursor cursor, boolean stopsAtRun) {
-int maxCount = countFreeRows();
-int count = 0;
-while (count < maxCount && cursor.hasRows() && !(stopsAtRun && cursor.isAtRun())) {
-if (count == rows.length) { rows = Arrays.copyOf(rows, Math.clamp(8L * count, PackedCodes.BLOCK_ROWS / 2, Batch.TARGET_ROW_COUNT)); }
-count = cursor.readBlock(rows, count, Math.min(maxCount, rows.length));
-}
-return new RowSelection(rows, 0, count);
-}
+  private RowSelection listRows(RowCursor cursor, boolean stopsAtRun) {
+    int maxCount = countFreeRows();
+    int count = 0;
+    while (count < maxCount && cursor.hasRows() && !(stopsAtRun && cursor.isAtRun())) {
+      if (count == rows.length) {
+        rows =
+            Arrays.copyOf(
+                rows, Math.clamp(8L * count, PackedCodes.BLOCK_ROWS / 2, Batch.TARGET_ROW_COUNT));
+      }
+      count = cursor.readBlock(rows, count, Math.min(maxCount, rows.length));
+    }
+    return new RowSelection(rows, 0, count);
+  }
 
-private void appendSelection(RowSelection selection) {
-int count = selection.count();
-if (rowCount + count > capacity) {
-// Few steps keep the garbage small both for short scans and for long ones.
-capacity = Math.min(Batch.TARGET_ROW_COUNT, rowCount == 0 ? count + count / 8 + 16 : 6 * (rowCount + count));
-}
-if (needsBuffer && buffer.length < capacity) { buffer = new long[capacity]; }
-for (int i = 0; i < vectors.size(); i++) {
-DictionaryMerger merger = mergers[i];
-Vector target = vectors.get(i);
-if (merger == null || !merger.appendRows(selection, target, buffer)) {
-target.ensureCapacity(capacity);
-sources.get(i).appendRows(selection, target, buffer); }
-}
-rowCount += count;
-byteCount += count * maxRowBytes;
-}
+  private void appendSelection(RowSelection selection) {
+    int count = selection.count();
+    if (rowCount + count > capacity) {
+      // Few steps keep the garbage small both for short scans and for long ones.
+      capacity =
+          Math.min(
+              Batch.TARGET_ROW_COUNT,
+              rowCount == 0 ? count + count / 8 + 16 : 6 * (rowCount + count));
+    }
+    if (needsBuffer && buffer.length < capacity) {
+      buffer = new long[capacity];
+    }
+    for (int i = 0; i < vectors.size(); i++) {
+      DictionaryMerger merger = mergers[i];
+      Vector target = vectors.get(i);
+      if (merger == null || !merger.appendRows(selection, target, buffer)) {
+        target.ensureCapacity(capacity);
+        sources.get(i).appendRows(selection, target, buffer);
+      }
+    }
+    rowCount += count;
+    byteCount += count * maxRowBytes;
+  }
 
   /** Returns the row of the segment that the last {@link #appendRows} appended at {@code index}. */
   int getAppendedRow(int index) {

@@ -1,7 +1,7 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.scan.column.RowSelection;
 import dev.lockstep.scan.column.PackedCodes;
+import dev.lockstep.scan.column.RowSelection;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.filter.RowMatcher;
 
@@ -9,8 +9,8 @@ import dev.lockstep.scan.filter.RowMatcher;
  * Enumerates the matching rows of one segment, and skips blocks by their bounds. Not thread-safe.
  */
 final class RowCursor {
-/** Consecutive rows are copied without a list of their indexes if there are this many. */
-private static final int MIN_RUN_LENGTH = 16;
+  /** Consecutive rows are copied without a list of their indexes if there are this many. */
+  private static final int MIN_RUN_LENGTH = 16;
 
   private final int rowCount;
   private final int blockCount;
@@ -51,38 +51,44 @@ private static final int MIN_RUN_LENGTH = 16;
     return mask != 0;
   }
 
-  /** Returns whether the next rows, of which there must be one, are a long run of consecutive ones. */
-boolean isAtRun() {
-long firstBit = mask & -mask;
-return ((mask + firstBit) & mask) == 0 && (mask & firstBit << (MIN_RUN_LENGTH - 1)) != 0;
-}
+  /**
+   * Returns whether the next rows, of which there must be one, are a long run of consecutive ones.
+   */
+  boolean isAtRun() {
+    long firstBit = mask & -mask;
+    return ((mask + firstBit) & mask) == 0 && (mask & firstBit << (MIN_RUN_LENGTH - 1)) != 0;
+  }
 
-/** Reads up to {@code maxCount} consecutive rows, after {@link #isAtRun}. */
-RowSelection readRun(int maxCount) {
-int firstRow = block * PackedCodes.BLOCK_ROWS + Long.numberOfTrailingZeros(mask);
-int end = firstRow;
-do {
-long rows = mask >>> end;
-int length = rows == -1 ? PackedCodes.BLOCK_ROWS : Long.numberOfTrailingZeros(~rows);
-end += Math.min(length, maxCount - (end - firstRow));
-mask &= -2L << (end - 1);
-} while (end - firstRow < maxCount && hasRows() && end == block * PackedCodes.BLOCK_ROWS && (mask & 1) != 0);
-return new RowSelection(null, firstRow, end - firstRow);
-}
+  /** Reads up to {@code maxCount} consecutive rows, after {@link #isAtRun}. */
+  RowSelection readRun(int maxCount) {
+    int firstRow = block * PackedCodes.BLOCK_ROWS + Long.numberOfTrailingZeros(mask);
+    int end = firstRow;
+    do {
+      long rows = mask >>> end;
+      int length = rows == -1 ? PackedCodes.BLOCK_ROWS : Long.numberOfTrailingZeros(~rows);
+      end += Math.min(length, maxCount - (end - firstRow));
+      mask &= -2L << (end - 1);
+    } while (end - firstRow < maxCount
+        && hasRows()
+        && end == block * PackedCodes.BLOCK_ROWS
+        && (mask & 1) != 0);
+    return new RowSelection(null, firstRow, end - firstRow);
+  }
 
-/**
- * Writes the next rows of one block, of which there must be one, to {@code rows} from {@code start} up to {@code end}, and returns the next index.
- */
-int readBlock(int[] rows, int start, int end) {
-int index = start;
-int firstRow = block * PackedCodes.BLOCK_ROWS;
-long remaining = mask;
-for (; remaining != 0 && index < end; remaining &= remaining - 1) {
-rows[index++] = firstRow + Long.numberOfTrailingZeros(remaining);
-}
-mask = remaining;
-return index;
-}
+  /**
+   * Writes the next rows of one block, of which there must be one, to {@code rows} from {@code
+   * start} up to {@code end}, and returns the next index.
+   */
+  int readBlock(int[] rows, int start, int end) {
+    int index = start;
+    int firstRow = block * PackedCodes.BLOCK_ROWS;
+    long remaining = mask;
+    for (; remaining != 0 && index < end; remaining &= remaining - 1) {
+      rows[index++] = firstRow + Long.numberOfTrailingZeros(remaining);
+    }
+    mask = remaining;
+    return index;
+  }
 
   int countRemainingRows() {
     int count = 0;

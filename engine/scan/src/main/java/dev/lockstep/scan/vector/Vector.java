@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
  * A reusable buffer of one column's values. Its arrays may be longer than its size, and hold
  * anything at the index of a NULL. Not thread-safe.
  *
- * <p>An encoded vector has indexes into a dictionary, and fills its arrays only if a reader asks for them.
+ * <p>An encoded vector has indexes into a dictionary, and fills its arrays only if a reader asks
+ * for them.
  */
 public final class Vector {
   private static final long[] NO_LONGS = {};
   private static final double[] NO_DOUBLES = {};
   private static final Object[] NO_OBJECTS = {};
   private static final boolean[] NO_NULLS = {};
-private static final int[] NO_CODES = {};
+  private static final int[] NO_CODES = {};
 
   private Layout layout;
   private int size;
@@ -26,10 +27,10 @@ private static final int[] NO_CODES = {};
   private Object[] objects = NO_OBJECTS;
   private boolean[] nulls = NO_NULLS;
   private boolean mayHaveNulls;
-private @Nullable Vector dictionary;
-private int[] codes = NO_CODES;
-private int[] codeBuffer = NO_CODES;
-private boolean needsDecoding;
+  private @Nullable Vector dictionary;
+  private int[] codes = NO_CODES;
+  private int[] codeBuffer = NO_CODES;
+  private boolean needsDecoding;
 
   public Vector(Layout layout) {
     this.layout = layout;
@@ -49,59 +50,88 @@ private boolean needsDecoding;
       throw new ArithmeticException("expected 64-bit values, but layout=" + layout);
     }
     decodeValues();
-return longs; }
+    return longs;
+  }
 
   public double[] getDoubles() {
     decodeValues();
-return doubles; }
+    return doubles;
+  }
 
   public Object[] getObjects() {
     decodeValues();
-return objects; }
+    return objects;
+  }
 
-/** Returns one flag per value, true for NULL, if {@link #mayHaveNulls}. */
-public boolean[] getNulls() { decodeValues(); return nulls; }
+  /** Returns one flag per value, true for NULL, if {@link #mayHaveNulls}. */
+  public boolean[] getNulls() {
+    decodeValues();
+    return nulls;
+  }
 
-/**
- * Returns the dictionary if this vector is encoded. Its entries never change, but later batches may add some. They may repeat, be NULL or be unused.
- */
-public @Nullable Vector getDictionary() { return dictionary; }
+  /**
+   * Returns the dictionary if this vector is encoded. Its entries never change, but later batches
+   * may add some. They may repeat, be NULL or be unused.
+   */
+  public @Nullable Vector getDictionary() {
+    return dictionary;
+  }
 
-/** Returns the index of each value in {@link #getDictionary}. */
-public int[] getCodes() { return codes; }
+  /** Returns the index of each value in {@link #getDictionary}. */
+  public int[] getCodes() {
+    return codes;
+  }
 
-/** Replaces the content with entries of {@code newDictionary}, which is not encoded. It copies nothing. */
-public void setCodes(Vector newDictionary, int[] newCodes, int newSize) {
-layout = newDictionary.layout;
-mayHaveNulls = newDictionary.mayHaveNulls;
-dictionary = newDictionary;
-codes = newCodes;
-size = newSize;
-needsDecoding = true;
-}
+  /**
+   * Replaces the content with entries of {@code newDictionary}, which is not encoded. It copies
+   * nothing.
+   */
+  public void setCodes(Vector newDictionary, int[] newCodes, int newSize) {
+    layout = newDictionary.layout;
+    mayHaveNulls = newDictionary.mayHaveNulls;
+    dictionary = newDictionary;
+    codes = newCodes;
+    size = newSize;
+    needsDecoding = true;
+  }
 
-private void decodeValues() { if (needsDecoding) { copyDictionaryEntries(); } }
+  private void decodeValues() {
+    if (needsDecoding) {
+      copyDictionaryEntries();
+    }
+  }
 
-private void copyDictionaryEntries() {
-Vector entries = requireNonNull(dictionary);
-int count = size;
-reset(layout, 0);
-appendSelected(entries, codes, count);
-dictionary = entries;
-}
+  private void copyDictionaryEntries() {
+    Vector entries = requireNonNull(dictionary);
+    int count = size;
+    reset(layout, 0);
+    appendSelected(entries, codes, count);
+    dictionary = entries;
+  }
 
-/** Replaces the content with the values of {@code source} at the first {@code count} of {@code indexes}. */
-public void copySelected(Vector source, int[] indexes, int count) {
-if (source.dictionary == null) { reset(source.layout, 0); appendSelected(source, indexes, count); }
-else { setCodes(source.dictionary, selectCodes(source.codes, indexes, count), count); }
-}
+  /**
+   * Replaces the content with the values of {@code source} at the first {@code count} of {@code
+   * indexes}.
+   */
+  public void copySelected(Vector source, int[] indexes, int count) {
+    if (source.dictionary == null) {
+      reset(source.layout, 0);
+      appendSelected(source, indexes, count);
+    } else {
+      setCodes(source.dictionary, selectCodes(source.codes, indexes, count), count);
+    }
+  }
 
-private int[] selectCodes(int[] sourceCodes, int[] indexes, int count) {
-if (codeBuffer.length < count) { codeBuffer = new int[Math.max(count, 2 * codeBuffer.length)]; }
-int[] selected = codeBuffer;
-for (int i = 0; i < count; i++) { selected[i] = sourceCodes[indexes[i]]; }
-return selected;
-}
+  private int[] selectCodes(int[] sourceCodes, int[] indexes, int count) {
+    if (codeBuffer.length < count) {
+      codeBuffer = new int[Math.max(count, 2 * codeBuffer.length)];
+    }
+    int[] selected = codeBuffer;
+    for (int i = 0; i < count; i++) {
+      selected[i] = sourceCodes[indexes[i]];
+    }
+    return selected;
+  }
 
   /** Returns false only if no value is NULL. */
   public boolean mayHaveNulls() {
@@ -117,8 +147,9 @@ return selected;
   }
 
   /** Returns one flag per value, true for NULL, and makes {@link #mayHaveNulls} true. */
-  public boolean[] getWritableNulls() { dropDictionary();
-if (!mayHaveNulls) {
+  public boolean[] getWritableNulls() {
+    dropDictionary();
+    if (!mayHaveNulls) {
       mayHaveNulls = true;
       clearNulls(0);
     }
@@ -130,7 +161,8 @@ if (!mayHaveNulls) {
     if (source.mayHaveNulls) {
       boolean[] target = getWritableNulls();
       boolean[] added = source.getNulls();
-for (int i = 0; i < size; i++) { target[i] |= added[i];
+      for (int i = 0; i < size; i++) {
+        target[i] |= added[i];
       }
     }
   }
@@ -138,15 +170,19 @@ for (int i = 0; i < size; i++) { target[i] |= added[i];
   /** Discards the content. The caller then writes {@code newSize} values; none is NULL yet. */
   public void reset(Layout newLayout, int newSize) {
     dictionary = null;
-needsDecoding = false;
-layout = newLayout; size = 0;
+    needsDecoding = false;
+    layout = newLayout;
+    size = 0;
     mayHaveNulls = false;
     resize(newSize);
   }
 
   /** Keeps the first values. Added ones are undefined and not NULL. It may replace the arrays. */
-  public void resize(int newSize) { dropDictionary();
-    if (newSize > getCapacity()) { ensureCapacity(Math.max(newSize, 2 * size)); }
+  public void resize(int newSize) {
+    dropDictionary();
+    if (newSize > getCapacity()) {
+      ensureCapacity(Math.max(newSize, 2 * size));
+    }
     int oldSize = size;
     size = newSize;
     if (mayHaveNulls && newSize > oldSize) {
@@ -155,21 +191,35 @@ layout = newLayout; size = 0;
   }
 
   /** Makes room for {@code capacity} values. It may replace the arrays. */
-public void ensureCapacity(int capacity) {
-dropDictionary();
-if (capacity > getCapacity()) { switch (layout) {
-case LONGS -> longs = Arrays.copyOf(longs, capacity);
-case DOUBLES -> doubles = Arrays.copyOf(doubles, capacity);
-case OBJECTS -> { Object[] grown = new Object[capacity]; System.arraycopy(objects, 0, grown, 0, size); objects = grown; }
-} } }
+  public void ensureCapacity(int capacity) {
+    dropDictionary();
+    if (capacity > getCapacity()) {
+      switch (layout) {
+        case LONGS -> longs = Arrays.copyOf(longs, capacity);
+        case DOUBLES -> doubles = Arrays.copyOf(doubles, capacity);
+        case OBJECTS -> {
+          Object[] grown = new Object[capacity];
+          System.arraycopy(objects, 0, grown, 0, size);
+          objects = grown;
+        }
+      }
+    }
+  }
 
-private void dropDictionary() { if (dictionary != null) { decodeValues(); dictionary = null; } }
+  private void dropDictionary() {
+    if (dictionary != null) {
+      decodeValues();
+      dictionary = null;
+    }
+  }
 
-private int getCapacity() {
-return layout == Layout.LONGS ? longs.length : layout == Layout.DOUBLES ? doubles.length : objects.length;
-}
+  private int getCapacity() {
+    return layout == Layout.LONGS
+        ? longs.length
+        : layout == Layout.DOUBLES ? doubles.length : objects.length;
+  }
 
-private void clearNulls(int start) {
+  private void clearNulls(int start) {
     if (nulls.length < size) {
       nulls = Arrays.copyOf(nulls, Math.max(size, 2 * start));
     }
@@ -177,8 +227,11 @@ private void clearNulls(int start) {
   }
 
   /** Returns a {@code Long}, a {@code Double} or an object. An integer that fits is a Long. */
-  public @Nullable Object getValue(int index) { if (dictionary != null) { return dictionary.getValue(codes[index]); }
-if (isNull(index)) {
+  public @Nullable Object getValue(int index) {
+    if (dictionary != null) {
+      return dictionary.getValue(codes[index]);
+    }
+    if (isNull(index)) {
       return null;
     }
     return switch (layout) {
@@ -189,7 +242,8 @@ if (isNull(index)) {
   }
 
   /** Sets a value in the form of {@link #getValue}. One above 64 bits changes the layout. */
-  public void setValue(int index, @Nullable Object value) { dropDictionary();
+  public void setValue(int index, @Nullable Object value) {
+    dropDictionary();
     if (value == null) {
       setNull(index);
       return;
@@ -224,7 +278,7 @@ if (isNull(index)) {
       return;
     }
     source.decodeValues();
-System.arraycopy(source.getArray(), start, getArray(), offset, count);
+    System.arraycopy(source.getArray(), start, getArray(), offset, count);
     if (source.mayHaveNulls) {
       System.arraycopy(source.nulls, start, getWritableNulls(), offset, count);
     }
@@ -232,8 +286,12 @@ System.arraycopy(source.getArray(), start, getArray(), offset, count);
 
   /** Appends the values of {@code source} at the first {@code count} of {@code indexes}. */
   public void appendSelected(Vector source, int[] indexes, int count) {
-dropDictionary();
-if (source.needsDecoding) { appendSelected(requireNonNull(source.dictionary), selectCodes(source.codes, indexes, count), count); return; }
+    dropDictionary();
+    if (source.needsDecoding) {
+      appendSelected(
+          requireNonNull(source.dictionary), selectCodes(source.codes, indexes, count), count);
+      return;
+    }
     int offset = size;
     resize(offset + count);
     if (layout != source.layout) {
@@ -244,13 +302,17 @@ if (source.needsDecoding) { appendSelected(requireNonNull(source.dictionary), se
     }
     switch (layout) {
       case LONGS -> {
-        long[] values = source.longs; long[] target = longs;
-for (int i = 0; i < count; i++) { target[offset + i] = values[indexes[i]];
+        long[] values = source.longs;
+        long[] target = longs;
+        for (int i = 0; i < count; i++) {
+          target[offset + i] = values[indexes[i]];
         }
       }
       case DOUBLES -> {
-        double[] values = source.doubles; double[] target = doubles;
-for (int i = 0; i < count; i++) { target[offset + i] = values[indexes[i]];
+        double[] values = source.doubles;
+        double[] target = doubles;
+        for (int i = 0; i < count; i++) {
+          target[offset + i] = values[indexes[i]];
         }
       }
       case OBJECTS -> {
