@@ -2,6 +2,7 @@ package dev.lockstep.storage.s3;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import java.util.Objects;
 import java.util.Set;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -32,8 +33,7 @@ final class S3Errors {
     return !isPreconditionFailure(response)
         && (TRANSIENT_STATUSES.contains(response.statusCode())
             || TRANSIENT_CODES.contains(getErrorCode(response))
-            || isThrottling(response)
-            || response.isClockSkewException());
+            || isThrottling(response) || mayBeExpiredToken(response) || response.isClockSkewException());
   }
 
   static boolean isThrottling(SdkException error) {
@@ -77,9 +77,14 @@ final class S3Errors {
         error);
   }
 
+  /** The response to a HEAD has no body, and so no code that tells one 400 from another. */
+  private static boolean mayBeExpiredToken(S3Exception error) {
+    return error.statusCode() == 400 && getErrorCode(error).isEmpty();
+  }
+
   private static String getErrorCode(S3Exception error) {
     return error.awsErrorDetails() == null
         ? ""
-        : String.valueOf(error.awsErrorDetails().errorCode());
+        : Objects.toString(error.awsErrorDetails().errorCode(), "");
   }
 }

@@ -139,7 +139,13 @@ class S3FaultTest {
   }
 
   @Test
-  void doesNotReportAMissingBucketAsAMissingObject() throws IOException {
+  void retriesAHeadWhoseBadRequestHasNoCode() throws IOException {
+    startServer(respondWith(400, ""), respondWith(404, ""));
+
+    assertThat(store.findSize("a")).isEmpty();
+  }
+
+  @Test void doesNotReportAMissingBucketAsAMissingObject() throws IOException {
     startServer(failWith(404, "NoSuchBucket"));
 
     assertThatThrownBy(() -> store.getObject("a"))
