@@ -82,19 +82,20 @@ final class StatementFaults {
     return CONCURRENT_QUERY_COUNT * statements.size() + " statements to " + node;
   }
 
-  /** Sorts incompressible rows until DuckDB's spill files reach their limit. Returns the error. */
+  /** Stores incompressible rows until DuckDB's spill files reach their limit. Returns the error. */
   static String exhaustSpillFiles(ClusterAdmin admin, URI node)
       throws IOException, InterruptedException {
     String sql =
-        IntStream.range(0, 32)
-            .mapToObj(index -> "hash(i * 32 + %d)".formatted(index))
-            .collect(joining(", ", "SELECT ", " FROM range(1000000000000) r(i) ORDER BY 1"));
+        """
+        WITH t AS MATERIALIZED (SELECT hash(i) AS h FROM range(1000000000000) r(i))
+        SELECT count(*) FROM t WHERE h < (SELECT max(h) FROM t)
+        """;
     JsonNode error = admin.sendQuery(node, sql, SPILL_TIMEOUT).path("error");
     String message = error.path("message").asText();
     checkState(
         error.path("code").asText().equals(ErrorCode.LIMIT_EXCEEDED.name())
             && message.contains("spill limit"),
-        "a sort beyond the spill limit got error=%s",
+        "a query beyond the spill limit got error=%s",
         error);
     return node + ": " + message;
   }
