@@ -66,7 +66,16 @@ class RoutePlannerTest {
   }
 
   @Test
-  void addsAStandbyNodeWithoutRemovingOwnersAndKeepsItOnceActive() {
+  void addsNoOtherLoadToTheOwnersOfADatasetAtTheReplicaCap() {
+    Map<String, Double> loads = new HashMap<>(createZipfLoads(600, 67));
+    ClusterView view = planView(createMembers(1000), loads, ClusterView.EMPTY);
+
+    assertThat(getMaxLoad(view, loads)).isEqualTo(loads.get("dataset1") / 32);
+    loads.remove("dataset1");
+    assertThat(getMaxLoad(view, loads)).isLessThanOrEqualTo(0.25);
+  }
+
+  @Test void addsAStandbyNodeWithoutRemovingOwnersAndKeepsItOnceActive() {
     List<Member> members = createMembers(5);
     Member joining = members.getLast();
     Map<String, Double> loads = createZipfLoads(60, 0.1);
