@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import threading
 import uuid
 from collections.abc import Iterator
@@ -219,3 +220,19 @@ def test_psycopg_sees_a_conflict_between_nodes(ports: list[int]) -> None:
             first.commit()
 
         assert read_counts(first) == [1, 1]
+
+
+def test_chaos_records_every_client(
+    cluster_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("PYTHONPATH", str(ROOT / "clients" / "python" / "src"))
+    history = tmp_path / "history.jsonl"
+    options = ["--run=run", "--duration=4s", f"--history={history}", f"--python={sys.executable}"]
+    subprocess.run([LAUNCHER, "chaos", "record", "--dir", cluster_directory, *options], check=True)
+
+    check = subprocess.run([LAUNCHER, "chaos", "check", history], capture_output=True, text=True)
+
+    assert check.returncode == 0, check.stdout
+    for interface in ["http", "postgresql", "java-client", "python-client"]:
+        assert f"commit requests through {interface}" in check.stdout
+        assert f"pages through {interface}" in check.stdout

@@ -33,7 +33,9 @@ final class S3Errors {
     return !isPreconditionFailure(response)
         && (TRANSIENT_STATUSES.contains(response.statusCode())
             || TRANSIENT_CODES.contains(getErrorCode(response))
-            || isThrottling(response) || mayBeExpiredToken(response) || response.isClockSkewException());
+            || isThrottling(response)
+            || mayBeExpiredToken(response)
+            || response.isClockSkewException());
   }
 
   static boolean isThrottling(SdkException error) {

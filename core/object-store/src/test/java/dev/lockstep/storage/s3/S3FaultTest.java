@@ -145,7 +145,8 @@ class S3FaultTest {
     assertThat(store.findSize("a")).isEmpty();
   }
 
-  @Test void doesNotReportAMissingBucketAsAMissingObject() throws IOException {
+  @Test
+  void doesNotReportAMissingBucketAsAMissingObject() throws IOException {
     startServer(failWith(404, "NoSuchBucket"));
 
     assertThatThrownBy(() -> store.getObject("a"))

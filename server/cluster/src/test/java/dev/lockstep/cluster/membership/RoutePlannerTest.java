@@ -75,7 +75,8 @@ class RoutePlannerTest {
     assertThat(getMaxLoad(view, loads)).isLessThanOrEqualTo(0.25);
   }
 
-  @Test void addsAStandbyNodeWithoutRemovingOwnersAndKeepsItOnceActive() {
+  @Test
+  void addsAStandbyNodeWithoutRemovingOwnersAndKeepsItOnceActive() {
     List<Member> members = createMembers(5);
     Member joining = members.getLast();
     Map<String, Double> loads = createZipfLoads(60, 0.1);

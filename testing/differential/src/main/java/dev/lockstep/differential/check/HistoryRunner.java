@@ -1,6 +1,5 @@
 package dev.lockstep.differential.check;
 
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Multiset;
 import dev.lockstep.differential.engine.ClusterClient;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryRunner {
   private static final Pattern IN_PLACE_UPDATE = Pattern.compile("\\bUPDATE |OR REPLACE INTO ");
 
- /** DuckDB's outcome of a query, and whether the cluster may refuse the query regardless. */
+  /** DuckDB's outcome of a query, and whether the cluster may refuse the query regardless. */
   private record Expectation(
       Query query, Outcome outcome, boolean mayFail, Supplier<List<List<Object>>> unlimitedRows) {}
 
@@ -40,7 +40,7 @@ final class HistoryRunner {
   private final Multiset<Counter> counters;
   private final List<PendingRead> pendingReads = new ArrayList<>();
   private long restoreVersion;
- private boolean hasUpdatedInPlace;
+  private boolean hasUpdatedInPlace;
 
   private HistoryRunner(
       ClusterDataset dataset, ReferenceDatabase reference, Multiset<Counter> counters) {
@@ -124,11 +124,15 @@ final class HistoryRunner {
       return expectation;
     }
     // DuckDB copies a filter across a join's equality, where it can fail on rows without a match.
-    Expectation guarded = createExpectation(query, query.unlimited().guardedSql(), /* mayFail= */ true);
+    Expectation guarded =
+        createExpectation(query, query.unlimited().guardedSql(), /* mayFail= */ true);
     if (isEvaluationError(failure) && guarded.outcome() instanceof Outcome.Rows) {
       return guarded;
     }
-    return reference.removeUnneededConstant(sql, failure).map(guardedSql -> createExpectation(query, guardedSql, /* mayFail= */ true)).orElse(expectation);
+    return reference
+        .removeUnneededConstant(sql, failure)
+        .map(guardedSql -> createExpectation(query, guardedSql, /* mayFail= */ true))
+        .orElse(expectation);
   }
 
   private Expectation createExpectation(Query query, String sql, boolean mayFail) {
@@ -155,9 +159,11 @@ final class HistoryRunner {
             .findMismatch(actual, expectation.unlimitedRows());
     if (mismatch.isEmpty()) {
       counters.add(Counter.EQUAL_RESULTS);
-      counters.add(Counter.NON_EMPTY_RESULTS, actual.rows().isEmpty() ? 0 : 1); } else if (hasUpdatedInPlace && expectation.query().returnsStoredValues()) {
+      counters.add(Counter.NON_EMPTY_RESULTS, actual.rows().isEmpty() ? 0 : 1);
+    } else if (hasUpdatedInPlace && expectation.query().returnsStoredValues()) {
       counters.add(Counter.UNDECIDED_ZERO_SIGNS);
-      return new ResultComparator(Query.of(expectation.query().unlimited().sql()), expected).findMismatch(actual, expectation.unlimitedRows());
+      return new ResultComparator(Query.of(expectation.query().unlimited().sql()), expected)
+          .findMismatch(actual, expectation.unlimitedRows());
     }
     return mismatch;
   }
@@ -171,8 +177,11 @@ final class HistoryRunner {
       counters.add(Counter.ORDER_DEPENDENT_ERRORS);
       return Optional.empty();
     }
-    hasUpdatedInPlace |= write.referenceStatements().stream().map(Statement::referenceSql).anyMatch(IN_PLACE_UPDATE.asPredicate());
- counters.add(Counter.COMMITS, actual instanceof Outcome.Committed ? 1 : 0);
+    hasUpdatedInPlace |=
+        write.referenceStatements().stream()
+            .map(Statement::referenceSql)
+            .anyMatch(IN_PLACE_UPDATE.asPredicate());
+    counters.add(Counter.COMMITS, actual instanceof Outcome.Committed ? 1 : 0);
     return compareErrors(
         reference.runTransaction(
             write.referenceStatements().stream()
