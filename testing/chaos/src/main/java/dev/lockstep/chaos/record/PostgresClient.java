@@ -138,7 +138,8 @@ final class PostgresClient implements AutoCloseable {
 
   private static void closeConnection(Connection connection) {
     try {
-      connection.close();
+      // Unlike close, this sends nothing, and so cannot fail on a dead node.
+      connection.abort(Runnable::run);
     } catch (SQLException e) {
       throw new IllegalStateException("cannot close a PostgreSQL connection", e);
     }
