@@ -6,13 +6,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * One step in the compaction of a table: the live rows of {@code inputs} replace them.
+ * One step in the compaction of a table.
  *
- * @param level the {@link DataFile#level} of the outputs
  * @param retiredDeletes deletes that no file needs after this step
  */
-record CompactionPlan(
-    Table table, List<FileEntry> inputs, Output output, int level, List<FileEntry> retiredDeletes) {
+record CompactionPlan(Table table, List<Merge> merges, List<FileEntry> retiredDeletes) {
   /** Keeps the change set, and the sequencer's time to apply it, small. */
   static final int MAX_INPUT_COUNT = 1_024;
 
@@ -28,11 +26,26 @@ record CompactionPlan(
     NONE
   }
 
+  /**
+   * Replaces {@code inputs} with their live rows.
+   *
+   * @param level the {@link DataFile#level} of the outputs
+   */
+  record Merge(List<FileEntry> inputs, Output output, int level) {}
+
   CompactionPlan(Table table, List<FileEntry> inputs, Output output, int level) {
-    this(table, inputs, output, level, List.of());
+    this(table, List.of(new Merge(inputs, output, level)), List.of());
+  }
+
+  List<FileEntry> listInputs() {
+    return merges.stream().flatMap(merge -> merge.inputs.stream()).toList();
+  }
+
+  boolean readsInputs() {
+    return merges.stream().anyMatch(merge -> merge.output != Output.NONE);
   }
 
   List<FileEntry> listRemovedEntries() {
-    return Stream.concat(inputs.stream(), retiredDeletes.stream()).toList();
+    return Stream.concat(listInputs().stream(), retiredDeletes.stream()).toList();
   }
 }

@@ -36,7 +36,13 @@ public final class CompactionScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionScheduler.class);
 
   /** A round starts once any table has gained this many uncompacted entries. */
-  private static final int TRIGGER_BACKLOG = 16;
+  private static final int TRIGGER_BACKLOG = 32;
+
+  /** A round costs much the same for any backlog. See journal/ingest-cost.md. */
+  private static final Duration MIN_ROUND_INTERVAL = Duration.ofSeconds(5);
+
+  /** From this many new entries in a table, a round does not wait for that interval. */
+  private static final int URGENT_BACKLOG = 128;
 
   /** Tables with fewer uncompacted entries wait for a full round. */
   private static final int MIN_BACKLOG = 6;
@@ -53,7 +59,8 @@ public final class CompactionScheduler {
   private static final class DatasetState {
     final AtomicBoolean running = new AtomicBoolean();
     volatile long backlog;
-    long lastFullRoundNanos;
+    long lastRoundNanos;
+long lastFullRoundNanos;
     long lastMajorCheckNanos;
     long dueLargeFileCount;
 
@@ -172,6 +179,7 @@ public final class CompactionScheduler {
         context.scheduler().getNanos()
             - context.scheduler().getRandom().nextLong(fullRoundInterval.toNanos());
     state.lastMajorCheckNanos = state.lastFullRoundNanos;
+state.lastRoundNanos = state.lastFullRoundNanos;
     return state;
   }
 
@@ -227,11 +235,16 @@ public final class CompactionScheduler {
       } else if (result.isIdle() && state.backlog == 0 && areSettled(tables)) {
         state.settled = dataset;
       }
-    } else if (tables.stream().anyMatch(table -> state.getNewBacklog(table) >= TRIGGER_BACKLOG)) {
+    } else if (isRoundDue(tables, state)) {
       List<Table> busyTables =
           tables.stream().filter(table -> state.getNewBacklog(table) >= MIN_BACKLOG).toList();
       runRound(snapshot, busyTables, agedVersion, state);
     }
+  }
+
+  private boolean isRoundDue(List<Table> tables, DatasetState state) {
+    long backlog = tables.stream().mapToLong(state::getNewBacklog).max().orElse(0);
+    return backlog >= URGENT_BACKLOG || (backlog >= TRIGGER_BACKLOG && context.scheduler().hasElapsed(state.lastRoundNanos, MIN_ROUND_INTERVAL));
   }
 
   /** Returns the number of large files that are due. */
@@ -249,7 +262,8 @@ public final class CompactionScheduler {
 
   private RoundResult runRound(
       Snapshot snapshot, List<Table> tables, long agedVersion, DatasetState state) {
-    RoundResult result = compactor.compactTables(snapshot, tables, agedVersion);
+    state.lastRoundNanos = context.scheduler().getNanos();
+RoundResult result = compactor.compactTables(snapshot, tables, agedVersion);
     for (Table table : tables) {
       state.residualBacklogs.put(
           table.getId(),

@@ -1,4 +1,5 @@
 package dev.lockstep.maintenance.compaction;
+import com.google.common.collect.Iterables;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -44,6 +45,9 @@ public final class DatasetCompactor {
 
   /** Keeps one table's long rewrite from delaying the other tables' commit. */
   private static final long MAX_WEIGHT_PER_COMMIT = 16 << 20;
+
+  /** A commit mostly waits for the store, and a hot dataset needs several per second. */
+  private static final int MAX_CONCURRENT_COMMITS = 4;
 
   private final Scheduler scheduler;
   private final FileWeights weights;
@@ -124,14 +128,13 @@ public final class DatasetCompactor {
             .mapConcurrently(tables, table -> claimMinorPlan(snapshot, table, agedVersion))
             .stream()
             .flatMap(Optional::stream)
-            .sorted(Comparator.comparingLong(plan -> weights.sumWeights(plan.inputs())))
+            .sorted(Comparator.comparingLong(plan -> weights.sumWeights(plan.listInputs())))
             .toList();
     Set<Long> unfinishedTableIds =
         new HashSet<>(Lists.transform(plans, plan -> plan.table().getId()));
     Map<Long, Long> removedBacklogs = new HashMap<>();
     try {
-      for (List<CompactionPlan> batch : partitionPlans(plans)) {
-        for (CompactionPlan plan : runner.commitPlans(snapshot, batch, minorPool)) {
+      for (var batches : Lists.partition(partitionPlans(plans), MAX_CONCURRENT_COMMITS)) { for (CompactionPlan plan : Iterables.concat(scheduler.mapConcurrently(batches, batch -> runner.commitPlans(snapshot, batch, minorPool)))) {
           removedBacklogs.put(
               plan.table().getId(),
               plan.listRemovedEntries().stream().filter(FileEntry::isBacklog).count());
@@ -159,7 +162,7 @@ public final class DatasetCompactor {
     long batchWeight = 0;
     for (CompactionPlan plan : plans) {
       int entryCount = plan.listRemovedEntries().size();
-      long weight = weights.sumWeights(plan.inputs());
+      long weight = weights.sumWeights(plan.listInputs());
       if (batches.isEmpty()
           || batchEntryCount + entryCount > MAX_ENTRIES_PER_COMMIT
           || batchWeight + weight > MAX_WEIGHT_PER_COMMIT) {

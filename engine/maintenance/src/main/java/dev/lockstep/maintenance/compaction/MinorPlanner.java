@@ -1,4 +1,6 @@
 package dev.lockstep.maintenance.compaction;
+import dev.lockstep.maintenance.compaction.CompactionPlan.Merge;
+import java.util.stream.Stream;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.table.EntrySummary;
@@ -17,46 +19,48 @@ import java.util.function.Predicate;
  *
  * <p>Small files merge like a binary counter, so each covers a contiguous stretch of time. Deletes
  * count as weight against the files that they affect. Packed files and deletes also have a maximum
- * age, so that packs can be deleted and deleted rows leave the store.
+ * age, so that packs can be deleted and deleted rows leave the store. A file that is due for these reasons alone is rewritten apart from the new rows, which would attract the next deletes to it.
  *
  * @param isAvailable whether a file may be an input now
  * @param agedVersion packed files and deletes up to this version have reached their maximum age
  */
 record MinorPlanner(
     Table table, FileWeights weights, Predicate<FileEntry> isAvailable, long agedVersion) {
-  private static final int URGENT_FILE_COUNT = BacklogThrottle.MAX_BACKLOG / 32;
+  private static final int URGENT_FILE_COUNT = BacklogThrottle.MAX_BACKLOG / 8;
 
   Optional<CompactionPlan> findPlan() {
     List<FileEntry> files = listCandidates();
     PendingDeletes deletes = new PendingDeletes(table);
     int mergeStart = findMergeStart(files);
     // Oldest first, so that a backlog of any length shrinks into files of contiguous times.
-    List<FileEntry> inputs = new ArrayList<>();
+    List<FileEntry> olderInputs = new ArrayList<>();
+List<FileEntry> runInputs = new ArrayList<>();
     long weight = 0;
     for (int index = 0; index < files.size() && weight < getFullWeight(weights); index++) {
       FileEntry file = files.get(index);
       if (index >= mergeStart || isAgedInPack(file) || hasDueDeletes(file, deletes)) {
-        inputs.add(file);
+        (index < mergeStart ? olderInputs : runInputs).add(file);
         weight += weights.getWeight(file);
       }
     }
-    List<FileEntry> retiredDeletes = deletes.listRetiredBy(inputs);
-    if (inputs.isEmpty() && retiredDeletes.isEmpty()) {
-      return Optional.empty();
-    }
-    boolean isExpectedToStay =
-        weight >= weights.getLargeWeight()
+    List<Merge> merges = Stream.of(olderInputs, runInputs).filter(inputs -> !inputs.isEmpty()).map(this::createMerge).toList();
+    List<FileEntry> retiredDeletes = deletes.listRetiredBy(Stream.concat(olderInputs.stream(), runInputs.stream()).toList());
+    return merges.isEmpty() && retiredDeletes.isEmpty() ? Optional.empty() : Optional.of(new CompactionPlan(table, merges, retiredDeletes));
+  }
+
+  private Merge createMerge(List<FileEntry> inputs) {
+    boolean isExpectedToStay = weights.sumWeights(inputs) >= weights.getLargeWeight()
             || table.getContentVersion() <= agedVersion
             || inputs.stream().anyMatch(this::isAgedInPack);
     var output = isExpectedToStay ? CompactionPlan.Output.STANDALONE : CompactionPlan.Output.PACKED;
-    return Optional.of(new CompactionPlan(table, inputs, output, /* level= */ 0, retiredDeletes));
+    return new Merge(inputs, output, /* level= */ 0);
   }
 
   /** Returns whether a limit may have cut {@code plan} short, so that more is due. */
   static boolean isFull(CompactionPlan plan, FileWeights weights) {
     // The oldest listed files may be too large to join the merge.
     return plan.listRemovedEntries().size() >= CompactionPlan.MAX_INPUT_COUNT / 2
-        || weights.sumWeights(plan.inputs()) >= getFullWeight(weights);
+        || weights.sumWeights(plan.listInputs()) >= getFullWeight(weights);
   }
 
   private static long getFullWeight(FileWeights weights) {

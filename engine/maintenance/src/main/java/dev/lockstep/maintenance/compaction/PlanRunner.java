@@ -1,4 +1,7 @@
 package dev.lockstep.maintenance.compaction;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.table.EntryContent;
+import java.util.ArrayList;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -49,11 +52,11 @@ record PlanRunner(
   private static final Logger LOG = LoggerFactory.getLogger(PlanRunner.class);
   private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(30);
 
-  /** A plan whose outputs are staged. */
+  /** A plan whose outputs are staged. Its changes must commit together. */
   private record Rewrite(CompactionPlan plan, List<Change.Compact> changes) {
     List<DataFile> listWrittenFiles() {
       Set<FileLocation> inputs =
-          plan.inputs().stream()
+          plan.listInputs().stream()
               .map(input -> FileWeights.getFile(input).location())
               .collect(Collectors.toSet());
       return changes.stream()
@@ -74,10 +77,10 @@ record PlanRunner(
     try {
       for (var plan = planner.get(); plan.isPresent(); plan = planner.get()) {
         unmeasured =
-            plan.get().inputs().stream()
+            plan.get().listInputs().stream()
                 .filter(input -> weights.getDecodedBytes(input) == 0)
                 .toList();
-        if (!unmeasured.isEmpty() && plan.get().output() != CompactionPlan.Output.NONE) {
+        if (!unmeasured.isEmpty() && plan.get().readsInputs()) {
           try (InternalSession session = engine.openSession(createQueryContext(snapshot))) {
             weights.measureFiles(session, table.getSchema(), unmeasured);
           }
@@ -124,7 +127,7 @@ record PlanRunner(
   private Map<FileLocation, byte[]> fetchPackedInputs(List<CompactionPlan> plans) {
     return PackedInputs.fetch(
         plans.stream()
-            .filter(plan -> plan.output() != CompactionPlan.Output.NONE)
+            .filter(plan -> plan.readsInputs())
             .flatMap(plan -> plan.listRemovedEntries().stream())
             .flatMap(entry -> entry.content().findFile().stream())
             .filter(file -> !engine.isCached(file)),
@@ -139,13 +142,24 @@ record PlanRunner(
   private Optional<Rewrite> rewriteTable(
       CompactionPlan plan, QueryContext queryContext, Stager stager) {
     try (InternalSession session = engine.openSession(queryContext)) {
-      TableRewriter rewriter = new TableRewriter(plan, weights, session, stager);
-      return Optional.of(
-          new Rewrite(plan, rewriter.rewriteTable(queryContext.snapshot().getVersion())));
+      long version = queryContext.snapshot().getVersion();
+      List<Change.Compact> changes = new ArrayList<>();
+      for (CompactionPlan.Merge merge : plan.merges()) {
+        List<EntryContent> outputs = new TableRewriter(plan, merge, weights, session, stager).writeOutputs();
+        changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
+      }
+      if (!plan.retiredDeletes().isEmpty()) {
+        changes.add(createChange(plan.table(), version, plan.retiredDeletes(), List.of()));
+      }
+      return Optional.of(new Rewrite(plan, changes));
     } catch (RuntimeException e) {
-      reportFailure(plan.table(), plan.inputs(), e);
+      reportFailure(plan.table(), plan.listInputs(), e);
       return Optional.empty();
     }
+  }
+
+  private static Change.Compact createChange(Table table, long snapshotVersion, List<FileEntry> removed, List<EntryContent> outputs) {
+    return new Change.Compact(TableTarget.of(table), snapshotVersion, Lists.transform(removed, FileEntry::getKey), outputs);
   }
 
   private boolean commitRewrites(Attempt attempt, Stager stager, List<Rewrite> rewrites) {

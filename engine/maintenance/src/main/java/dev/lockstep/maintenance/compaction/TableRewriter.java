@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
- * Executes one table's {@link CompactionPlan}: writes its outputs and describes them as changes.
+ * Stages the outputs of one merge of a {@link CompactionPlan}.
  */
 final class TableRewriter {
   /** Small enough that a selective historical query skips most of a file. */
@@ -36,6 +36,7 @@ final class TableRewriter {
   private static final long MAX_HEAP_BYTES = 8 << 20;
 
   private final CompactionPlan plan;
+private final CompactionPlan.Merge merge;
   private final FileWeights weights;
   private final InternalSession session;
   private final Stager stager;
@@ -45,53 +46,33 @@ final class TableRewriter {
   private final long inputRowCount;
   private final long inputDecodedBytes;
 
-  TableRewriter(CompactionPlan plan, FileWeights weights, InternalSession session, Stager stager) {
+  TableRewriter(CompactionPlan plan, CompactionPlan.Merge merge, FileWeights weights, InternalSession session, Stager stager) {
     this.plan = plan;
+this.merge = merge;
     this.weights = weights;
     this.session = session;
     this.stager = stager;
     this.table = plan.table();
-    this.schema = ImportIds.extendSchema(table.getSchema(), plan.inputs());
+    this.schema = ImportIds.extendSchema(table.getSchema(), merge.inputs());
     this.sortColumns = session.getSortColumns(table);
     this.inputRowCount =
-        plan.inputs().stream().map(FileWeights::getFile).mapToLong(DataFile::rowCount).sum();
-    this.inputDecodedBytes = plan.inputs().stream().mapToLong(weights::getDecodedBytes).sum();
+        merge.inputs().stream().map(FileWeights::getFile).mapToLong(DataFile::rowCount).sum();
+    this.inputDecodedBytes = merge.inputs().stream().mapToLong(weights::getDecodedBytes).sum();
   }
 
-  /** Returns the changes for a plan made at {@code snapshotVersion}. They must commit together. */
-  List<Change.Compact> rewriteTable(long snapshotVersion) {
-    List<Change.Compact> changes = new ArrayList<>();
-    if (!plan.inputs().isEmpty()) {
-      changes.add(createChange(snapshotVersion, plan.inputs(), writeOutputs()));
-    }
-    if (!plan.retiredDeletes().isEmpty()) {
-      changes.add(createChange(snapshotVersion, plan.retiredDeletes(), List.of()));
-    }
-    return changes;
-  }
-
-  private Change.Compact createChange(
-      long snapshotVersion, List<FileEntry> removed, List<EntryContent> outputs) {
-    return new Change.Compact(
-        TableTarget.of(table),
-        snapshotVersion,
-        Lists.transform(removed, FileEntry::getKey),
-        outputs);
-  }
-
-  private List<EntryContent> writeOutputs() {
+  List<EntryContent> writeOutputs() {
     List<EntryContent> outputs = new ArrayList<>();
-    if (plan.output() == CompactionPlan.Output.NONE) {
+    if (merge.output() == CompactionPlan.Output.NONE) {
       return outputs;
     }
-    List<Long> importIds = ImportIds.listIds(plan.inputs());
+    List<Long> importIds = ImportIds.listIds(merge.inputs());
     for (DataFile file : writeLiveRows()) {
       int minLevel = file.location().length() < weights.getSealWeight() ? 0 : 1;
       outputs.add(
           new EntryContent.Rows(
-              file.withImportIds(importIds).withLevel(Math.max(minLevel, plan.level()))));
+              file.withImportIds(importIds).withLevel(Math.max(minLevel, merge.level()))));
     }
-    if (schema.hasPrimaryKey() && new PendingDeletes(table).mayExposeOlderRows(plan.inputs())) {
+    if (schema.hasPrimaryKey() && new PendingDeletes(table).mayExposeOlderRows(plan.listInputs())) {
       writeFile(selectDeadKeys(), schema.getKeyColumns())
           .map(EntryContent.EqualityDelete::new)
           .ifPresent(outputs::add);
@@ -100,21 +81,21 @@ final class TableRewriter {
   }
 
   private List<DataFile> writeLiveRows() {
-    long weight = weights.sumWeights(plan.inputs());
-    boolean mayKeepInput = plan.output() == CompactionPlan.Output.INPUT_IF_LIVE;
+    long weight = weights.sumWeights(merge.inputs());
+    boolean mayKeepInput = merge.output() == CompactionPlan.Output.INPUT_IF_LIVE;
     if (!mayKeepInput && weight <= weights.getMaxOutputWeight()) {
       return inputDecodedBytes <= MAX_HEAP_BYTES
           ? writeInMemory()
-          : writeRanges(session.bindLiveRows(table, plan.inputs()), 1);
+          : writeRanges(session.bindLiveRows(table, merge.inputs()), 1);
     }
-    String liveRows = session.bindLiveRows(table, plan.inputs());
+    String liveRows = session.bindLiveRows(table, merge.inputs());
     long liveRowCount = FileWeights.queryLong(session, "SELECT count(*) FROM " + liveRows);
     if (liveRowCount == 0) {
       return List.of();
     }
     if (mayKeepInput && liveRowCount == inputRowCount) {
       return List.of(
-          FileWeights.getFile(plan.inputs().getFirst()).withDecodedBytes(inputDecodedBytes));
+          FileWeights.getFile(merge.inputs().getFirst()).withDecodedBytes(inputDecodedBytes));
     }
     double liveWeight = (double) weight * liveRowCount / inputRowCount;
     List<DataFile> files =
@@ -143,12 +124,12 @@ final class TableRewriter {
 
   private List<DataFile> writeInMemory() {
     BatchEncoder batches = new BatchEncoder(schema.columns(), Math.toIntExact(inputRowCount));
-    try (BatchSource liveRows = session.openLiveRows(table, plan.inputs())) {
+    try (BatchSource liveRows = session.openLiveRows(table, merge.inputs())) {
       batches.addBatches(liveRows);
     }
     ParquetEncoder file = batches.encodeRows(sortColumns, computeRowGroupRowCount());
     Stager target =
-        plan.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
+        merge.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
     return file.getRowCount() == 0 ? List.of() : List.of(target.finishFile(schema, file));
   }
 
@@ -162,8 +143,8 @@ final class TableRewriter {
     return "SELECT %1$s FROM %2$s EXCEPT SELECT %1$s FROM %3$s"
         .formatted(
             joinNames(schema.getKeyColumns()),
-            session.bindFiles(schema.getKeyColumns(), plan.inputs()),
-            session.bindTable(table, KeyLevels.createKeyFilter(schema, plan.inputs())));
+            session.bindFiles(schema.getKeyColumns(), merge.inputs()),
+            session.bindTable(table, KeyLevels.createKeyFilter(schema, merge.inputs())));
   }
 
   private Optional<DataFile> writeFile(String sql, List<Column> columns) {
@@ -174,7 +155,7 @@ final class TableRewriter {
     }
     long decodedBytes = FileWeights.measureOutput(session, columns, output);
     StagedFile staged =
-        plan.output() == CompactionPlan.Output.PACKED
+        merge.output() == CompactionPlan.Output.PACKED
             ? stager.adoptFile(schema, output.file())
             : stager.adoptStandaloneFile(schema, output.file());
     return Optional.of(staged.file().withDecodedBytes(decodedBytes));

@@ -134,6 +134,21 @@ class ConvergenceTest {
   }
 
   @Test
+  void keepsOutputLevelWhileRecentRowsAreOverwritten() {
+    createTable(List.of(ID), List.of());
+    for (long start = 0; start < 120; start += 2) {
+      for (int index = 0; index < 8; index++) {
+        warehouse.deleteRows(table, "id >= " + start);
+        writeRows(LongStream.range(start, start + 4));
+      }
+      compactTable(-1);
+      assertThat(listFiles()).hasSizeLessThan(6);
+    }
+
+    assertThat(getWrittenBytes()).isLessThan(loadedBytes / 400);
+  }
+
+  @Test
   void appliesManyCustomerDeletesInOneRewriteOfHistory() {
     loadHistory();
     long historyBytes = getTableBytes();
