@@ -39,18 +39,32 @@ class JsonBatchTest extends StagingTestBase {
           ColumnType.of(TypeKind.BOOLEAN),
           ColumnType.of(TypeKind.TIMESTAMP),
           ColumnType.ofDecimal(38, 2),
-          ColumnType.of(TypeKind.JSON));
+          ColumnType.of(TypeKind.JSON),
+          ColumnType.ofDecimal(9, 3),
+          ColumnType.of(TypeKind.DATE),
+          ColumnType.of(TypeKind.SMALLINT));
 
   /** The values of each column after the first. */
   private static final List<List<Object>> VALUES =
       List.of(
           Arrays.asList("", "plain", "é😀", "Ā", "x".repeat(900), null),
-          Arrays.asList(new JsonText("-1.50"), new JsonText("1e3"), 7L, "NaN", null),
+          Arrays.asList(
+              new JsonText("-1.50"),
+              new JsonText("-0.0"),
+              new JsonText("0.30000000000000004"),
+              new JsonText("1e3"),
+              7L,
+              "NaN",
+              null),
           Arrays.asList(-2_147_483_648L, 5L, "12", new JsonText("3.0"), null),
           Arrays.asList(true, false, 1L, null),
           Arrays.asList("2027-01-07T12:30:00.123456789Z", "2027-01-07 01:00:00+02:00", null),
           Arrays.asList(new JsonText("123456789012345678901"), new JsonText("0.25"), 3L, null),
-          Arrays.asList(new JsonText("{\"n1\":[1,2.0]}"), 4L, "[]", null));
+          Arrays.asList(new JsonText("{\"n1\":[1,2.0]}"), 4L, "[]", null),
+          Arrays.asList(
+              "1.234", "-999999.999", "0000007", "1.2300", ".5", new JsonText("-0.5"), null),
+          Arrays.asList("2028-02-29", "1969-12-31", "0001-01-01", "2027-01-07T00:00:00.000Z", null),
+          Arrays.asList(-32_768L, 32_767L, null));
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "12, true", "3000, false", "3000, true"})

@@ -1,11 +1,11 @@
 package dev.lockstep.input.json;
+import dev.lockstep.input.value.AsciiValues;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.input.value.JsonText;
 import dev.lockstep.input.value.ValueConverter;
@@ -35,6 +35,9 @@ final class JsonPage implements RowFingerprint.Values {
   private static final byte OBJECT = 3;
 
   private static final byte NULL = 4;
+
+  /** The slot is 1 for true. */
+  private static final byte BOOLEAN = 5;
 
   private final List<List<String>> namesByRow = new ArrayList<>();
   private final List<@Nullable Object> objects = new ArrayList<>();
@@ -70,6 +73,8 @@ final class JsonPage implements RowFingerprint.Values {
       addSlot(INTEGER, parser.getLongValue());
     } else if (token == JsonToken.VALUE_NULL) {
       addSlot(NULL, 0);
+    } else if (token.isBoolean()) {
+      addSlot(BOOLEAN, token == JsonToken.VALUE_TRUE ? 1 : 0);
     } else if (!tryAddText(parser, token)) {
       addSlot(OBJECT, objects.size());
       objects.add(JsonRowParser.parseValue(parser));
@@ -113,6 +118,7 @@ final class JsonPage implements RowFingerprint.Values {
   @Nullable Object getValue(int index) {
     return switch (kinds[index]) {
       case INTEGER -> slots[index];
+      case BOOLEAN -> slots[index] == 1;
       case ASCII_STRING -> getText(index);
       case NUMBER_TEXT -> new JsonText(getText(index));
       case OBJECT -> objects.get((int) slots[index]);
@@ -121,17 +127,44 @@ final class JsonPage implements RowFingerprint.Values {
   }
 
   void copyValue(int index, ValueConverter converter, ColumnBuffer target) {
-    TypeKind type = target.getColumn().type().kind();
-    long slot = slots[index];
-    if (kinds[index] == INTEGER
-        && (type == TypeKind.BIGINT || (type == TypeKind.INTEGER && slot == (int) slot))) {
-      target.addLong(slot);
-    } else if (kinds[index] == ASCII_STRING && type == TypeKind.VARCHAR) {
-      target.addBytes(text, getTextOffset(index), (int) slot);
-    } else {
+    if (!tryCopyValue(index, target)) {
       Object value = getValue(index);
       target.addObject(value == null ? null : converter.convertValue(value, target.getColumn()));
     }
+  }
+
+  /** Copies the common pairs of JSON and column type without an object. */
+  private boolean tryCopyValue(int index, ColumnBuffer target) {
+    byte kind = kinds[index];
+    long slot = slots[index];
+    int start = getTextOffset(index);
+    int end = start + (int) slot;
+    return switch (target.getColumn().type().kind()) {
+      case BIGINT -> addLongIf(kind == INTEGER, slot, target);
+      case INTEGER -> addLongIf(kind == INTEGER && slot == (int) slot, slot, target);
+      case SMALLINT -> addLongIf(kind == INTEGER && slot == (short) slot, slot, target);
+      case BOOLEAN -> addLongIf(kind == BOOLEAN, slot, target);
+      case DOUBLE -> kind == NUMBER_TEXT && AsciiValues.tryAddNumber(text, start, end, target);
+      case DECIMAL ->
+          (kind == NUMBER_TEXT || kind == ASCII_STRING)
+              && AsciiValues.tryAddNumber(text, start, end, target);
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
+          kind == ASCII_STRING && AsciiValues.tryAddTemporal(text, start, end, target);
+      case VARCHAR -> {
+        if (kind == ASCII_STRING) {
+          target.addBytes(text, start, end - start);
+        }
+        yield kind == ASCII_STRING;
+      }
+      default -> false;
+    };
+  }
+
+  private static boolean addLongIf(boolean condition, long value, ColumnBuffer target) {
+    if (condition) {
+      target.addLong(value);
+    }
+    return condition;
   }
 
   @Override

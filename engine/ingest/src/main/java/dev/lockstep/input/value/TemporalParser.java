@@ -1,15 +1,16 @@
 package dev.lockstep.input.value;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
-import com.google.common.math.IntMath;
+import com.google.common.base.Strings;
+import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.InputOptions.DateOrder;
 import dev.lockstep.parquet.InvalidInputException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneOffset;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Parses dates and timestamps, and refuses those that can be read in two ways. */
 final class TemporalParser {
   private static final int MAX_LENGTH = 80;
-  private static final int ISO_DATE_LENGTH = "2027-01-07".length();
-  private static final int ISO_SECONDS_LENGTH = "2027-01-07T12:30:00".length();
   private static final int NANO_DIGITS = 9;
   private static final int MONTH_COUNT = 12;
   private static final int HALF_DAY_HOURS = 12;
@@ -54,73 +53,16 @@ final class TemporalParser {
 
   Object parseTemporal(String text, TypeKind kind) {
     try {
-      LocalDateTime timestamp = tryParseUtcIso(text);
-      return timestamp != null
-          ? Temporals.convertDateTime(timestamp, ZoneOffset.UTC, kind)
-          : parseAnyForm(text, kind);
+      long micros =
+          AsciiValues.parseIsoMicros(
+              text.getBytes(ISO_8859_1), 0, text.codePointCount(0, text.length()));
+      // A date must refuse even a nanosecond, which micros lacks.
+      return micros == AsciiValues.NOT_ISO || (kind == TypeKind.DATE && text.contains("."))
+          ? parseAnyForm(text, kind)
+          : Temporals.convertDateTime(Timestamps.toLocalDateTime(micros), ZoneOffset.UTC, kind);
     } catch (DateTimeException e) {
       throw new InvalidInputException(String.valueOf(e.getMessage()), e);
     }
-  }
-
-  /** Parses the forms that programs write, several times faster than a regular expression. */
-  private static @Nullable LocalDateTime tryParseUtcIso(String text) {
-    int end =
-        text.length() > ISO_SECONDS_LENGTH && text.endsWith("Z")
-            ? text.length() - 1
-            : text.length();
-    if ((end != ISO_DATE_LENGTH && end < ISO_SECONDS_LENGTH)
-        || text.charAt(4) != '-'
-        || text.charAt(7) != '-') {
-      return null;
-    }
-    int year = parseDigits(text, 0, 4);
-    int month = parseDigits(text, 5, 7);
-    int day = parseDigits(text, 8, 10);
-    if ((year | month | day) < 0) {
-      return null;
-    }
-    if (end == ISO_DATE_LENGTH) {
-      return LocalDateTime.of(year, month, day, 0, 0);
-    }
-    int hour = parseDigits(text, 11, 13);
-    int minute = parseDigits(text, 14, 16);
-    int second = parseDigits(text, 17, 19);
-    int nano = 0;
-    if (end > ISO_SECONDS_LENGTH) {
-      nano =
-          text.charAt(ISO_SECONDS_LENGTH) == '.'
-              ? parseNanos(text, ISO_SECONDS_LENGTH + 1, end)
-              : -1;
-    }
-    boolean hasSeparators =
-        (text.charAt(10) == 'T' || text.charAt(10) == ' ')
-            && text.charAt(13) == ':'
-            && text.charAt(16) == ':';
-    return hasSeparators && (hour | minute | second | nano) >= 0
-        ? LocalDateTime.of(year, month, day, hour, minute, second, nano)
-        : null;
-  }
-
-  /** Returns the value of one to nine ASCII digits, or -1 for anything else. */
-  private static int parseDigits(String text, int start, int end) {
-    if (end <= start || end - start > NANO_DIGITS) {
-      return -1;
-    }
-    int value = 0;
-    for (int i = start; i < end; i++) {
-      int digit = text.charAt(i) - '0';
-      if (digit < 0 || digit > 9) {
-        return -1;
-      }
-      value = 10 * value + digit;
-    }
-    return value;
-  }
-
-  private static int parseNanos(String text, int start, int end) {
-    int fraction = parseDigits(text, start, end);
-    return fraction < 0 ? -1 : fraction * IntMath.pow(10, NANO_DIGITS - (end - start));
   }
 
   private Object parseAnyForm(String text, TypeKind kind) {
@@ -153,7 +95,7 @@ final class TemporalParser {
         hour,
         parseGroup(matcher, "minute"),
         parseGroup(matcher, "second"),
-        parseNanos(fraction, 0, Math.min(fraction.length(), NANO_DIGITS)));
+        Integer.parseInt(Strings.padEnd(fraction, NANO_DIGITS, '0'), 0, NANO_DIGITS, 10));
   }
 
   private LocalDate parseDate(String text) {

@@ -3,7 +3,10 @@ package dev.lockstep.transaction.dml;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.RowPredicate.TransientSql;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.transaction.sql.DmlStatement;
 import dev.lockstep.transaction.sql.DmlStatement.Delete;
@@ -17,7 +20,9 @@ import dev.lockstep.transaction.sql.ValueOrigins;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
@@ -26,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes DML statements in a workspace. */
 public final class DmlExecutor {
+  private record PredicateKey(String condition, List<Column> columns, @Nullable TableName table) {}
+
   private final Workspace workspace;
+  private final Map<PredicateKey, Optional<RowPredicate>> predicates = new HashMap<>();
 
   public DmlExecutor(Workspace workspace) {
     this.workspace = workspace;
@@ -101,10 +109,7 @@ public final class DmlExecutor {
               delete.target(),
               delete.using(),
               delete.where(),
-              (name, condition) ->
-                  workspace
-                      .getEngine()
-                      .bindPredicate(name, table.schema(), condition, /* foldsClock= */ true));
+              (name, condition) -> bindPredicate(name, table.schema(), condition));
       if (predicate.isPresent()) {
         deleteBlindly(table, predicate.get());
         return OptionalLong.empty();
@@ -137,6 +142,17 @@ public final class DmlExecutor {
           }
           return rowCount;
         });
+  }
+
+  /** The overwrites of a commit often repeat one condition on tables with equal columns. */
+  private Optional<RowPredicate> bindPredicate(
+      TableName name, TableSchema schema, String condition) {
+    boolean mayNameTable =
+        condition.contains("\"")
+            || Identifiers.normalize(condition).contains(Identifiers.normalize(name.name()));
+    return predicates.computeIfAbsent(
+        new PredicateKey(condition, schema.columns(), mayNameTable ? name : null),
+        _ -> workspace.getEngine().bindPredicate(name, schema, condition, /* foldsClock= */ true));
   }
 
   /** A stored predicate takes effect in commit order, so this reads nothing. */
