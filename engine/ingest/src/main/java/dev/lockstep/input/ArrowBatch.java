@@ -14,9 +14,6 @@ import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 import java.util.Optional;
-import org.apache.arrow.vector.BaseFixedWidthVector;
-import org.apache.arrow.vector.BaseVariableWidthVector;
-import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class ArrowBatch implements RowSource {
   /** For smaller batches, setting up threads and buffers costs more than it gains. */
   private static final int MIN_BULK_ROW_COUNT = 20_000;
-
-  private static final int MAX_BATCH_BYTES = 8 << 20;
 
   private final VectorSchemaRoot batch;
   private final DictionaryProvider dictionaries;
@@ -72,25 +67,8 @@ public final class ArrowBatch implements RowSource {
 
   @Override
   public Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
-    // The values of a dictionary or a view can be far larger than their buffers.
-    boolean isSmall =
-        batch.getFieldVectors().stream().allMatch(ArrowBatch::isPlain)
-            && batch.getFieldVectors().stream().mapToLong(FieldVector::getBufferSize).sum()
-                <= MAX_BATCH_BYTES;
-    Optional<ColumnBatch> columns =
-        isSmall ? ColumnBatch.allocate(schema, batch.getRowCount()) : Optional.empty();
-    if (columns.isPresent()) {
-      ArrowCursor cursor = new ArrowCursor(batch, dictionaries);
-      columns
-          .get()
-          .fillBuffers(new ArrowColumnReader(cursor, () -> null, schema, InputOptions.DEFAULT));
-    }
-    return columns;
-  }
-
-  private static boolean isPlain(FieldVector vector) {
-    return vector.getField().getDictionary() == null
-        && (vector instanceof BaseFixedWidthVector || vector instanceof BaseVariableWidthVector);
+    return ArrowColumnReader.copySmallBatch(
+        new ArrowCursor(batch, dictionaries), schema, InputOptions.DEFAULT);
   }
 
   @Override

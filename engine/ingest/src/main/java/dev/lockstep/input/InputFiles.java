@@ -1,6 +1,9 @@
 package dev.lockstep.input;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
+import com.google.common.io.ByteSource;
 import dev.lockstep.input.arrow.ArrowFileRows;
 import dev.lockstep.input.csv.CsvRows;
 import dev.lockstep.input.json.NdjsonRows;
@@ -29,7 +32,17 @@ public final class InputFiles {
    */
   public static RowSource open(
       Path file, InputFormat format, String displayName, InputOptions options) {
-    InputFile input = new InputFile(file, displayName);
+    return open(new InputFile(file, displayName), format, options);
+  }
+
+  /** Opens a file in memory, which must not be Parquet. */
+  public static RowSource open(
+      byte[] content, InputFormat format, String displayName, InputOptions options) {
+    checkArgument(format != InputFormat.PARQUET, "%s must be a local file", displayName);
+    return open(new InputFile(null, ByteSource.wrap(content), displayName), format, options);
+  }
+
+  private static RowSource open(InputFile input, InputFormat format, InputOptions options) {
     return switch (format) {
       case CSV -> new CsvRows(input, options);
       case NDJSON -> new NdjsonRows(input, options);

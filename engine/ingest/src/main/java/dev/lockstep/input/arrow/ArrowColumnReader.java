@@ -10,12 +10,17 @@ import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.parquet.Utf8;
+import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.ColumnMatcher;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.apache.arrow.vector.BaseFixedWidthVector;
+import org.apache.arrow.vector.BaseLargeVariableWidthVector;
+import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.FieldVector;
@@ -30,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the vectors of Arrow record batches, without boxing values that need no conversion. */
 public final class ArrowColumnReader implements ColumnReader {
+  static final int MAX_BATCH_BYTES = 8 << 20;
+
   /** Smaller batches are copied sooner than their columns are handed to other threads. */
   private static final int MIN_PARALLEL_ROW_COUNT = 4_096;
 
@@ -59,6 +66,31 @@ public final class ArrowColumnReader implements ColumnReader {
     this.laterBatches = laterBatches;
     this.batch = firstBatch;
     this.copiedCounts = new int[columns.size()];
+  }
+
+  /** Returns the rows of {@code batch}, or empty if they may take much memory. */
+  public static Optional<ColumnBatch> copySmallBatch(
+      ArrowCursor batch, TableSchema schema, InputOptions options) throws IOException {
+    long byteCount = 0;
+    for (int index = 0; index < batch.getNames().size(); index++) {
+      FieldVector vector = batch.getVector(index);
+      // The values of a dictionary or a view can be far larger than their buffers.
+      if (vector.getField().getDictionary() != null
+          || !(vector instanceof BaseFixedWidthVector
+              || vector instanceof BaseVariableWidthVector
+              || vector instanceof BaseLargeVariableWidthVector)) {
+        return Optional.empty();
+      }
+      byteCount += vector.getBufferSize();
+    }
+    Optional<ColumnBatch> columns =
+        byteCount <= MAX_BATCH_BYTES
+            ? ColumnBatch.allocate(schema, batch.getRowCount())
+            : Optional.empty();
+    if (columns.isPresent()) {
+      columns.get().fillBuffers(new ArrowColumnReader(batch, () -> null, schema, options));
+    }
+    return columns;
   }
 
   @Override

@@ -13,11 +13,11 @@ import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.input.value.InputFailures;
 import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -77,18 +77,14 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
 
   @Override
   public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
-    if (Files.size(file.path()) < MIN_BULK_BYTES) {
+    if (file.content().size() < MIN_BULK_BYTES) {
       return Optional.empty();
     }
     ArrowStream stream = new ArrowStream(file);
     ColumnReader reader = null;
     try {
       ArrowCursor firstBatch = stream.readBatch();
-      if (firstBatch != null
-          && !firstBatch.getNames().isEmpty()
-          && ImpliedColumn.selectOmitted(
-                  listImpliedColumns(stream), firstBatch.getNames(), new ColumnMatcher(schema))
-              .isEmpty()) {
+      if (firstBatch != null && hasAllColumns(stream, firstBatch, schema)) {
         reader = new ArrowColumnReader(firstBatch, stream, schema, options);
       }
       return Optional.ofNullable(reader);
@@ -96,6 +92,29 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
       if (reader == null) {
         stream.close();
       }
+    }
+  }
+
+  private boolean hasAllColumns(ArrowStream stream, ArrowCursor batch, TableSchema schema)
+      throws IOException {
+    return !batch.getNames().isEmpty()
+        && ImpliedColumn.selectOmitted(
+                listImpliedColumns(stream), batch.getNames(), new ColumnMatcher(schema))
+            .isEmpty();
+  }
+
+  @Override
+  public Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
+    if (file.content().size() > ArrowColumnReader.MAX_BATCH_BYTES) {
+      return Optional.empty();
+    }
+    try (ArrowStream stream = new ArrowStream(file)) {
+      ArrowCursor batch = stream.readBatch();
+      if (batch == null || !hasAllColumns(stream, batch, schema)) {
+        return Optional.empty();
+      }
+      Optional<ColumnBatch> columns = ArrowColumnReader.copySmallBatch(batch, schema, options);
+      return columns.isPresent() && stream.readBatch() == null ? columns : Optional.empty();
     }
   }
 

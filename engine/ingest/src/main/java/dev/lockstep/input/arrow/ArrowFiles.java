@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteSource;
-import com.google.common.io.MoreFiles;
 import dev.lockstep.input.reader.InputFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.arrow.flatbuf.Block;
 import org.apache.arrow.flatbuf.Footer;
@@ -33,8 +33,8 @@ final class ArrowFiles {
 
   /** The result supports {@link InputStream#mark}. */
   static InputStream openStream(InputFile file) throws IOException {
-    ByteSource content = MoreFiles.asByteSource(file.path());
-    if (!content.slice(0, MAGIC.size()).contentEquals(MAGIC)) {
+    ByteSource content = file.content();
+    if (!Arrays.equals(content.slice(0, MAGIC.size()).read(), MAGIC.read())) {
       return file.openStream();
     }
     Footer footer = readFooter(content);

@@ -32,7 +32,7 @@ final class ParquetColumnReader implements ColumnReader {
       throws IOException {
     ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
     this.columns = mapping.columns().values().asList();
-    this.channel = FileChannel.open(file.path());
+    this.channel = FileChannel.open(file.getPath());
     ValueConverter valueConverter = new ValueConverter(options);
     List<ParquetColumn> stored = footer.getColumns();
     for (int index : mapping.columns().keySet()) {

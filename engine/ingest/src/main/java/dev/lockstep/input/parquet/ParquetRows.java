@@ -48,7 +48,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
       return Optional.empty();
     }
     ParquetFooter footer;
-    try (FileChannel channel = FileChannel.open(file.path())) {
+    try (FileChannel channel = FileChannel.open(file.getPath())) {
       footer = ParquetFooter.read(channel);
     }
     return footer.getRowCount() < MIN_BULK_ROW_COUNT
@@ -71,7 +71,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
    * {@code minRowCount} rows.
    */
   Optional<LocalParquet> inspectFile(TableSchema schema, long minRowCount) {
-    try (FileChannel channel = FileChannel.open(file.path())) {
+    try (FileChannel channel = FileChannel.open(file.getPath())) {
       ParquetFooter footer = ParquetFooter.read(channel);
       ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
       boolean omitsRequiredColumn =
@@ -105,7 +105,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
       return bounds.size() < names.size()
           ? Optional.empty()
           : Optional.of(
-              new LocalParquet(file.path(), footer.getRowCount(), names, new Bounds(bounds)));
+              new LocalParquet(file.getPath(), footer.getRowCount(), names, new Bounds(bounds)));
     } catch (IOException | InvalidInputException _) {
       return Optional.empty(); // The row reader reports the problem, with its position.
     }
@@ -124,7 +124,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
     protected @Nullable Object @Nullable [] readNextRow() throws IOException {
       if (decoder == null) {
         FileChannel channel =
-            file.isCompressed() ? decompressFile() : register(FileChannel.open(file.path()));
+            file.isCompressed() ? decompressFile() : register(FileChannel.open(file.getPath()));
         ParquetFooter footer = ParquetFooter.read(channel);
         addImpliedColumns(ParquetMapping.listImpliedColumns(file, footer));
         setColumnNames(footer.getColumnNames());

@@ -1,8 +1,11 @@
 package dev.lockstep.input.reader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.InputOptions;
@@ -11,25 +14,39 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A local file that may be compressed with gzip.
+ * A local file, or its content in memory, that may be compressed with gzip.
  *
+ * @param localPath null if {@code content} is in memory
  * @param displayName its original path, for error messages and partition values
  */
-public record InputFile(Path path, String displayName) {
+public record InputFile(@Nullable Path localPath, ByteSource content, String displayName) {
   /** Bounds the work that a small compressed upload can cause. */
   private static final long MAX_DECOMPRESSED_BYTES = 64L << 30;
 
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
   private static final int BUFFER_BYTES = 64 << 10;
+
+  public InputFile(Path path, String displayName) {
+    this(path, MoreFiles.asByteSource(path), displayName);
+  }
+
+  /** Returns the path of a Parquet file, which is never in memory. */
+  public Path getPath() {
+    return requireNonNull(localPath);
+  }
+
+  private int getBufferSize() throws IOException {
+    return localPath == null ? Math.clamp(content.size(), 1 << 10, BUFFER_BYTES) : BUFFER_BYTES;
+  }
 
   public List<ImpliedColumn> getPartitionColumns() {
     return PartitionPaths.parseColumns(displayName);
@@ -50,7 +67,7 @@ public record InputFile(Path path, String displayName) {
   }
 
   public boolean isCompressed() throws IOException {
-    try (InputStream input = Files.newInputStream(path)) {
+    try (InputStream input = content.openStream()) {
       return Arrays.equals(input.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
     }
   }
@@ -58,9 +75,9 @@ public record InputFile(Path path, String displayName) {
   /** Opens the decompressed content. The stream supports {@link InputStream#mark}. */
   public InputStream openStream() throws IOException {
     boolean isCompressed = isCompressed();
-    InputStream input = Files.newInputStream(path);
+    InputStream input = content.openStream();
     try {
-      return new BufferedInputStream(isCompressed ? decompress(input) : input, BUFFER_BYTES);
+      return new BufferedInputStream(isCompressed ? decompress(input) : input, getBufferSize());
     } catch (IOException e) {
       input.close();
       throw e;
@@ -96,7 +113,7 @@ public record InputFile(Path path, String displayName) {
     try (InputStream input = openStream()) {
       long byteCount = 0;
       // InputStream.transferTo would read 16 KiB at a time.
-      byte[] buffer = new byte[BUFFER_BYTES];
+      byte[] buffer = new byte[getBufferSize()];
       for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
         hasher.putBytes(buffer, 0, length);
         byteCount += length;

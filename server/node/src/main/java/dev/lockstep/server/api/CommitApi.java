@@ -55,7 +55,7 @@ final class CommitApi {
     Cancellation cancellation = new Cancellation();
     CommitResult result;
     try (var _ = services.scheduler().admitCommit(cancellation);
-        UploadedParts parts = new UploadedParts(services.uploadDirectory())) {
+        UploadedParts parts = new UploadedParts(services.uploadDirectory(), exchange.getMemory())) {
       CommitFields fields = readRequest(exchange, parts);
       isUnmarkedRun = isUnmarkedRun && fields.enableOperationComparison();
       CommitRequest request =

@@ -72,7 +72,10 @@ final class QueryApi {
     Principal principal = exchange.getPrincipal();
     CommitRequest writes =
         pending.toRequest(
-            "", principal, new UploadedParts(services.uploadDirectory()), services.snapshots());
+            "",
+            principal,
+            new UploadedParts(services.uploadDirectory(), exchange.getMemory()),
+            services.snapshots());
     // The attempt's id decides which objects the query may read.
     String attemptId = writes.clientAttemptId();
     if (attemptId != null) {

@@ -10,6 +10,7 @@ import dev.lockstep.input.InputFormat;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.server.http.MultipartReader;
 import dev.lockstep.server.service.Limits;
+import dev.lockstep.server.service.MemoryBudget;
 import dev.lockstep.staging.RowSource;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -24,46 +25,72 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
 /**
- * The file parts of one request, spooled to disk: the fingerprint needs their content before the
- * commit starts, and Parquet is read from its end. Closing deletes them. Not thread-safe.
+ * The file parts of one request. Large ones are spooled to disk: the fingerprint needs their
+ * content before the commit starts, and Parquet is read from its end. Closing deletes them. Not
+ * thread-safe.
  */
 final class UploadedParts implements AutoCloseable {
   /** The multipart parser yields 4 KiB at a time. */
   private static final int SPOOL_BUFFER_BYTES = 256 << 10;
 
-  private record Upload(Path file, InputFormat format, String displayName) {}
+  private static final int MAX_MEMORY_PART_BYTES = 1 << 20;
+  private static final int MAX_MEMORY_BYTES = 4 << 20;
 
   private final Path directory;
-  private final Map<String, Upload> uploadsByName = new LinkedHashMap<>();
+  private final MemoryBudget.Lease memory;
+  private final List<Path> spooledPaths = new ArrayList<>();
+  private final Map<String, Function<InputOptions, RowSource>> uploadsByName =
+      new LinkedHashMap<>();
   private final List<LocalFile> files = new ArrayList<>();
   private final Set<String> openedNames = new HashSet<>();
+  private int memoryBytes;
 
-  UploadedParts(Path directory) {
+  UploadedParts(Path directory, MemoryBudget.Lease memory) {
+    this.memory = memory;
     this.directory = directory;
   }
 
   void addPart(MultipartReader.Part part, InputStream content) throws IOException {
     Limits.MAX_OPERATIONS.checkValue(uploadsByName.size() + 1L);
-    Upload upload =
-        new Upload(
-            directory.resolve(UUID.randomUUID().toString()),
-            InputFormat.fromContentType(part.contentType()),
-            requireNonNullElse(part.fileName(), part.name()));
-    if (uploadsByName.putIfAbsent(part.name(), upload) != null) {
+    if (uploadsByName.containsKey(part.name())) {
       throw createError("two parts are named '%s'".formatted(part.name()));
     }
+    InputFormat format = InputFormat.fromContentType(part.contentType());
+    String displayName = requireNonNullElse(part.fileName(), part.name());
+    int maxLength =
+        format == InputFormat.PARQUET
+            ? 0
+            : Math.min(MAX_MEMORY_PART_BYTES, MAX_MEMORY_BYTES - memoryBytes);
+    byte[] prefix = content.readNBytes(maxLength);
+    if (prefix.length < maxLength) {
+      memory.reserveBytes(prefix.length);
+      memoryBytes += prefix.length;
+      uploadsByName.put(
+          part.name(), options -> InputFiles.open(prefix, format, displayName, options));
+    } else {
+      Path file = spoolContent(prefix, content);
+      uploadsByName.put(
+          part.name(), options -> InputFiles.open(file, format, displayName, options));
+    }
+  }
+
+  private Path spoolContent(byte[] prefix, InputStream content) throws IOException {
+    Path file = directory.resolve(UUID.randomUUID().toString());
+    spooledPaths.add(file);
     CRC32C checksum = new CRC32C();
     try (OutputStream output =
         new BufferedOutputStream(
-            new CheckedOutputStream(Files.newOutputStream(upload.file()), checksum),
-            SPOOL_BUFFER_BYTES)) {
+            new CheckedOutputStream(Files.newOutputStream(file), checksum), SPOOL_BUFFER_BYTES)) {
+      output.write(prefix);
       content.transferTo(output);
     }
-    files.add(new LocalFile(upload.file(), (int) checksum.getValue()));
+    files.add(new LocalFile(file, (int) checksum.getValue()));
+    return file;
   }
 
   List<LocalFile> getFiles() {
@@ -71,12 +98,12 @@ final class UploadedParts implements AutoCloseable {
   }
 
   RowSource openPart(String name, InputOptions options) {
-    Upload upload = uploadsByName.get(name);
+    Function<InputOptions, RowSource> upload = uploadsByName.get(name);
     if (upload == null) {
       throw createError("the request has no multipart part named '%s'".formatted(name));
     }
     openedNames.add(name);
-    return InputFiles.open(upload.file(), upload.format(), upload.displayName(), options);
+    return upload.apply(options);
   }
 
   /** Refuses a part that no operation names, because its rows would be dropped silently. */
@@ -90,8 +117,8 @@ final class UploadedParts implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    for (Upload upload : uploadsByName.values()) {
-      Files.deleteIfExists(upload.file());
+    for (Path path : spooledPaths) {
+      Files.deleteIfExists(path);
     }
   }
 
