@@ -20,10 +20,6 @@ final class ByteSink extends OutputStream {
   private byte[] bytes;
   private int size;
 
-  ByteSink() {
-    this(4096);
-  }
-
   ByteSink(int initialCapacity) {
     bytes = new byte[initialCapacity];
   }
@@ -59,6 +55,14 @@ final class ByteSink extends OutputStream {
     } else {
       write(text.getBytes(UTF_8));
     }
+  }
+
+  void writeVarint(long value) {
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      write((int) rest | 0x80);
+    }
+    write((int) rest);
   }
 
   void writeInt(int value) {

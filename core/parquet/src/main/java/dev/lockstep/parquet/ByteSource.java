@@ -1,49 +1,35 @@
 package dev.lockstep.parquet;
 
-import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.channels.ReadableByteChannel;
 
-/** The bytes of a Parquet file. Its streams are independent of each other. */
+/** The bytes of a Parquet file. Thread-safe. */
 @FunctionalInterface
 interface ByteSource {
-  InputStream openStream(long offset);
+  /** Returns a heap buffer that must not be modified. It is shorter if the source ends. */
+  ByteBuffer readRange(long offset, int length) throws IOException;
 
   /** Reads {@code file} without changing its position. The caller closes it. */
   static ByteSource ofFile(FileChannel file) {
-    return offset ->
-        new BufferedInputStream(
-            Channels.newInputStream(
-                new ReadableByteChannel() {
-                  private long position = offset;
-
-                  @Override
-                  public int read(ByteBuffer target) throws IOException {
-                    int readCount = file.read(target, position);
-                    position += Math.max(0, readCount);
-                    return readCount;
-                  }
-
-                  @Override
-                  public boolean isOpen() {
-                    return file.isOpen();
-                  }
-
-                  @Override
-                  public void close() {}
-                }));
+    return (offset, length) -> {
+      ByteBuffer target = ByteBuffer.allocate(length);
+      int readCount = 0;
+      while (target.hasRemaining() && readCount >= 0) {
+        // The channel copies through a direct buffer of the requested size, which a thread keeps.
+        ByteBuffer part = target.slice(target.position(), Math.min(target.remaining(), 256 << 10));
+        readCount = file.read(part, offset + target.position());
+        target.position(target.position() + part.position());
+      }
+      return target.flip();
+    };
   }
 
   /** Reads {@code content}, which is the part of a file from {@code startOffset} on. */
   static ByteSource ofRange(byte[] content, long startOffset) {
-    return offset -> {
+    return (offset, length) -> {
       int index = Math.toIntExact(offset - startOffset);
-      return new ByteArrayInputStream(content, index, content.length - index);
+      return ByteBuffer.wrap(content).slice(index, Math.min(length, content.length - index));
     };
   }
 }

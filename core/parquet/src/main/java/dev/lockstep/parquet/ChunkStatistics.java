@@ -80,12 +80,24 @@ final class ChunkStatistics {
     return values.compareBytes(leftIndex, rightIndex);
   }
 
+  /** Returns the bit length of the difference between the greatest and the least integer. */
+  int getSpanBits() {
+    return Long.SIZE - Long.numberOfLeadingZeros(getSpan());
+  }
+
+  private long getSpan() {
+    return values.getNumber(maxIndex) - values.getNumber(minIndex);
+  }
+
   ColumnBounds computeBounds() {
     int valueCount = values.getValueCount();
     if (valueCount == 0) {
       return ColumnBounds.ONLY_NULLS;
     }
-    return valueCount <= ColumnBounds.MAX_VALUE_COUNT && isListed(kind)
+    // A list of consecutive integers says no more than their range.
+    return valueCount <= ColumnBounds.MAX_VALUE_COUNT
+            && isListed(kind)
+            && (values.isBinary() || getSpan() != valueCount - 1)
         ? ColumnBounds.ofValues(
             IntStream.range(0, valueCount).mapToObj(values::getValue).toList(), nullCount > 0)
         : ColumnBounds.of(values.getValue(minIndex), values.getValue(maxIndex), nullCount > 0);

@@ -6,10 +6,7 @@ import com.google.common.math.IntMath;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TypeKind;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.RoundingMode;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +27,12 @@ final class ColumnChunkEncoder {
 
   private static final int MIN_VALUES_PER_DICTIONARY_ENTRY = 8;
 
+  /** Fewer values are smaller without the padding of a delta block or a dictionary's header. */
+  private static final int MIN_FAST_VALUE_COUNT = 16;
+
+  private static final int MIN_FAST_COMPRESSED_BYTES = 8 << 10;
+
+  private final EncodingProfile profile;
   private final Column column;
   private final ColumnBuffer values;
 
@@ -41,7 +44,8 @@ final class ColumnChunkEncoder {
   /** Each value's index in {@link #entries}, or null if the chunk has no dictionary page. */
   private final int @Nullable [] entryIndexes;
 
-  ColumnChunkEncoder(ColumnBuffer values) {
+  ColumnChunkEncoder(ColumnBuffer values, EncodingProfile profile) {
+    this.profile = profile;
     this.column = values.getColumn();
     this.values = values;
     checkArgument(
@@ -49,14 +53,18 @@ final class ColumnChunkEncoder {
     TypeKind kind = column.type().kind();
     int valueCount = values.getValueCount();
     boolean allowsDictionaryPage =
-        valueCount >= MIN_DICTIONARY_VALUE_COUNT
+        (profile == EncodingProfile.FAST
+                ? values.isBinary() && valueCount >= 2 * MIN_FAST_VALUE_COUNT
+                : valueCount >= MIN_DICTIONARY_VALUE_COUNT)
             && kind != TypeKind.BOOLEAN
             && kind != TypeKind.BLOB;
     Optional<Dictionary> dictionary = Optional.empty();
     if (allowsDictionaryPage) {
       dictionary =
           Dictionary.build(
-              values, valueCount / MIN_VALUES_PER_DICTIONARY_ENTRY, /* keepsIndexes= */ true);
+              values,
+              Math.max(ColumnBounds.MAX_VALUE_COUNT, valueCount / MIN_VALUES_PER_DICTIONARY_ENTRY),
+              /* keepsIndexes= */ true);
     } else if (ChunkStatistics.isListed(kind)) {
       dictionary =
           Dictionary.build(values, ColumnBounds.MAX_VALUE_COUNT, /* keepsIndexes= */ false);
@@ -76,32 +84,53 @@ final class ColumnChunkEncoder {
   }
 
   ColumnMetaData writeChunk(PageWriter writer) {
-    try {
-      int chunkOffset = writer.getOffset();
-      if (entryIndexes != null) {
-        writeDictionaryPage(writer);
-      }
-      int dataOffset = writer.getOffset();
-      writeDataPages(writer);
-      ColumnMetaData metadata =
-          writer
-              .finishChunk()
-              .setType(ParquetTypes.getPhysicalType(column.type()))
-              .setPath_in_schema(List.of(column.getPhysicalName()))
-              .setNum_values(values.getRowCount())
-              .setData_page_offset(dataOffset)
-              .setStatistics(statistics.toParquet());
-      return entryIndexes == null
-          ? metadata.setEncodings(List.of(Encoding.PLAIN, Encoding.RLE))
-          : metadata
-              .setEncodings(List.of(Encoding.PLAIN, Encoding.RLE, Encoding.RLE_DICTIONARY))
-              .setDictionary_page_offset(chunkOffset);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    int chunkOffset = writer.getOffset();
+    if (profile == EncodingProfile.FAST
+        && !(values.isBinary() && entries.getDecodedBytes() >= MIN_FAST_COMPRESSED_BYTES)) {
+      writer.skipCompression();
     }
+    if (entryIndexes != null) {
+      writeDictionaryPage(writer);
+    }
+    int dataOffset = writer.getOffset();
+    Encoding encoding = chooseEncoding();
+    writeDataPages(encoding, writer);
+    ColumnMetaData metadata =
+        writer
+            .finishChunk()
+            .setType(ParquetTypes.getPhysicalType(column.type()))
+            .setPath_in_schema(List.of(column.getPhysicalName()))
+            .setNum_values(values.getRowCount())
+            .setData_page_offset(dataOffset);
+    if (profile == EncodingProfile.PORTABLE) {
+      metadata.setStatistics(statistics.toParquet());
+    }
+    return entryIndexes == null
+        ? metadata.setEncodings(List.of(encoding, Encoding.RLE))
+        : metadata
+            .setEncodings(List.of(Encoding.PLAIN, Encoding.RLE, encoding))
+            .setDictionary_page_offset(chunkOffset);
   }
 
-  private void writeDictionaryPage(PageWriter writer) throws IOException {
+  private Encoding chooseEncoding() {
+    if (entryIndexes != null) {
+      return Encoding.RLE_DICTIONARY;
+    }
+    // A delta needs one bit more than the span. Wider ones save nothing, and could overflow.
+    int maxSpanBits =
+        switch (ParquetTypes.getPhysicalType(column.type())) {
+          case INT32 -> 27;
+          case INT64 -> 55;
+          default -> -1;
+        };
+    return profile == EncodingProfile.FAST
+            && values.getValueCount() >= MIN_FAST_VALUE_COUNT
+            && statistics.getSpanBits() <= maxSpanBits
+        ? Encoding.DELTA_BINARY_PACKED
+        : Encoding.PLAIN;
+  }
+
+  private void writeDictionaryPage(PageWriter writer) {
     PlainEncoder.writeValues(entries, 0, entries.getValueCount(), writer.getPage());
     writer.writePage(
         new PageHeader()
@@ -111,8 +140,7 @@ final class ColumnChunkEncoder {
         /* isOnlyPage= */ false);
   }
 
-  private void writeDataPages(PageWriter writer) throws IOException {
-    Encoding encoding = entryIndexes == null ? Encoding.PLAIN : Encoding.RLE_DICTIONARY;
+  private void writeDataPages(Encoding encoding, PageWriter writer) {
     ByteSink page = writer.getPage();
     int start = 0;
     for (int firstRow = 0; firstRow < values.getRowCount(); firstRow += MAX_PAGE_ROW_COUNT) {
@@ -122,12 +150,14 @@ final class ColumnChunkEncoder {
       if (column.nullable()) {
         HybridEncoder.writeDefinitionLevels(nullRows, rowCount, page);
       }
-      if (entryIndexes == null) {
+      if (encoding == Encoding.DELTA_BINARY_PACKED) {
+        DeltaEncoder.writeValues(values.getNumbers(), start, end, page);
+      } else if (entryIndexes == null) {
         PlainEncoder.writeValues(values, start, end, page);
       } else {
         int bitWidth = Math.max(1, IntMath.log2(entries.getValueCount(), RoundingMode.CEILING));
         page.write(bitWidth);
-        HybridEncoder.writeRun(Arrays.copyOfRange(entryIndexes, start, end), bitWidth, page);
+        HybridEncoder.writeRun(entryIndexes, start, end - start, bitWidth, page);
       }
       writer.writePage(
           new PageHeader()

@@ -53,6 +53,38 @@ final class DeltaDecoder {
     return value;
   }
 
+  /** Reads the next values into {@code target}, from index {@code start} to before {@code end}. */
+  void readLongs(long[] target, int start, int end) {
+    for (int next = start; next < end; ) {
+      target[next++] = readLong();
+      int count = (int) Math.min(Math.min(end - next, miniBlockSize - index), remainingCount - 1);
+      long endBitOffset = (long) (index + count) * bitWidth;
+      // A word may extend beyond the mini block, as long as its value does not.
+      if (count > 0
+          && bitWidth <= Long.SIZE - Byte.SIZE
+          && endBitOffset <= (long) miniBlock.limit() * Byte.SIZE
+          && miniBlock.arrayOffset() + endBitOffset / Byte.SIZE + Long.BYTES
+              <= miniBlock.array().length) {
+        unpackValues(target, next, count);
+        next += count;
+      }
+    }
+  }
+
+  private void unpackValues(long[] target, int start, int count) {
+    byte[] bytes = miniBlock.array();
+    long mask = (1L << bitWidth) - 1;
+    long bitOffset = (long) miniBlock.arrayOffset() * Byte.SIZE + (long) index * bitWidth;
+    long value = nextValue;
+    for (int i = 0; i < count; i++, bitOffset += bitWidth) {
+      target[start + i] = value;
+      value += minDelta + (PageBytes.getBits(bytes, bitOffset) & mask);
+    }
+    nextValue = value;
+    index += count;
+    remainingCount -= count;
+  }
+
   private void openMiniBlock() {
     if (!bitWidths.hasRemaining()) {
       minDelta = readZigZag();

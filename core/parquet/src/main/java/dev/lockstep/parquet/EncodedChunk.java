@@ -6,8 +6,9 @@ import org.apache.parquet.format.ColumnMetaData;
 /** Describes one column of one row group. Offsets in {@code metadata} start at its first page. */
 record EncodedChunk(int columnId, ColumnMetaData metadata, ColumnBounds bounds, long decodedBytes) {
 
-  static EncodedChunk encodeColumn(ColumnBuffer values, PageWriter writer) {
-    ColumnChunkEncoder encoder = new ColumnChunkEncoder(values);
+  static EncodedChunk encodeColumn(
+      ColumnBuffer values, EncodingProfile profile, PageWriter writer) {
+    ColumnChunkEncoder encoder = new ColumnChunkEncoder(values, profile);
     return new EncodedChunk(
         values.getColumn().id(),
         encoder.writeChunk(writer),
@@ -28,7 +29,9 @@ record EncodedChunk(int columnId, ColumnMetaData metadata, ColumnBounds bounds, 
 
     static Buffered encodeColumn(ColumnBuffer values) {
       ByteSink pages = new ByteSink(values.getRowCount());
-      return new Buffered(EncodedChunk.encodeColumn(values, new PageWriter(pages)), pages);
+      return new Buffered(
+          EncodedChunk.encodeColumn(values, EncodingProfile.PORTABLE, new PageWriter(pages)),
+          pages);
     }
   }
 }

@@ -2,16 +2,11 @@ package dev.lockstep.parquet;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Decodes the mix of repeated and bit-packed runs that holds levels and dictionary indexes. */
 final class HybridDecoder {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final ByteBuffer input;
   private final int bitWidth;
@@ -71,8 +66,7 @@ final class HybridDecoder {
             ((long) bytes.length - Long.BYTES) * Byte.SIZE);
     int i = 0;
     for (; i < length && bitOffset <= lastBitOffset; i++, bitOffset += bitWidth) {
-      long word = (long) WORDS.get(bytes, (int) (bitOffset >>> 3));
-      target[start + i] = (int) (word >>> (bitOffset & 7) & mask);
+      target[start + i] = (int) (PageBytes.getBits(bytes, bitOffset) & mask);
     }
     for (; i < length; i++) {
       target[start + i] = (int) PageBytes.getPackedValue(packed, firstIndex + i, bitWidth);

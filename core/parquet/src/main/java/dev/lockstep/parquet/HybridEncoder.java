@@ -11,33 +11,36 @@ final class HybridEncoder {
   static void writeDefinitionLevels(BitSet nullRows, int rowCount, ByteSink output) {
     ByteSink run = new ByteSink(Long.BYTES);
     if (nullRows.isEmpty() || nullRows.cardinality() == rowCount) {
-      writeVarint(rowCount << 1, run);
+      run.writeVarint(rowCount << 1);
       run.write(nullRows.isEmpty() ? 1 : 0);
     } else {
       BitSet levels = (BitSet) nullRows.clone();
       levels.flip(0, rowCount);
       int groupCount = Math.ceilDiv(rowCount, Byte.SIZE);
-      writeVarint(groupCount << 1 | 1, run);
+      run.writeVarint(groupCount << 1 | 1);
       run.write(Arrays.copyOf(levels.toByteArray(), groupCount));
     }
     output.writeInt(run.getSize());
     output.write(run.getArray(), 0, run.getSize());
   }
 
-  /** Writes {@code values}, which each fit in {@code bitWidth} bits. */
-  static void writeRun(int[] values, int bitWidth, ByteSink output) {
-    int count = values.length;
+  /**
+   * Writes {@code count} values from index {@code start} on, which each fit in {@code bitWidth}
+   * bits.
+   */
+  static void writeRun(int[] values, int start, int count, int bitWidth, ByteSink output) {
     if (count == 0) {
       return;
     }
     // All values are equal exactly if the sequence equals itself shifted by one.
-    boolean isRepeated = Arrays.equals(values, 0, count - 1, values, 1, count);
+    boolean isRepeated =
+        Arrays.equals(values, start, start + count - 1, values, start + 1, start + count);
     int groupCount = Math.ceilDiv(count, Byte.SIZE);
-    writeVarint(isRepeated ? count << 1 : groupCount << 1 | 1, output);
+    output.writeVarint(isRepeated ? count << 1 : groupCount << 1 | 1);
     long buffer = 0;
     int bufferedBits = 0;
     for (int i = 0; i < (isRepeated ? 1 : groupCount * Byte.SIZE); i++) {
-      buffer |= (long) (i < count ? values[i] : 0) << bufferedBits;
+      buffer |= (long) (i < count ? values[start + i] : 0) << bufferedBits;
       bufferedBits += bitWidth;
       if (bufferedBits >= Integer.SIZE) {
         output.writeInt((int) buffer);
@@ -49,13 +52,5 @@ final class HybridEncoder {
       output.write((int) buffer);
       buffer >>>= Byte.SIZE;
     }
-  }
-
-  private static void writeVarint(int value, ByteSink output) {
-    int rest = value;
-    for (; rest >= 0x80; rest >>>= 7) {
-      output.write(rest | 0x80);
-    }
-    output.write(rest);
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.parquet;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
@@ -8,7 +10,15 @@ import java.util.Objects;
  * Reads the primitives of Parquet's encodings. Lengths are checked before anything is allocated.
  */
 final class PageBytes {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private PageBytes() {}
+
+  /** Returns at least 57 bits from {@code bitOffset} on, which needs eight bytes in the array. */
+  static long getBits(byte[] bytes, long bitOffset) {
+    return (long) WORDS.get(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+  }
 
   static ByteBuffer readSlice(ByteBuffer input, int length) {
     ByteBuffer slice = input.slice(input.position(), length).order(ByteOrder.LITTLE_ENDIAN);

@@ -2,8 +2,6 @@ package dev.lockstep.parquet;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.io.ByteStreams;
-import com.google.common.io.CountingInputStream;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import java.io.ByteArrayInputStream;
@@ -21,15 +19,14 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.brotli.dec.BrotliInputStream;
 import org.jspecify.annotations.Nullable;
-import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /** Reads, verifies and decompresses the pages of one column chunk. */
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
 final class PageReader {
   /** DuckDB, whose pages are the largest, ends a page at 100 MiB. */
   private static final int MAX_PAGE_BYTES = 128 << 20;
+
+  private static final int TYPICAL_HEADER_BYTES = 1 << 10;
 
   /**
    * A data page or a dictionary page.
@@ -67,17 +64,12 @@ final class PageReader {
     this.endOffset = offset + chunk.length();
   }
 
-  private CountingInputStream openPage() {
-    return new CountingInputStream(
-        ByteStreams.limit(source.openStream(offset), endOffset - offset));
-  }
-
   /** Skips whole data pages with at most {@code maxRowCount} rows, and returns their row count. */
   long skipDataPages(long maxRowCount) throws IOException {
     long skippedCount = 0;
     while (skippedCount < maxRowCount) {
-      CountingInputStream input = openPage();
-      PageHeader header = readHeader(input);
+      long pageOffset = offset;
+      PageHeader header = readHeader();
       int rowCount =
           header.isSetData_page_header()
               ? header.getData_page_header().getNum_values()
@@ -85,9 +77,10 @@ final class PageReader {
                   ? header.getData_page_header_v2().getNum_values()
                   : 0;
       if (header.isSetDictionary_page_header() || skippedCount + rowCount > maxRowCount) {
+        offset = pageOffset;
         break;
       }
-      offset += input.getCount() + header.getCompressed_page_size();
+      offset += header.getCompressed_page_size();
       skippedCount += rowCount;
     }
     return skippedCount;
@@ -95,17 +88,15 @@ final class PageReader {
 
   Page readPage() throws IOException {
     while (true) {
-      CountingInputStream input = openPage();
-      PageHeader header = readHeader(input);
-      byte[] content = readContent(header, input);
-      offset += input.getCount();
+      PageHeader header = readHeader();
+      ByteBuffer content = readContent(header);
       int size = header.getUncompressed_page_size();
       switch (header.getType()) {
         case DICTIONARY_PAGE -> {
-          return openDictionaryPage(header, decompress(content, 0, size));
+          return openDictionaryPage(header, decompress(content, size));
         }
         case DATA_PAGE -> {
-          return openDataPage(header.getData_page_header(), decompress(content, 0, size));
+          return openDataPage(header.getData_page_header(), decompress(content, size));
         }
         case DATA_PAGE_V2 -> {
           return openDataPageV2(header.getData_page_header_v2(), content, size);
@@ -115,29 +106,37 @@ final class PageReader {
     }
   }
 
-  // Util.readPageHeader formats an error message for every valid header.
-  private static PageHeader readHeader(InputStream input) throws IOException {
-    PageHeader header = new PageHeader();
-    try {
-      header.read(new TCompactProtocol(new TIOStreamTransport(input)));
-    } catch (TException e) {
-      throw new IOException("a page header is malformed", e);
+  /** A header does not record its length, and its statistics can be long. */
+  private PageHeader readHeader() throws IOException {
+    for (int maxLength = TYPICAL_HEADER_BYTES; ; maxLength *= 16) {
+      ByteBuffer input = source.readRange(offset, Math.clamp(endOffset - offset, 0, maxLength));
+      PageHeader header = new PageHeader();
+      try {
+        ThriftStructs.readStruct(input, header);
+      } catch (IOException e) {
+        if (input.limit() < maxLength || maxLength > MAX_PAGE_BYTES / 16) {
+          throw e;
+        }
+        continue;
+      }
+      checkState(header.getCompressed_page_size() >= 0, "a page has a negative size");
+      offset += input.position();
+      return header;
     }
-    checkState(header.getCompressed_page_size() >= 0, "a page has a negative size");
-    return header;
   }
 
-  private byte[] readContent(PageHeader header, InputStream input) throws IOException {
+  private ByteBuffer readContent(PageHeader header) throws IOException {
     int length = header.getCompressed_page_size();
     if (Math.max(length, header.getUncompressed_page_size()) > MAX_PAGE_BYTES) {
       throw new InvalidInputException("a page exceeds the limit of " + MAX_PAGE_BYTES + " bytes");
     }
     checkState(length <= endOffset - offset, "a page is truncated");
-    byte[] content = new byte[length];
-    checkState(input.readNBytes(content, 0, length) == length, "a page is truncated");
+    ByteBuffer content = source.readRange(offset, length);
+    offset += length;
+    checkState(content.remaining() == length, "a page is truncated");
     if (header.isSetCrc()) {
       CRC32 checksum = new CRC32();
-      checksum.update(content);
+      checksum.update(content.duplicate());
       checkState((int) checksum.getValue() == header.getCrc(), "a page fails its checksum");
     }
     return content;
@@ -164,9 +163,9 @@ final class PageReader {
         /* isDictionary= */ false, header.getNum_values(), levels, header.getEncoding(), page);
   }
 
-  private Page openDataPageV2(DataPageHeaderV2 header, byte[] content, int size)
+  private Page openDataPageV2(DataPageHeaderV2 header, ByteBuffer content, int size)
       throws IOException {
-    ByteBuffer page = ByteBuffer.wrap(content).position(header.getRepetition_levels_byte_length());
+    ByteBuffer page = content.position(header.getRepetition_levels_byte_length());
     ByteBuffer levels = PageBytes.readSlice(page, header.getDefinition_levels_byte_length());
     return new Page(
         /* isDictionary= */ false,
@@ -174,15 +173,17 @@ final class PageReader {
         column.isRequired() ? null : new HybridDecoder(levels, 1),
         header.getEncoding(),
         header.isIs_compressed()
-            ? decompress(content, page.position(), size - page.position())
+            ? decompress(page, size - page.position())
             : PageBytes.readSlice(page, page.remaining()));
   }
 
-  private ByteBuffer decompress(byte[] input, int inputOffset, int size) throws IOException {
-    int length = input.length - inputOffset;
+  private ByteBuffer decompress(ByteBuffer content, int size) throws IOException {
+    int length = content.remaining();
     if (codec == CompressionCodec.UNCOMPRESSED || length == 0) {
-      return ByteBuffer.wrap(input, inputOffset, length).order(ByteOrder.LITTLE_ENDIAN);
+      return PageBytes.readSlice(content, length);
     }
+    byte[] input = content.array();
+    int inputOffset = content.arrayOffset() + content.position();
     byte[] output = new byte[size];
     long actualSize =
         switch (codec) {

@@ -3,11 +3,9 @@ package dev.lockstep.parquet;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.Zstd;
-import java.io.IOException;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses the pages of consecutive column chunks and appends them to a buffer. */
@@ -16,7 +14,8 @@ final class PageWriter {
   private static final int MIN_COMPRESSED_PAGE_BYTES = 1024;
 
   private final ByteSink output;
-  private final ByteSink page = new ByteSink(MIN_COMPRESSED_PAGE_BYTES);
+  private final ThriftStructs headers;
+  private final ByteSink page = new ByteSink(256);
   private byte[] compressed = new byte[0];
   private @Nullable CompressionCodec codec;
   private long savedBytes;
@@ -24,6 +23,7 @@ final class PageWriter {
 
   PageWriter(ByteSink output) {
     this.output = output;
+    this.headers = new ThriftStructs(output);
     this.chunkOffset = output.getSize();
   }
 
@@ -37,16 +37,21 @@ final class PageWriter {
     return output.getSize() - chunkOffset;
   }
 
+  /** Leaves the pages of the next chunk uncompressed. */
+  void skipCompression() {
+    codec = CompressionCodec.UNCOMPRESSED;
+  }
+
   /** Writes the buffered page. The first page of a chunk decides the codec for all of them. */
-  void writePage(PageHeader header, boolean isOnlyPage) throws IOException {
+  void writePage(PageHeader header, boolean isOnlyPage) {
     if (codec == null) {
       boolean isSmall = isOnlyPage && page.getSize() < MIN_COMPRESSED_PAGE_BYTES;
       codec = isSmall ? CompressionCodec.UNCOMPRESSED : CompressionCodec.ZSTD;
     }
     boolean isCompressed = codec == CompressionCodec.ZSTD;
     int size = isCompressed ? compressPage() : page.getSize();
-    Util.writePageHeader(
-        header.setUncompressed_page_size(page.getSize()).setCompressed_page_size(size), output);
+    headers.writeStruct(
+        header.setUncompressed_page_size(page.getSize()).setCompressed_page_size(size));
     output.write(isCompressed ? compressed : page.getArray(), 0, size);
     savedBytes += page.getSize() - size;
     page.clear();

@@ -8,7 +8,6 @@ import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,7 +21,6 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +44,13 @@ public final class ParquetEncoder {
   /** A smaller row group is encoded sooner than its columns are handed to other threads. */
   private static final int MIN_PARALLEL_ROW_COUNT = 16_384;
 
+  private static final long TYPICAL_CHUNK_METADATA_BYTES = 100;
+  private static final long TYPICAL_VALUE_BYTES = 4;
+  private static final long MAX_RESERVED_BYTES = 16 << 20;
+
   private final List<Column> columns;
-  private final ByteSink output = new ByteSink();
+  private final EncodingProfile profile;
+  private final ByteSink output;
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final Map<Integer, ColumnBounds> bounds = new HashMap<>();
   private long rowCount;
@@ -55,6 +58,12 @@ public final class ParquetEncoder {
   private int drainedBytes;
 
   public ParquetEncoder(List<Column> columns) {
+    this(columns, EncodingProfile.PORTABLE);
+  }
+
+  public ParquetEncoder(List<Column> columns, EncodingProfile profile) {
+    this.profile = profile;
+    this.output = new ByteSink(MAGIC.length);
     this.columns = List.copyOf(columns);
     output.write(MAGIC);
   }
@@ -67,7 +76,7 @@ public final class ParquetEncoder {
             values.addObject(row[columnIndex]);
           }
         };
-    if (rows.size() < MIN_PARALLEL_ROW_COUNT) {
+    if (rows.size() < MIN_PARALLEL_ROW_COUNT || profile == EncodingProfile.FAST) {
       writeRowGroup(rows.size(), filler);
       return;
     }
@@ -91,13 +100,13 @@ public final class ParquetEncoder {
   public void writeRowGroup(int groupRowCount, ObjIntConsumer<ColumnBuffer> filler) {
     checkArgument(groupRowCount > 0, "groupRowCount=%s is not positive", groupRowCount);
     int offset = getSize();
-    PageWriter writer = new PageWriter(output);
+    PageWriter writer = startRowGroup(groupRowCount);
     ColumnBuffer values = new ColumnBuffer(columns.getFirst(), groupRowCount);
     List<EncodedChunk> chunks = new ArrayList<>(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       values = values.reuseMemory(columns.get(index));
       filler.accept(values, index);
-      chunks.add(EncodedChunk.encodeColumn(values, writer));
+      chunks.add(EncodedChunk.encodeColumn(values, profile, writer));
     }
     addRowGroup(chunks, offset);
   }
@@ -105,10 +114,17 @@ public final class ParquetEncoder {
   /** Writes a row group, given the values of each column. */
   public void writeColumns(List<ColumnBuffer> buffers) {
     int offset = getSize();
-    PageWriter writer = new PageWriter(output);
+    PageWriter writer = startRowGroup(buffers.getFirst().getRowCount());
     List<EncodedChunk> chunks = new ArrayList<>(buffers.size());
-    buffers.forEach(values -> chunks.add(EncodedChunk.encodeColumn(values, writer)));
+    buffers.forEach(values -> chunks.add(EncodedChunk.encodeColumn(values, profile, writer)));
     addRowGroup(chunks, offset);
+  }
+
+  private PageWriter startRowGroup(int groupRowCount) {
+    long expectedBytes =
+        columns.size() * (TYPICAL_CHUNK_METADATA_BYTES + TYPICAL_VALUE_BYTES * groupRowCount);
+    output.reserve((int) Math.min(expectedBytes, MAX_RESERVED_BYTES));
+    return new PageWriter(output);
   }
 
   /** Writes a row group, given the chunk of each column. */
@@ -156,11 +172,7 @@ public final class ParquetEncoder {
             .setCreated_by(CREATED_BY)
             .setColumn_orders(Collections.nCopies(columns.size(), TYPE_ORDER));
     int footerOffset = output.getSize();
-    try {
-      Util.writeFileMetaData(footer, output);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    new ThriftStructs(output).writeStruct(footer);
     output.writeInt(output.getSize() - footerOffset);
     output.write(MAGIC);
     return output.toByteArray();

@@ -7,7 +7,6 @@ import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -25,7 +24,6 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Util;
 
 /** The validated footer of a flat Parquet file from any writer. */
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
@@ -93,7 +91,7 @@ public final class ParquetFooter {
   /** Reads the footer of a file that is in memory. */
   public static ParquetFooter read(byte[] content) {
     int tailOffset = content.length - getTailLength(content, content.length);
-    return parse(Arrays.copyOfRange(content, tailOffset, content.length), content.length);
+    return parse(ByteBuffer.wrap(content).position(tailOffset), content.length);
   }
 
   private static byte[] readSuffix(FileChannel file, int length) throws IOException {
@@ -119,14 +117,18 @@ public final class ParquetFooter {
 
   /** Parses {@code tail}, the last {@link #getTailLength} bytes of a file. */
   public static ParquetFooter parse(byte[] tail, long fileSize) {
-    FileMetaData metadata;
+    return parse(ByteBuffer.wrap(tail), fileSize);
+  }
+
+  private static ParquetFooter parse(ByteBuffer tail, long fileSize) {
+    long bodyLength = fileSize - tail.remaining();
+    FileMetaData metadata = new FileMetaData();
     try {
-      metadata =
-          Util.readFileMetaData(new ByteArrayInputStream(tail), /* maxMessageSize= */ tail.length);
-    } catch (IOException | RuntimeException e) {
+      ThriftStructs.readStruct(tail, metadata);
+    } catch (IOException e) {
       throw new InvalidInputException("not a valid Parquet file: its footer is malformed", e);
     }
-    return new ParquetFooter(metadata, fileSize - tail.length);
+    return new ParquetFooter(metadata, bodyLength);
   }
 
   private static void checkFooter(boolean condition, String problem) {

@@ -102,8 +102,9 @@ final class ValueConverter {
       for (int i = 0; i < skippedCount; i++) {
         stored.readLong();
       }
-      for (int i = offset; i < end; i++) {
-        target[i] = type == Type.INT32 ? (int) stored.readLong() : stored.readLong();
+      stored.readLongs(target, offset, end);
+      for (int i = offset; type == Type.INT32 && i < end; i++) {
+        target[i] = (int) target[i];
       }
     } else {
       Supplier<Object> stored = openValues(page, skippedCount);

@@ -42,6 +42,10 @@ final class RowGroupReader {
     return primaryKey.deduplicate(rows);
   }
 
+  boolean isExhausted() {
+    return exhausted;
+  }
+
   private long checkAndMeasureRow(@Nullable Object[] row) {
     long heapBytes = (long) HEAP_BYTES_PER_VALUE * row.length;
     for (int i = 0; i < row.length; i++) {

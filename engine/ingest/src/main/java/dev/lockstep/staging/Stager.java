@@ -16,6 +16,7 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.parquet.ColumnPipeline;
 import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.EncodingProfile;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.storage.ObjectStore;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -57,6 +59,9 @@ public final class Stager {
 
   /** Bounds the memory of one attempt. Files that no longer fit are uploaded one by one. */
   private static final int MAX_PACK_BYTES = 32 << 20;
+
+  /** More values would often exceed the size of a packed file without compression. */
+  private static final int MAX_FAST_VALUE_COUNT = ParquetTail.MAX_WHOLE_FILE_BYTES / 5;
 
   private final ObjectStore store;
   private final StagingPrefix prefix;
@@ -140,9 +145,9 @@ public final class Stager {
     boolean isUnique =
         !schema.hasPrimaryKey()
             || keyHashes.filter(hashes -> hashes.stream().count() == rowCount).isPresent();
-    ParquetEncoder encoder = new ParquetEncoder(schema.columns());
-    encoder.writeColumns(isUnique ? buffers : primaryKey.deduplicateColumns(buffers));
-    return new StagedFile(finishFile(schema, encoder), keyHashes);
+    List<ColumnBuffer> rows = isUnique ? buffers : primaryKey.deduplicateColumns(buffers);
+    return new StagedFile(
+        stageFile(schema, rowCount, encoder -> encoder.writeColumns(rows)), keyHashes);
   }
 
   private List<StagedFile> stageColumns(TableSchema schema, ColumnPipeline rowGroups)
@@ -206,22 +211,47 @@ public final class Stager {
       List<@Nullable Object[]> rows = rowGroups.readRowGroup();
       while (!rows.isEmpty()) {
         Optional<KeyHashes> keyHashes = new PrimaryKey(schema).hashKeys(rows);
-        ParquetEncoder encoder = new ParquetEncoder(schema.columns());
+        List<@Nullable Object[]> firstRows = rows;
         // Keys are deduplicated per row group, so a file of a keyed table holds only one.
+        if (schema.hasPrimaryKey() || rowGroups.isExhausted()) {
+          DataFile file =
+              stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(firstRows));
+          files.add(new StagedFile(file, keyHashes));
+          rows = rowGroups.readRowGroup();
+          continue;
+        }
+        ParquetEncoder encoder = new ParquetEncoder(schema.columns());
         do {
           encoder.writeRowGroup(rows);
           rows = rowGroups.readRowGroup();
-        } while (!rows.isEmpty()
-            && !schema.hasPrimaryKey()
-            && encoder.getSize() < TARGET_FILE_BYTES);
+        } while (!rows.isEmpty() && encoder.getSize() < TARGET_FILE_BYTES);
         files.add(new StagedFile(finishFile(schema, encoder), keyHashes));
       }
     }
     return files;
   }
 
-  /** Finishes and stages the file of {@code encoder}, whose primary keys must be unique. */
-  public DataFile finishFile(TableSchema schema, ParquetEncoder encoder) {
+  /**
+   * Stages one file of about {@code rowCount} rows, whose primary keys must be unique.
+   *
+   * @param writer writes the rows, and is called again if they do not fit in the pack
+   */
+  public DataFile stageFile(TableSchema schema, int rowCount, Consumer<ParquetEncoder> writer) {
+    if (maxPackBytes > 0 && (long) rowCount * schema.columns().size() <= MAX_FAST_VALUE_COUNT) {
+      // Only Lockstep reads a packed file: an Iceberg export rewrites it.
+      ParquetEncoder encoder = new ParquetEncoder(schema.columns(), EncodingProfile.FAST);
+      writer.accept(encoder);
+      Optional<FileLocation> location = tryPackFile(encoder.finish());
+      if (location.isPresent()) {
+        return describeFile(schema, encoder, location.get());
+      }
+    }
+    ParquetEncoder encoder = new ParquetEncoder(schema.columns());
+    writer.accept(encoder);
+    return finishFile(schema, encoder);
+  }
+
+  private DataFile finishFile(TableSchema schema, ParquetEncoder encoder) {
     return describeFile(schema, encoder, addFile(encoder.finish()));
   }
 
@@ -300,16 +330,23 @@ public final class Stager {
     return pack.finish(changeSet);
   }
 
-  private FileLocation addFile(byte[] content) {
-    synchronized (this) {
-      checkState(!finished, "pack %s is already finished", pack.getObjectKey());
-      if (content.length <= ParquetTail.MAX_WHOLE_FILE_BYTES
-          && pack.getSize() + content.length <= maxPackBytes) {
-        FileLocation location = pack.addFile(content);
-        packedFiles.put(location, content);
-        return location;
-      }
+  private synchronized Optional<FileLocation> tryPackFile(byte[] content) {
+    checkState(!finished, "pack %s is already finished", pack.getObjectKey());
+    if (content.length > ParquetTail.MAX_WHOLE_FILE_BYTES
+        || pack.getSize() + content.length > maxPackBytes) {
+      return Optional.empty();
     }
+    FileLocation location = pack.addFile(content);
+    packedFiles.put(location, content);
+    return Optional.of(location);
+  }
+
+  private FileLocation addFile(byte[] content) {
+    Optional<FileLocation> location = tryPackFile(content);
+    return location.isPresent() ? location.get() : uploadContent(content);
+  }
+
+  private FileLocation uploadContent(byte[] content) {
     try {
       Path file = createScratchFile();
       try {

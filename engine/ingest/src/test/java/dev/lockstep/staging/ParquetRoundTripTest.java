@@ -6,9 +6,13 @@ import com.google.common.collect.Iterables;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.parquet.ChunkLocation;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetDecoder;
 import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.parquet.VectorDecoder;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +55,52 @@ class ParquetRoundTripTest extends StagingTestBase {
       assertSameRows(duckDb.readRows(file, SCHEMA), rows);
       assertBoundsCoverRows(staged.file().bounds(), SCHEMA, rows);
       assertBoundsCoverRows(adoptFile(SCHEMA, file).file().bounds(), SCHEMA, rows);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 129, 130, 1_000, 50_000})
+  void deltaEncodesPackedIntegersOfEveryWidth(int rowCount) throws Exception {
+    TableSchema schema = TestRows.createSchema(List.of(BIGINT, ColumnType.of(TypeKind.INTEGER)));
+    Random random = new Random(rowCount);
+    for (int bitCount = 0; bitCount <= 55; bitCount += rowCount > 200 ? 11 : 5) {
+      List<Object[]> rows = new ArrayList<>();
+      for (int index = 0; index < rowCount; index++) {
+        // The second page has only NULLs.
+        boolean isNull = index / 20_480 == 1 || (rowCount == 1_000 && random.nextBoolean());
+        rows.add(
+            isNull
+                ? new Object[2]
+                : new Object[] {
+                  Long.MIN_VALUE + random.nextLong(1L << bitCount),
+                  Integer.MAX_VALUE - random.nextInt(1 << (bitCount / 2))
+                });
+      }
+      Path file = downloadFile(stageRows(schema, rows).getFirst());
+
+      assertThat(
+              duckDb.queryStrings("SELECT encodings FROM parquet_metadata('%s')".formatted(file)))
+          .allMatch(encodings -> encodings.contains("DELTA_BINARY_PACKED"));
+      assertSameRows(duckDb.readRows(file, schema), rows);
+      assertVectorsMatchRows(Files.readAllBytes(file), rows);
+    }
+  }
+
+  private static void assertVectorsMatchRows(byte[] content, List<Object[]> rows)
+      throws IOException {
+    ParquetFooter footer = ParquetFooter.read(content);
+    for (ParquetColumn column : footer.getColumns()) {
+      ChunkLocation chunk = ChunkLocation.of(footer.getRowGroups().getFirst(), column);
+      var vector = VectorDecoder.decodeRows(content, 0, column, chunk, 0, 0, rows.size());
+      assertThat(
+              IntStream.range(0, rows.size())
+                  .mapToObj(
+                      index ->
+                          vector.nulls().get(index)
+                              ? "null"
+                              : Long.toString(vector.values()[index]))
+                  .toList())
+          .isEqualTo(rows.stream().map(row -> String.valueOf(row[column.getIndex()])).toList());
     }
   }
 

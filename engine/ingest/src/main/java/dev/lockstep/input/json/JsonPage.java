@@ -1,5 +1,4 @@
 package dev.lockstep.input.json;
-import dev.lockstep.input.value.AsciiValues;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
@@ -7,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lockstep.input.reader.RowFingerprint;
+import dev.lockstep.input.value.AsciiValues;
 import dev.lockstep.input.value.JsonText;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.ColumnBuffer;

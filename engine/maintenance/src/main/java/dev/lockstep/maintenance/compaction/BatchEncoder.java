@@ -41,13 +41,17 @@ final class BatchEncoder {
     }
   }
 
-  /** Returns an unfinished file with all rows in the order of {@code sortColumns}. */
-  ParquetEncoder encodeRows(List<Column> sortColumns, int rowGroupRowCount) {
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Writes all rows in the order of {@code sortColumns}. */
+  void writeRows(List<Column> sortColumns, int rowGroupRowCount, ParquetEncoder encoder) {
     RowSorter sorter = new RowSorter(rowCount);
     for (Column column : sortColumns.reversed()) {
       sorter.sortByColumn(vectors.get(columns.indexOf(column)), column.type());
     }
-    ParquetEncoder encoder = new ParquetEncoder(columns);
+
     for (int start = 0; start < rowCount; start += rowGroupRowCount) {
       int[] rowIndexes =
           Arrays.copyOfRange(
@@ -55,7 +59,6 @@ final class BatchEncoder {
       encoder.writeRowGroup(
           rowIndexes.length, (target, index) -> copyValues(vectors.get(index), rowIndexes, target));
     }
-    return encoder;
   }
 
   private static void copyValues(Vector source, int[] rowIndexes, ColumnBuffer target) {

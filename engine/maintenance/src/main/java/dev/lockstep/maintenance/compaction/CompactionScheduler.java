@@ -60,7 +60,7 @@ public final class CompactionScheduler {
     final AtomicBoolean running = new AtomicBoolean();
     volatile long backlog;
     long lastRoundNanos;
-long lastFullRoundNanos;
+    long lastFullRoundNanos;
     long lastMajorCheckNanos;
     long dueLargeFileCount;
 
@@ -179,7 +179,7 @@ long lastFullRoundNanos;
         context.scheduler().getNanos()
             - context.scheduler().getRandom().nextLong(fullRoundInterval.toNanos());
     state.lastMajorCheckNanos = state.lastFullRoundNanos;
-state.lastRoundNanos = state.lastFullRoundNanos;
+    state.lastRoundNanos = state.lastFullRoundNanos;
     return state;
   }
 
@@ -244,7 +244,9 @@ state.lastRoundNanos = state.lastFullRoundNanos;
 
   private boolean isRoundDue(List<Table> tables, DatasetState state) {
     long backlog = tables.stream().mapToLong(state::getNewBacklog).max().orElse(0);
-    return backlog >= URGENT_BACKLOG || (backlog >= TRIGGER_BACKLOG && context.scheduler().hasElapsed(state.lastRoundNanos, MIN_ROUND_INTERVAL));
+    return backlog >= URGENT_BACKLOG
+        || (backlog >= TRIGGER_BACKLOG
+            && context.scheduler().hasElapsed(state.lastRoundNanos, MIN_ROUND_INTERVAL));
   }
 
   /** Returns the number of large files that are due. */
@@ -263,7 +265,7 @@ state.lastRoundNanos = state.lastFullRoundNanos;
   private RoundResult runRound(
       Snapshot snapshot, List<Table> tables, long agedVersion, DatasetState state) {
     state.lastRoundNanos = context.scheduler().getNanos();
-RoundResult result = compactor.compactTables(snapshot, tables, agedVersion);
+    RoundResult result = compactor.compactTables(snapshot, tables, agedVersion);
     for (Table table : tables) {
       state.residualBacklogs.put(
           table.getId(),

@@ -1,8 +1,8 @@
 package dev.lockstep.maintenance.compaction;
-import com.google.common.collect.Iterables;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -134,7 +134,11 @@ public final class DatasetCompactor {
         new HashSet<>(Lists.transform(plans, plan -> plan.table().getId()));
     Map<Long, Long> removedBacklogs = new HashMap<>();
     try {
-      for (var batches : Lists.partition(partitionPlans(plans), MAX_CONCURRENT_COMMITS)) { for (CompactionPlan plan : Iterables.concat(scheduler.mapConcurrently(batches, batch -> runner.commitPlans(snapshot, batch, minorPool)))) {
+      for (var batches : Lists.partition(partitionPlans(plans), MAX_CONCURRENT_COMMITS)) {
+        for (CompactionPlan plan :
+            Iterables.concat(
+                scheduler.mapConcurrently(
+                    batches, batch -> runner.commitPlans(snapshot, batch, minorPool)))) {
           removedBacklogs.put(
               plan.table().getId(),
               plan.listRemovedEntries().stream().filter(FileEntry::isBacklog).count());

@@ -1,17 +1,17 @@
 package dev.lockstep.maintenance.compaction;
-import dev.lockstep.maintenance.compaction.CompactionPlan.Merge;
-import java.util.stream.Stream;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.BacklogThrottle;
+import dev.lockstep.maintenance.compaction.CompactionPlan.Merge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Plans the merge of a table's small files, which is short enough for new files to wait for. It
@@ -19,14 +19,15 @@ import java.util.function.Predicate;
  *
  * <p>Small files merge like a binary counter, so each covers a contiguous stretch of time. Deletes
  * count as weight against the files that they affect. Packed files and deletes also have a maximum
- * age, so that packs can be deleted and deleted rows leave the store. A file that is due for these reasons alone is rewritten apart from the new rows, which would attract the next deletes to it.
+ * age, so that packs can be deleted and deleted rows leave the store. A file that is due for these
+ * reasons alone is rewritten apart from the new rows, which would attract the next deletes to it.
  *
  * @param isAvailable whether a file may be an input now
  * @param agedVersion packed files and deletes up to this version have reached their maximum age
  */
 record MinorPlanner(
     Table table, FileWeights weights, Predicate<FileEntry> isAvailable, long agedVersion) {
-  private static final int URGENT_FILE_COUNT = BacklogThrottle.MAX_BACKLOG / 8;
+  private static final int URGENT_FILE_COUNT = BacklogThrottle.MAX_BACKLOG / 32;
 
   Optional<CompactionPlan> findPlan() {
     List<FileEntry> files = listCandidates();
@@ -34,7 +35,7 @@ record MinorPlanner(
     int mergeStart = findMergeStart(files);
     // Oldest first, so that a backlog of any length shrinks into files of contiguous times.
     List<FileEntry> olderInputs = new ArrayList<>();
-List<FileEntry> runInputs = new ArrayList<>();
+    List<FileEntry> runInputs = new ArrayList<>();
     long weight = 0;
     for (int index = 0; index < files.size() && weight < getFullWeight(weights); index++) {
       FileEntry file = files.get(index);
@@ -43,13 +44,21 @@ List<FileEntry> runInputs = new ArrayList<>();
         weight += weights.getWeight(file);
       }
     }
-    List<Merge> merges = Stream.of(olderInputs, runInputs).filter(inputs -> !inputs.isEmpty()).map(this::createMerge).toList();
-    List<FileEntry> retiredDeletes = deletes.listRetiredBy(Stream.concat(olderInputs.stream(), runInputs.stream()).toList());
-    return merges.isEmpty() && retiredDeletes.isEmpty() ? Optional.empty() : Optional.of(new CompactionPlan(table, merges, retiredDeletes));
+    List<Merge> merges =
+        Stream.of(olderInputs, runInputs)
+            .filter(inputs -> !inputs.isEmpty())
+            .map(this::createMerge)
+            .toList();
+    List<FileEntry> retiredDeletes =
+        deletes.listRetiredBy(Stream.concat(olderInputs.stream(), runInputs.stream()).toList());
+    return merges.isEmpty() && retiredDeletes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new CompactionPlan(table, merges, retiredDeletes));
   }
 
   private Merge createMerge(List<FileEntry> inputs) {
-    boolean isExpectedToStay = weights.sumWeights(inputs) >= weights.getLargeWeight()
+    boolean isExpectedToStay =
+        weights.sumWeights(inputs) >= weights.getLargeWeight()
             || table.getContentVersion() <= agedVersion
             || inputs.stream().anyMatch(this::isAgedInPack);
     var output = isExpectedToStay ? CompactionPlan.Output.STANDALONE : CompactionPlan.Output.PACKED;
@@ -68,15 +77,19 @@ List<FileEntry> runInputs = new ArrayList<>();
   }
 
   private List<FileEntry> listCandidates() {
+    List<FileEntry> files =
+        listSmallFiles(
+            summary -> summary.minFileBytes() < weights.getLargeWeight() || hasPackedFile(summary));
     // Only packed files throttle writers, so many of them do not wait behind older objects.
-    if (table.getBacklog() >= URGENT_FILE_COUNT) {
+    if (table.getBacklog() >= URGENT_FILE_COUNT
+        && (files.size() == CompactionPlan.MAX_INPUT_COUNT
+            || weights.sumWeights(files) >= getFullWeight(weights))) {
       List<FileEntry> packedFiles = listSmallFiles(MinorPlanner::hasPackedFile);
       if (packedFiles.size() >= URGENT_FILE_COUNT) {
         return packedFiles;
       }
     }
-    return listSmallFiles(
-        summary -> summary.minFileBytes() < weights.getLargeWeight() || hasPackedFile(summary));
+    return files;
   }
 
   private static boolean hasPackedFile(EntrySummary summary) {

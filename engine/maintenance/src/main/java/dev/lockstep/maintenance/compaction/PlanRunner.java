@@ -1,7 +1,4 @@
 package dev.lockstep.maintenance.compaction;
-import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.table.EntryContent;
-import java.util.ArrayList;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -10,9 +7,11 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
@@ -26,6 +25,7 @@ import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.Stager;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -145,7 +145,8 @@ record PlanRunner(
       long version = queryContext.snapshot().getVersion();
       List<Change.Compact> changes = new ArrayList<>();
       for (CompactionPlan.Merge merge : plan.merges()) {
-        List<EntryContent> outputs = new TableRewriter(plan, merge, weights, session, stager).writeOutputs();
+        List<EntryContent> outputs =
+            new TableRewriter(plan, merge, weights, session, stager).writeOutputs();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
       }
       if (!plan.retiredDeletes().isEmpty()) {
@@ -158,8 +159,13 @@ record PlanRunner(
     }
   }
 
-  private static Change.Compact createChange(Table table, long snapshotVersion, List<FileEntry> removed, List<EntryContent> outputs) {
-    return new Change.Compact(TableTarget.of(table), snapshotVersion, Lists.transform(removed, FileEntry::getKey), outputs);
+  private static Change.Compact createChange(
+      Table table, long snapshotVersion, List<FileEntry> removed, List<EntryContent> outputs) {
+    return new Change.Compact(
+        TableTarget.of(table),
+        snapshotVersion,
+        Lists.transform(removed, FileEntry::getKey),
+        outputs);
   }
 
   private boolean commitRewrites(Attempt attempt, Stager stager, List<Rewrite> rewrites) {

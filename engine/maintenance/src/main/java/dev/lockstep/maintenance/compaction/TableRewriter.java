@@ -2,14 +2,10 @@ package dev.lockstep.maintenance.compaction;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Lists;
-import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.ParquetEncoder;
@@ -20,11 +16,10 @@ import dev.lockstep.staging.Stager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/**
- * Stages the outputs of one merge of a {@link CompactionPlan}.
- */
+/** Stages the outputs of one merge of a {@link CompactionPlan}. */
 final class TableRewriter {
   /** Small enough that a selective historical query skips most of a file. */
   private static final int ROW_GROUP_ROW_COUNT = 61_440;
@@ -36,7 +31,7 @@ final class TableRewriter {
   private static final long MAX_HEAP_BYTES = 8 << 20;
 
   private final CompactionPlan plan;
-private final CompactionPlan.Merge merge;
+  private final CompactionPlan.Merge merge;
   private final FileWeights weights;
   private final InternalSession session;
   private final Stager stager;
@@ -46,9 +41,14 @@ private final CompactionPlan.Merge merge;
   private final long inputRowCount;
   private final long inputDecodedBytes;
 
-  TableRewriter(CompactionPlan plan, CompactionPlan.Merge merge, FileWeights weights, InternalSession session, Stager stager) {
+  TableRewriter(
+      CompactionPlan plan,
+      CompactionPlan.Merge merge,
+      FileWeights weights,
+      InternalSession session,
+      Stager stager) {
     this.plan = plan;
-this.merge = merge;
+    this.merge = merge;
     this.weights = weights;
     this.session = session;
     this.stager = stager;
@@ -127,10 +127,14 @@ this.merge = merge;
     try (BatchSource liveRows = session.openLiveRows(table, merge.inputs())) {
       batches.addBatches(liveRows);
     }
-    ParquetEncoder file = batches.encodeRows(sortColumns, computeRowGroupRowCount());
+
     Stager target =
         merge.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
-    return file.getRowCount() == 0 ? List.of() : List.of(target.finishFile(schema, file));
+    Consumer<ParquetEncoder> writer =
+        encoder -> batches.writeRows(sortColumns, computeRowGroupRowCount(), encoder);
+    return batches.getRowCount() == 0
+        ? List.of()
+        : List.of(target.stageFile(schema, batches.getRowCount(), writer));
   }
 
   private int computeRowGroupRowCount() {

@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -184,6 +185,31 @@ class CompactionTest {
         row -> row.subList(0, 2) + "#" + row.get(2).hashCode();
     assertThat(actual.stream().map(describe))
         .containsExactlyInAnyOrderElementsOf(expected.stream().map(describe).toList());
+  }
+
+  @Test
+  void rewritesOldRowsOnceWhileRecentOnesAreOverwritten() {
+    TableName rollup = warehouse.createTable("rollup", true);
+    Random random = new Random(1);
+    warehouse.writeRows(
+        rollup,
+        LongStream.range(0, 2_000)
+            .mapToObj(id -> MaintainedWarehouse.createRow(id, 1L, generatePayload(random, 50)))
+            .toList());
+    long tableBytes = warehouse.getTable(rollup).findSummary().orElseThrow().byteCount();
+
+    for (long id = 1_999; id < 2_009; id++) {
+      for (int index = 0; index < 2; index++) {
+        warehouse.deleteRows(rollup, "id >= " + id);
+        warehouse.writeRows(rollup, List.of(MaintainedWarehouse.createRow(id, 1L, "new")));
+      }
+      warehouse.compact(warehouse.getLatest(), -1);
+      assertThat(warehouse.getTable(rollup).getBacklog()).isZero();
+    }
+
+    assertThat(warehouse.metrics.compactionBytesWritten.sum()).isLessThan(2 * tableBytes);
+    assertThat(warehouse.getTable(rollup).countFiles()).isEqualTo(2);
+    assertThat(warehouse.readRows(rollup)).hasSize(2_009);
   }
 
   static String generatePayload(Random random, int byteCount) {

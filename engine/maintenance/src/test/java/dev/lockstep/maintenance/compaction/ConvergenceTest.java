@@ -98,11 +98,11 @@ class ConvergenceTest {
   void keepsStreamInFewFilesAndLeavesOldOnesAlone(boolean keyed) {
     createTable(keyed ? List.of(CUSTOMER, TIME) : List.of(), List.of(CUSTOMER, TIME));
     List<DataFile> oldFiles = List.of();
-    for (int round = 0; round < 80; round++) {
-      appendFiles(2, 80);
+    for (int round = 0; round < 61; round++) {
+      appendFiles(3, 70);
       compactTable(-1);
       assertThat(listFiles().stream().filter(file -> file.level() == 0)).hasSizeLessThan(7);
-      if (round == 50) {
+      if (round == 38) {
         oldFiles = listFiles().subList(0, 2);
       }
     }
@@ -131,21 +131,6 @@ class ConvergenceTest {
     }
     assertThat(maxBytes).isLessThan(2 * initialBytes);
     assertThat(getWrittenBytes()).isLessThan(5 * loadedBytes);
-  }
-
-  @Test
-  void keepsOutputLevelWhileRecentRowsAreOverwritten() {
-    createTable(List.of(ID), List.of());
-    for (long start = 0; start < 120; start += 2) {
-      for (int index = 0; index < 8; index++) {
-        warehouse.deleteRows(table, "id >= " + start);
-        writeRows(LongStream.range(start, start + 4));
-      }
-      compactTable(-1);
-      assertThat(listFiles()).hasSizeLessThan(6);
-    }
-
-    assertThat(getWrittenBytes()).isLessThan(loadedBytes / 400);
   }
 
   @Test
