@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * The encoded bytes of data files, from memory, from the disk cache or from the store. Thread-safe.
  */
 public final class FileStore {
-  private static final int SLOT_OVERHEAD_BYTES = 400;
+  
 
   private final CacheBudget memory;
   private final DiskCache disk;
   private final RangeFetcher fetcher;
-  private final SlotMap<FileLocation, byte[]> smallFiles;
+  private final SmallFileCache smallFiles;
   private final SlotMap<FileKey, List<Segment>> segments;
   private final ScanCounters totals = new ScanCounters();
 
@@ -60,7 +60,7 @@ public final class FileStore {
       ObjectStore store, CacheBudget memory, CacheBudget smallFileMemory, DiskCache disk) {
     this.memory = memory;
     this.disk = disk;
-    this.smallFiles = new SlotMap<>(smallFileMemory);
+    this.smallFiles = new SmallFileCache(smallFileMemory);
     this.segments = new SlotMap<>(memory);
     this.fetcher = new RangeFetcher(store, this::findCachedContent, this::cacheContent);
   }
@@ -102,26 +102,24 @@ public final class FileStore {
     if (location.tail() == null
         && content.length == location.length()
         && Checksums.compute(content) == location.checksum()) {
-      keepInMemory(location, content);
+      smallFiles.addContent(location, content);
     }
   }
 
   /** Copies a small file from memory to the disk cache. */
   public void persistFile(FileLocation location) {
-    byte[] content = smallFiles.peekValue(location);
-    String name = FileRange.ofFooter(location).computeCacheName();
+    byte[] content = smallFiles.findContent(location);
+String name = FileRange.ofFooter(location).computeCacheName();
     if (content != null && !disk.contains(name)) {
       disk.write(name, content, /* isReadAhead= */ false);
     }
   }
 
-  private void keepInMemory(FileLocation location, byte[] content) {
-    smallFiles.getSlot(location).set(content, (long) content.length + SLOT_OVERHEAD_BYTES);
-  }
+  
 
   private void cacheContent(FileRange range, byte[] content) {
     if (range.isWholeFile()) {
-      keepInMemory(range.location(), content);
+      smallFiles.addContent(range.location(), content);
     }
     disk.write(range.computeCacheName(), content, /* isReadAhead= */ range.blocks() != null);
   }
@@ -131,7 +129,7 @@ public final class FileStore {
   }
 
   private boolean isCached(FileRange range) {
-    return (range.isWholeFile() && smallFiles.peekValue(range.location()) != null)
+    return (range.isWholeFile() && smallFiles.findContent(range.location()) != null)
         || disk.contains(range.computeCacheName());
   }
 
@@ -211,11 +209,11 @@ public final class FileStore {
   }
 
   private Optional<byte[]> findCachedContent(FileRange range) {
-    byte[] content = range.isWholeFile() ? smallFiles.peekValue(range.location()) : null;
+    byte[] content = range.isWholeFile() ? smallFiles.findContent(range.location()) : null;
     if (content == null) {
       content = disk.read(range.computeCacheName(), range.getLength());
       if (content != null && range.isWholeFile()) {
-        keepInMemory(range.location(), content);
+        smallFiles.addContent(range.location(), content);
       }
     }
     return Optional.ofNullable(content);
