@@ -110,4 +110,28 @@ class CommitFollowerTest extends ScanTestBase {
     assertThat(scanRows(selectIds(60_000, 79_999), 4)).hasSize(20_000);
     assertThat(store.getRequestCount()).isOne();
   }
+
+  @Test
+  void leavesCommitsOfOtherKeysUndecodedWhileScansAreSelective() {
+    assertThat(scanRows(Filter.all(), 2)).hasSize(60_000);
+    for (int id = 0; id < 8; id++) {
+      history.writeEntries(history.stageRows(createRows(100 + id, 1), 1));
+      followCommits();
+      assertThat(scanRows(selectIds(1, 2), 2)).hasSize(2);
+    }
+    long decodedCount = scanner.getTotals().get(Counter.DECODED_VALUES);
+
+    history.writeEntries(history.stageRows(createRows(500, 10), 10));
+    history.writeEntries(history.createDelete(selectIds(2, 3)));
+    followCommits();
+
+    assertThat(scanRows(selectIds(1, 2), 2)).hasSize(1);
+    assertThat(scanner.getTotals().get(Counter.DECODED_VALUES)).isEqualTo(decodedCount);
+    assertThat(scanRows(selectIds(499, 500), 2)).hasSize(2);
+    assertThat(scanRows(Filter.all(), 2)).hasSize(59_998);
+
+    history.writeEntries(history.stageRows(createRows(600, 10), 10));
+    followCommits();
+    assertWarmScan(59_998);
+  }
 }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * The encoded bytes of data files, from memory, from the disk cache or from the store. Thread-safe.
  */
 public final class FileStore {
-  
 
   private final CacheBudget memory;
   private final DiskCache disk;
@@ -37,6 +36,11 @@ public final class FileStore {
       int schemaId,
       List<Integer> columnIds,
       List<String> importedNames) {
+    static FileKey of(long tableId, DataFile file) {
+      return new FileKey(
+          tableId, file.location(), file.schemaId(), file.columnIds(), file.importedNames());
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof FileKey that
@@ -67,10 +71,14 @@ public final class FileStore {
 
   /** Returns a handle whose decoded columns all scans of the table share. */
   public FileHandle getSharedHandle(long tableId, DataFile file) {
-    FileKey key =
-        new FileKey(
-            tableId, file.location(), file.schemaId(), file.columnIds(), file.importedNames());
-    return new FileHandle(this, file, segments.getSlot(key));
+    return new FileHandle(this, file, segments.getSlot(FileKey.of(tableId, file)));
+  }
+
+  /** Evicts everything that was decoded from {@code file}. */
+  public void releaseFile(long tableId, DataFile file) {
+    if (segments.peekValue(FileKey.of(tableId, file)) != null) {
+      getSharedHandle(tableId, file).releaseMemory();
+    }
   }
 
   /** Returns a handle that caches nothing decoded. */
@@ -109,13 +117,11 @@ public final class FileStore {
   /** Copies a small file from memory to the disk cache. */
   public void persistFile(FileLocation location) {
     byte[] content = smallFiles.findContent(location);
-String name = FileRange.ofFooter(location).computeCacheName();
+    String name = FileRange.ofFooter(location).computeCacheName();
     if (content != null && !disk.contains(name)) {
       disk.write(name, content, /* isReadAhead= */ false);
     }
   }
-
-  
 
   private void cacheContent(FileRange range, byte[] content) {
     if (range.isWholeFile()) {

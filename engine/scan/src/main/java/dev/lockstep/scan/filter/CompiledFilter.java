@@ -1,7 +1,9 @@
 package dev.lockstep.scan.filter;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.scan.ScanContext;
@@ -36,6 +38,22 @@ public sealed interface CompiledFilter permits ColumnFilter, Junction {
 
   /** Returns false only if none of the {@code rows} matches. */
   boolean mayMatch(BoundsSource rows);
+
+  /** Returns false only if no row matches both this filter and {@code other}. */
+  default boolean mayOverlap(Filter other) {
+    return switch (other) {
+      case Filter.And(var operands) -> Iterables.all(operands, this::mayOverlap);
+      case Filter.Or(var operands) -> Iterables.any(operands, this::mayOverlap);
+      case Filter.Range range ->
+          mayMatch(
+              id ->
+                  id == range.columnId()
+                      ? ColumnBounds.of(range.lower(), range.upper(), false)
+                      : null);
+      case Filter.IsNull(int columnId) ->
+          mayMatch(id -> id == columnId ? ColumnBounds.ONLY_NULLS : null);
+    };
+  }
 
   /** Returns true only if all of the {@code rows} match. */
   boolean mustMatch(BoundsSource rows);

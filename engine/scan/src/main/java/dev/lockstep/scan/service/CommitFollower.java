@@ -54,7 +54,7 @@ final class CommitFollower {
   private boolean isRunning;
 
   private record Update(
-      TableName name, TableWatch watch, TableWatch.Prepared target, List<ScanEntry> newEntries) {}
+      TableName name, TableWatch watch, TableView view, long version, List<ScanEntry> newEntries) {}
 
   private record SlowUpdate(Update update, List<FileRange> packedRanges) {}
 
@@ -134,7 +134,8 @@ final class CommitFollower {
             new Update(
                 name,
                 watch,
-                new TableWatch.Prepared(view, snapshot.getVersion()),
+                view,
+                snapshot.getVersion(),
                 view.listEntriesAfter(base.view(), base.version())));
       }
     }
@@ -149,7 +150,9 @@ final class CommitFollower {
       List<FileRange> ranges = new ArrayList<>();
       long rowCount = 0;
       for (ScanEntry entry : Iterables.filter(update.newEntries(), ScanEntry::hasFile)) {
-        ranges.addAll(store.selectRemoteRanges(context, entry.getHandle().listRequiredRanges()));
+        if (!store.containsWholeFile(entry.getFile().location())) {
+          ranges.addAll(store.selectRemoteRanges(context, entry.getHandle().listRequiredRanges()));
+        }
         rowCount += entry.getRowCount();
       }
       if (ranges.isEmpty() && rowCount <= MAX_INLINE_ROWS) {
@@ -177,19 +180,22 @@ final class CommitFollower {
 
   /** After a failure, the next scan does the work itself. */
   private void applyUpdate(ScanContext context, Update update, List<FileRange> packedRanges) {
-    TableView view = update.target().view();
+    TableView view = update.view();
+    List<ScanEntry> deferred = List.of();
     try {
       // Joins the shared requests, because the preparer waits only for the files that it decodes.
       store.loadRanges(context, packedRanges);
-      new TablePreparer(context, store, update.watch(), view).prepareEntries(update.newEntries());
+      deferred =
+          new TablePreparer(context, store, update.watch(), view)
+              .prepareOrDeferEntries(update.newEntries());
       if (Iterables.any(
           update.newEntries(), entry -> entry.getEntry().id() != entry.getEntry().sequence())) {
         DELAYED_EVICTION.execute(update.watch().getPrepared().view().prepareEviction(view));
       }
     } catch (RuntimeException e) {
-      LOG.debug("Preparing {} at version {} failed", update.name(), update.target().version(), e);
+      LOG.debug("Preparing {} at version {} failed", update.name(), update.version(), e);
     }
-    update.watch().setPrepared(update.target());
+    update.watch().setPrepared(new TableWatch.Prepared(view, update.version(), deferred));
     if (update.watch().hasNewColumns.getAndSet(false)) {
       executor.execute(() -> prepareOlderFiles(update));
     }
@@ -197,8 +203,7 @@ final class CommitFollower {
 
   private void prepareOlderFiles(Update update) {
     try {
-      new TablePreparer(contexts.get(), store, update.watch(), update.target().view())
-          .prepareSmallTable();
+      new TablePreparer(contexts.get(), store, update.watch(), update.view()).prepareSmallTable();
     } catch (RuntimeException e) {
       LOG.debug("Decoding the older files of {} failed", update.name(), e);
     }

@@ -10,7 +10,9 @@ import dev.lockstep.scan.table.DeletionVectors;
 import dev.lockstep.scan.table.ScanEntry;
 import dev.lockstep.scan.table.TableView;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Does the work that the next scan of a watched table would otherwise do. Not thread-safe. */
 final class TablePreparer {
@@ -19,6 +21,12 @@ final class TablePreparer {
 
   private static final int SMALL_TABLE_DIVISOR = 8;
   private static final int TYPICAL_VALUE_BYTES = 4;
+
+  // Costs are in decoded values, of which 50,000 take a millisecond. See journal/following.md.
+  private static final int COST_PER_ENTRY = 1_000;
+  private static final int MAX_DEFERRED_COST = 100_000;
+  private static final int MAX_EXPECTED_SCAN_COST = 6_000;
+  private static final double MAX_DEFERRED_SELECTIVITY = 0.25;
 
   private final ScanContext context;
   private final FileStore store;
@@ -32,18 +40,58 @@ final class TablePreparer {
     this.view = view;
   }
 
-  /** Decodes the data files among {@code newEntries}, and extends all cached deletion vectors. */
-  void prepareEntries(List<ScanEntry> newEntries) {
+  /**
+   * Prepares {@code newEntries}, except those of small commits while scans are unlikely to need
+   * them: most are compacted before their tenants' next query. Returns all entries that are now
+   * deferred.
+   */
+  List<ScanEntry> prepareOrDeferEntries(List<ScanEntry> newEntries) {
+    List<ScanEntry> deferred = new ArrayList<>(watch.getPrepared().deferredEntries());
+    List<ScanEntry> required = new ArrayList<>();
+    newEntries.forEach(entry -> (entry.getEntry().isBacklog() ? deferred : required).add(entry));
+    if (deferred.size() > view.getTable().getBacklog() || !required.isEmpty()) {
+      Set<Long> liveIds = new HashSet<>();
+      view.visitCachedEntries(entry -> liveIds.add(entry.getEntry().id()));
+      deferred.removeIf(entry -> !liveIds.contains(entry.getEntry().id()));
+    }
+    if (canDefer(deferred)) {
+      decodeEntries(required);
+      return deferred;
+    }
+    required.addAll(deferred);
+    prepareEntries(required);
+    return List.of();
+  }
+
+  private boolean canDefer(List<ScanEntry> entries) {
+    long cost = 0;
+    for (ScanEntry entry : entries) {
+      cost += COST_PER_ENTRY + entry.getRowCount() * watch.getScannedColumnCount();
+    }
+    double selectivity = watch.getSelectivity();
+    return selectivity <= MAX_DEFERRED_SELECTIVITY
+        && cost <= MAX_DEFERRED_COST
+        && cost * selectivity <= MAX_EXPECTED_SCAN_COST;
+  }
+
+  /** Decodes the data files among {@code entries}, and extends all cached deletion vectors. */
+  private void prepareEntries(List<ScanEntry> entries) {
+    decodeEntries(entries);
+    if (view.mayHaveDeletedRows()) {
+      DeletionVectors deletions = new DeletionVectors(context, view);
+      view.visitCachedEntries(entry -> extendDeletionVectors(deletions, entry));
+    }
+  }
+
+  private void decodeEntries(List<ScanEntry> newEntries) {
     List<FileHandle> files = new ArrayList<>();
     for (ScanEntry entry : newEntries) {
       if (!entry.getEntry().isDelete()) {
         files.add(entry.getHandle());
       }
     }
-    decodeFiles(files);
-    if (view.mayHaveDeletedRows()) {
-      DeletionVectors deletions = new DeletionVectors(context, view);
-      view.visitCachedEntries(entry -> extendDeletionVectors(deletions, entry));
+    if (!files.isEmpty()) {
+      decodeFiles(files);
     }
     // Compaction replaces a commit's files before they leave memory, so they need not reach the
     // disk.

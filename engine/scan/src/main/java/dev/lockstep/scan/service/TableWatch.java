@@ -6,11 +6,13 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.table.IndexCache;
+import dev.lockstep.scan.table.ScanEntry;
 import dev.lockstep.scan.table.TableView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,8 +32,17 @@ final class TableWatch {
 
   private static final int MAX_SUBSTITUTED_COMMITS = 256;
 
-  /** A view whose new files have been decoded, and a version at which it was current. */
-  record Prepared(TableView view, long version) {}
+  /** The weight of one scan in {@link #getSelectivity}. */
+  private static final double SELECTIVITY_WEIGHT = 0.25;
+
+  private static final int SAMPLED_FILE_COUNT = 4;
+
+  /**
+   * A view whose new files have been decoded, and a version at which it was current.
+   *
+   * @param deferredEntries the small commits' entries that are left to the scans that need them
+   */
+  record Prepared(TableView view, long version, List<ScanEntry> deferredEntries) {}
 
   /** When scans last read a column, and whether one had a filter on it. */
   private static final class ColumnUse {
@@ -48,6 +59,7 @@ final class TableWatch {
   private final MonotonicClock clock;
   private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
   private volatile long lastUseNanos;
+  private volatile double selectivity = 0.5;
   private volatile TableView latest;
   private volatile Prepared prepared;
   private volatile @Nullable TableView substitute;
@@ -57,7 +69,7 @@ final class TableWatch {
     this.clock = clock;
     this.lastUseNanos = clock.getNanos();
     this.latest = view;
-    this.prepared = new Prepared(view, view.getTable().getContentVersion());
+    this.prepared = new Prepared(view, view.getTable().getContentVersion(), List.of());
   }
 
   long getTableId() {
@@ -77,6 +89,20 @@ final class TableWatch {
     if (columnUses.size() > columnCount) {
       hasNewColumns.set(true);
     }
+    List<DataFile> sample = latest.listNewestFiles(SAMPLED_FILE_COUNT);
+    double estimate = selectivity;
+    for (DataFile file : sample) {
+      estimate +=
+          ((request.filter().mayMatch(file.bounds()) ? 1 : 0) - estimate)
+              * SELECTIVITY_WEIGHT
+              / sample.size();
+    }
+    selectivity = estimate;
+  }
+
+  /** Returns about the fraction of newly committed files that a scan reads. */
+  double getSelectivity() {
+    return selectivity;
   }
 
   private void recordFilter(Filter filter, long now) {
@@ -102,6 +128,10 @@ final class TableWatch {
     return columns;
   }
 
+  int getScannedColumnCount() {
+    return columnUses.size();
+  }
+
   boolean isFiltered(ColumnRef column) {
     return getUse(column.id()).isFiltered;
   }
@@ -110,7 +140,7 @@ final class TableWatch {
   TableView openView(IndexCache index, Table table) {
     TableView view = latest.reuseFor(table);
     if (view == null) {
-      view = index.openView(table);
+      view = index.openView(table, latest);
       if (view.getPackSequence() >= latest.getPackSequence()) {
         latest = view;
       }

@@ -22,7 +22,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +42,15 @@ public final class DeletionVectors {
   private static final int MIN_ROWS_PER_SELECTED_ROW = 16;
   private static final int MAX_CONCURRENT_LOADS = 32;
 
+  /** Testing this many pairs of a row and a change is cheap enough to repeat in every scan. */
+  private static final int MAX_REPEATED_TESTS = 4_096;
+
+  /** Which changes may delete a row that matches {@code filter}. */
+  private record Relevance(CompiledFilter filter, Map<ScanEntry, Boolean> changes) {}
+
   private final ScanContext context;
   private final TableView view;
+  private volatile @Nullable Relevance relevance;
 
   public DeletionVectors(ScanContext context, TableView view) {
     this.context = context;
@@ -60,27 +69,85 @@ public final class DeletionVectors {
     if (memo != null && isCurrent(memo)) {
       return memo.deletedRows();
     }
-    List<ScanEntry> changes = listChanges(entry, segment, memo);
-    if (filter != null && isExpensive(changes)) {
-      RowSet.Builder excluded = createBuilder(segment, memo);
-      RowMatcher matcher = filter.bindSegment(context, segment);
-      for (int block = 0; block * PackedCodes.BLOCK_ROWS < segment.getRowCount(); block++) {
-        long rows = RowSet.getFullMask(block, segment.getRowCount());
-        excluded.addRows(block, rows & ~matcher.matchBlock(block, rows));
+    List<ScanEntry> changes = listNewerChanges(entry, segment, memo);
+    RowSet deleted =
+        filter == null || changes.isEmpty()
+            ? null
+            : testSelectedRows(segment, memo, changes, filter);
+    return deleted != null
+        ? deleted
+        : extendMemo(entry, segment, memo, selectOverlapping(changes, segment));
+  }
+
+  /**
+   * Applies only the changes that concern {@code filter}, and only to its rows, so that a scan of
+   * one tenant does not read the commits of the others. Returns null if a memo is the better
+   * investment.
+   */
+  private @Nullable RowSet testSelectedRows(
+      Segment segment, @Nullable Memo memo, List<ScanEntry> allChanges, CompiledFilter filter) {
+    List<ScanEntry> relevant = selectRelevant(allChanges, filter);
+    boolean skipsMostChanges = 2 * relevant.size() <= allChanges.size();
+    List<ScanEntry> changes = selectOverlapping(relevant, segment);
+    if (changes.isEmpty()) {
+      return skipsMostChanges ? createBuilder(segment, memo).build() : null;
+    }
+    RowSet.Builder excluded = createBuilder(segment, memo);
+    excludeUnmatchedRows(segment, filter, excluded);
+    long selectedCount = (long) segment.getRowCount() - excluded.getRowCount();
+    boolean isCheap = selectedCount * changes.size() <= MAX_REPEATED_TESTS;
+    boolean skipsMostRows = selectedCount <= segment.getRowCount() / MIN_ROWS_PER_SELECTED_ROW;
+    return (isCheap && skipsMostChanges) || (skipsMostRows && (isCheap || isExpensive(allChanges)))
+        ? applyChanges(segment, changes, filter, excluded)
+        : null;
+  }
+
+  private void excludeUnmatchedRows(
+      Segment segment, CompiledFilter filter, RowSet.Builder excluded) {
+    RowMatcher matcher = filter.bindSegment(context, segment);
+    boolean groupMayMatch = true;
+    for (int block = 0; block * PackedCodes.BLOCK_ROWS < segment.getRowCount(); block++) {
+      if (block % PackedCodes.GROUP_BLOCKS == 0) {
+        groupMayMatch = matcher.mayMatchGroup(block / PackedCodes.GROUP_BLOCKS);
       }
-      if (segment.getRowCount() - excluded.getRowCount()
-          <= segment.getRowCount() / MIN_ROWS_PER_SELECTED_ROW) {
-        return applyChanges(segment, changes, filter, excluded);
+      long rows = RowSet.getFullMask(block, segment.getRowCount());
+      excluded.addRows(block, groupMayMatch ? rows & ~matcher.matchBlock(block, rows) : rows);
+    }
+  }
+
+  private List<ScanEntry> selectRelevant(List<ScanEntry> changes, CompiledFilter filter) {
+    Relevance known = relevance;
+    if (known == null || !known.filter().equals(filter)) {
+      known = new Relevance(filter, new ConcurrentHashMap<>());
+      relevance = known;
+    }
+    List<ScanEntry> relevant = new ArrayList<>();
+    Function<ScanEntry, Boolean> test = change -> mayDeleteMatch(change, filter);
+    for (ScanEntry change : changes) {
+      if (known.changes().computeIfAbsent(change, test)) {
+        relevant.add(change);
       }
     }
-    return extendMemo(entry, segment, memo, changes);
+    return relevant;
+  }
+
+  /** A deleted row equals the row that deletes it only in the key's columns. */
+  private boolean mayDeleteMatch(ScanEntry change, CompiledFilter filter) {
+    if (!change.hasFile()) {
+      return filter.mayOverlap(change.getPredicate().filter());
+    }
+    List<Integer> keyIds =
+        view.getPrimaryKey().isEmpty()
+            ? change.getFile().columnIds()
+            : Lists.transform(view.getPrimaryKey(), ColumnRef::id);
+    return filter.mayMatch(id -> keyIds.contains(id) ? change.findBounds(id) : null);
   }
 
   /** Computes the deletion vector before a scan needs it, unless that is expensive. */
   public void prepareSegment(ScanEntry entry, Segment segment) {
     Memo memo = findMemo(entry, segment);
     if (memo == null || !isCurrent(memo)) {
-      List<ScanEntry> changes = listChanges(entry, segment, memo);
+      List<ScanEntry> changes = selectOverlapping(listNewerChanges(entry, segment, memo), segment);
       if (memo != null || !isExpensive(changes)) {
         var _ = extendMemo(entry, segment, memo, changes);
       }
@@ -109,7 +176,8 @@ public final class DeletionVectors {
   /** Returns whether bounds prove that all rows of {@code split} are live. */
   boolean areAllLive(Split split) {
     return !view.mayHaveDeletedRows()
-        || (split instanceof ScanEntry entry && listChanges(entry, entry, null).isEmpty());
+        || (split instanceof ScanEntry entry
+            && selectOverlapping(listNewerChanges(entry, entry, null), entry).isEmpty());
   }
 
   private @Nullable Memo findMemo(ScanEntry entry, Segment segment) {
@@ -153,10 +221,12 @@ public final class DeletionVectors {
   }
 
   /**
-   * Returns the entries that may delete one of {@code rows} and that {@code memo} lacks. A
-   * compaction's output has at least the sequence of its inputs, so it takes their place here.
+   * Returns the upserts and deletes that {@code memo} lacks, except in subtrees apart from {@code
+   * rows}. A compaction's output has at least the sequence of its inputs, so it takes their place
+   * here.
    */
-  private List<ScanEntry> listChanges(ScanEntry entry, BoundsSource rows, @Nullable Memo memo) {
+  private List<ScanEntry> listNewerChanges(
+      ScanEntry entry, BoundsSource rows, @Nullable Memo memo) {
     long appliedSequence =
         Math.max(
             entry.getEntry().sequence(),
@@ -171,11 +241,18 @@ public final class DeletionVectors {
                     ? subtree.summary().deleteCount() > 0
                     : mayShareKey(primaryKey, rows, subtree)),
         change -> {
-          if (change.getEntry().sequence() > appliedSequence && mayDelete(change, rows)) {
+          if (change.getEntry().sequence() > appliedSequence
+              && (!primaryKey.isEmpty() || change.getEntry().isDelete())) {
             changes.add(change);
           }
         });
     return changes;
+  }
+
+  private List<ScanEntry> selectOverlapping(List<ScanEntry> changes, BoundsSource rows) {
+    List<ScanEntry> overlapping = new ArrayList<>(changes);
+    overlapping.removeIf(change -> !mayDelete(change, rows));
+    return overlapping;
   }
 
   private boolean mayDelete(ScanEntry change, BoundsSource rows) {
@@ -187,7 +264,7 @@ public final class DeletionVectors {
     }
     return change.getEntry().isDelete()
         && Iterables.all(
-            change.getHandle().getFile().columnIds(),
+            change.getFile().columnIds(),
             id -> mayShareValue(rows.findBounds(id), change.findBounds(id)));
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableManifest;
 import dev.lockstep.scan.cache.CacheSlot;
@@ -37,6 +38,15 @@ public final class IndexCache {
 
   /** Reads the schema, the recent entries and the index root of {@code table} in one round. */
   public TableView openView(Table table) {
+    return openView(table, List.of());
+  }
+
+  /** Also shares the recent entries, and what they have cached, with a view of the same table. */
+  public TableView openView(Table table, TableView other) {
+    return openView(table, other.getRoot().entries());
+  }
+
+  private TableView openView(Table table, List<ScanEntry> reusableEntries) {
     TableManifest manifest = table.getManifest();
     NodeRef indexRef = manifest.index();
     CacheSlot<IndexNode> slot = indexRef == null ? null : getSlot(indexRef);
@@ -54,9 +64,19 @@ public final class IndexCache {
     List<ScanEntry> entries = new ArrayList<>(index.entries().size() + recentCount);
     entries.addAll(index.entries());
     for (Node node : encoded.subList(0, recentCount)) {
-      entries.add(new ScanEntry(store, table.getId(), node.decode(TableManifest.ENTRY_CODEC)));
+      entries.add(reuseEntry(table, node.decode(TableManifest.ENTRY_CODEC), reusableEntries));
     }
     return new TableView(this, table, table.getSchema(), new IndexNode(index.subtrees(), entries));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A cached node always decodes to one instance.
+  private ScanEntry reuseEntry(Table table, FileEntry entry, List<ScanEntry> candidates) {
+    for (int i = candidates.size() - 1; i >= 0; i--) {
+      if (candidates.get(i).getEntry() == entry) {
+        return candidates.get(i);
+      }
+    }
+    return new ScanEntry(store, table.getId(), entry);
   }
 
   /** Returns the nodes of {@code subtrees}, and reads those that are not cached in one round. */

@@ -14,14 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of a table, with direct references to what is cached for it. Thread-safe. */
 public final class ScanEntry implements Split {
+  private final FileStore store;
+  private final long tableId;
   private final FileEntry entry;
-  private final @Nullable FileHandle handle;
+  private final @Nullable DataFile file;
+
+  // Created on first use, because most entries are only ever pruned.
+  private volatile @Nullable FileHandle handle;
   private volatile @Nullable CompiledFilter deleteFilter;
 
   ScanEntry(FileStore store, long tableId, FileEntry entry) {
-    DataFile file = entry.content().findFile().orElse(null);
+    this.store = store;
+    this.tableId = tableId;
     this.entry = entry;
-    this.handle = file == null ? null : store.getSharedHandle(tableId, file);
+    this.file = entry.content().findFile().orElse(null);
   }
 
   public FileEntry getEntry() {
@@ -29,11 +35,20 @@ public final class ScanEntry implements Split {
   }
 
   public boolean hasFile() {
-    return handle != null;
+    return file != null;
+  }
+
+  public DataFile getFile() {
+    return requireNonNull(file, "a predicate delete has no file");
   }
 
   public FileHandle getHandle() {
-    return requireNonNull(handle, "a predicate delete has no file");
+    FileHandle current = handle;
+    if (current == null) {
+      current = store.getSharedHandle(tableId, getFile());
+      handle = current;
+    }
+    return current;
   }
 
   RowPredicate getPredicate() {
@@ -54,11 +69,11 @@ public final class ScanEntry implements Split {
 
   @Override
   public @Nullable ColumnBounds findBounds(int columnId) {
-    return getHandle().getFile().bounds().findColumn(columnId);
+    return getFile().bounds().findColumn(columnId);
   }
 
   @Override
   public long getRowCount() {
-    return handle == null ? 0 : handle.getFile().rowCount();
+    return file == null ? 0 : file.rowCount();
   }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.scan.table;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.ScanRequest;
@@ -143,6 +144,18 @@ public final class TableView {
     return entries;
   }
 
+  /** Returns up to {@code limit} of the newest data files that await their first compaction. */
+  public List<DataFile> listNewestFiles(int limit) {
+    List<DataFile> files = new ArrayList<>(limit);
+    for (int i = root.entries().size() - 1; i >= 0 && files.size() < limit; i--) {
+      ScanEntry entry = root.entries().get(i);
+      if (!entry.getEntry().isDelete() && entry.getEntry().isBacklog()) {
+        files.add(entry.getFile());
+      }
+    }
+    return files;
+  }
+
   /** Visits the entries of the index nodes that are in memory. */
   public void visitCachedEntries(Consumer<ScanEntry> visitor) {
     visitEntries(subtree -> subtree.slot().peek() != null, visitor);
@@ -181,7 +194,8 @@ public final class TableView {
         entry -> {
           if (entry.hasFile()) {
             visitor.accept(
-                entry.getHandle().getFile().location(), entry.getHandle()::releaseMemory);
+                entry.getFile().location(),
+                () -> getStore().releaseFile(table.getId(), entry.getFile()));
           }
         });
   }
@@ -281,6 +295,6 @@ public final class TableView {
   }
 
   private boolean isCachedWhole(ScanEntry entry) {
-    return getStore().containsWholeFile(entry.getHandle().getFile().location());
+    return getStore().containsWholeFile(entry.getFile().location());
   }
 }
