@@ -88,3 +88,7 @@ id FROM events WHERE code LIKE $1 ORDER BY id LIMIT $2 <<< a\_% <<< 5
 date_trunc($1, ts), n / $2 FROM events <<< day <<< 2
 id FROM events WHERE ts > $1::timestamptz - $2::interval <<< 2026-03-09 <<< 1 day
 id FROM events WHERE digest = $1 OR digest = '\x00' <<< \xdeadbeef
+regr_intercept(3 * v + 0.001, v), regr_sxy(v * v, 7 - v), covar_pop(v, 1 / v) FROM (SELECT g * 0.1::float8 AS v FROM generate_series(1, 99) g) t
+regr_intercept(y, x) FROM (VALUES (0.3001::float8, 0.1::float8), (0.6, 0.2), (2.1, 0.7)) AS t (y, x)
+d, sum(count(*)) OVER (ORDER BY d RANGE '6 days' PRECEDING) FROM (SELECT date_trunc('day', ts) AS d FROM events) t GROUP BY d
+c.customer_id, count(e.*), json_agg(e.* ORDER BY id) FROM customers c LEFT JOIN events e USING (customer_id) GROUP BY 1

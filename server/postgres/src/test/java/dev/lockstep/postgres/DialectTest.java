@@ -72,12 +72,11 @@ class DialectTest extends EndpointTestBase {
   }
 
   @Test
-  void checksRepeatedJsonKeysOnlyWithinOneObject() throws SQLException {
+  void readsTheLastOfRepeatedJsonKeys() throws SQLException {
     execute("CREATE TABLE t AS SELECT '{\"a\": {\"k\": 1}, \"k\": 2}'::json AS payload");
-    assertThat(query("SELECT payload->>'k' FROM t")).containsExactly("2");
+    execute("INSERT INTO t VALUES ('{\"k\": 1, \"k\": 3.0}')");
 
-    execute("INSERT INTO t VALUES ('{\"k\": 1, \"k\": 2}')");
-    assertSqlState("0A000", () -> query("SELECT payload->>'k' FROM t"));
+    assertThat(query("SELECT payload->>'k' FROM t")).containsExactlyInAnyOrder("2", "3.0");
   }
 
   @Test

@@ -29,7 +29,7 @@ final class Instance implements AutoCloseable {
       root = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
       rowSources.register(root);
       LegacyMatchFunction.registerFunction(root);
-      NumericFunctions.registerFunctions(root);
+      DialectFunctions.registerFunctions(root);
       // I/O threads and compressed operators cost a short statement more than they gain; see
       // journal/query-binding.md. Statistics propagation loses the NULL of a CASE without ELSE,
       // and the row group pruner can make ORDER BY ... LIMIT skip rows. Encryption is the only

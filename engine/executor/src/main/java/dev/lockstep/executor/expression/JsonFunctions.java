@@ -9,11 +9,13 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.sql.json.JsonFunction;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,16 @@ final class JsonFunctions {
   private JsonFunctions() {}
 
   static void register(Functions functions) {
+    for (JsonFunction function : JsonFunction.values()) {
+      functions.add(
+          function.getSqlName(),
+          call ->
+              MemoizingKernel.create(
+                  call,
+                  values ->
+                      function.applyToText(
+                          Stream.of(values).map(String.class::cast).toArray(String[]::new))));
+    }
     functions.add(
         "->> json_extract_string", call -> createExtraction(call, JsonFunctions::readText));
     functions.add("json_extract", call -> createExtraction(call, JsonFunctions::readJson));

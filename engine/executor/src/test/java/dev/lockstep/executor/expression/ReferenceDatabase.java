@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.protobuf.ByteString;
+import dev.lockstep.duckdb.child.DialectFunctions;
 import dev.lockstep.scan.vector.Vector;
 import dev.lockstep.sql.SqlLiterals;
 import java.io.IOException;
@@ -30,6 +31,7 @@ final class ReferenceDatabase implements AutoCloseable {
     connection =
         DriverManager.getConnection(
             "jdbc:duckdb:;autoinstall_known_extensions=false;autoload_known_extensions=false;threads=1;disable_database_invalidation=true");
+    DialectFunctions.registerFunctions(connection);
     execute("SET TimeZone = 'UTC'; SET disabled_optimizers = 'statistics_propagation'");
   }
 

@@ -2,14 +2,13 @@ package dev.lockstep.sql.numeric;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import dev.lockstep.sql.TextFunction;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Arrays;
 
-/**
- * The SQL functions that translated statements call. Arguments and results are decimal numbers as
- * VARCHAR, which keeps the scale of each value. A NULL argument gives NULL.
- */
-public enum NumericFunction {
+/** Functions of decimal numbers as text, which keeps the scale of each value. */
+public enum NumericFunction implements TextFunction {
   /** Validates its argument, and returns it without an exponent. */
   PARSE(1),
   /** Returns the integer whose BIGNUM compares, hashes and sums as the argument does. */
@@ -51,10 +50,19 @@ public enum NumericFunction {
     this.argumentCount = argumentCount;
   }
 
+  @Override
   public int getArgumentCount() {
     return argumentCount;
   }
 
+  @Override
+  public String applyToText(String... arguments) {
+    BigDecimal[] numbers = new BigDecimal[argumentCount];
+    Arrays.setAll(numbers, index -> parseArgument(arguments[index]));
+    return apply(numbers).toPlainString();
+  }
+
+  @Override
   public String getSqlName() {
     return "lockstep_numeric_" + Ascii.toLowerCase(name());
   }

@@ -81,9 +81,8 @@ final class NumericMath {
   }
 
   static BigDecimal round(BigDecimal value, BigDecimal scale, RoundingMode mode) {
-    BigDecimal rounded =
-        value.setScale(Math.clamp(scale.longValue(), -2 * MAX_DIGITS, MAX_DIGITS), mode);
-    return rounded.scale() < 0 ? rounded.setScale(0) : rounded;
+    return checkRange(
+        value.setScale(Math.clamp(scale.longValue(), 1 - MAX_DIGITS, MAX_DIGITS + 1), mode));
   }
 
   static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {

@@ -52,6 +52,9 @@ final class CallParser {
     } else if (!cursor.isAt(")") && !cursor.isAt("order")) {
       arguments.addAll(cursor.readList(this::readArgument));
     }
+    if (isDistinct) {
+      arguments.forEach(Comparisons::checkGroupable);
+    }
     return new Call(context, name, arguments, readClauses(isDistinct));
   }
 

@@ -23,7 +23,18 @@ final class Calls {
             ? selectInterval(call.name(), values)
             : call.render(call.name(), values).withType(type);
       }
-      case "grouping" -> call.render();
+      case "grouping" -> call.render().withType(SqlType.INTEGER);
+      case "num_nulls", "num_nonnulls" ->
+          Expression.of(
+              call.arguments().stream()
+                  .map(
+                      value ->
+                          " + CAST("
+                              + value
+                              + (call.name().equals("num_nulls") ? " IS" : " IS NOT")
+                              + " NULL AS INTEGER)")
+                  .collect(joining("", "(0", ")")),
+              SqlType.INTEGER);
       case "nullif" -> {
         List<Expression> values =
             Comparisons.coerceOperands(context, List.of(call.getArgument(0), call.getArgument(1)));

@@ -17,6 +17,7 @@ import static dev.lockstep.sql.postgres.SqlType.TIMESTAMPTZ;
 
 import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.JsonRules;
 import dev.lockstep.sql.postgres.function.Templates;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -65,7 +66,7 @@ final class Casts {
       return renderCast(Expression.NULL, target);
     }
     if (source.kind() == Kind.OTHER || target.kind() == Kind.OTHER) {
-      if (value.isRow() && target.kind() == Kind.TEXT) {
+      if ((value.isRow() || value.isWholeRow()) && target.kind() == Kind.TEXT) {
         throw DialectException.createUnsupported("a row as text", "concatenate its fields");
       }
       return renderCast(Numerics.replaceKeys(context, value), target);
@@ -98,7 +99,7 @@ final class Casts {
     }
     return switch (source.kind()) {
       case TEXT -> parseText(context, value, target);
-      case JSON, JSONB -> target.isJson() ? value.withType(target) : castJson(value, target);
+      case JSON, JSONB -> castJson(value, target);
       case TIMESTAMPTZ -> context.cast(context.toLocal(value, context.getTimeZone()), target);
       case DATE, TIMESTAMP ->
           target.kind() == Kind.TIMESTAMPTZ && !context.isUtc()
@@ -164,7 +165,20 @@ final class Casts {
   }
 
   private static Expression castJson(Expression value, SqlType target) {
+    if (target.isJson()) {
+      return target.kind() == Kind.JSONB
+          ? JsonRules.normalizeDocument(value)
+          : Expression.of(value.getSql(), target);
+    }
     Expression text = renderCast(value, SqlType.TEXT);
+    if (target.kind() == Kind.BOOLEAN) {
+      return Templates.expandTemplate(
+          target,
+          Templates.failIf(
+              "%1$s NOT IN ('true', 'false')",
+              "22023: only a JSON boolean can be cast to boolean", "%1$s = 'true'"),
+          text);
+    }
     return renderCast(
         target.isInteger() ? renderCast(text, SqlType.ofDecimal(SqlType.MAX_PRECISION, 0)) : text,
         target);
@@ -232,7 +246,8 @@ final class Casts {
                   INTERVAL_TEXT,
                   "22007: a cast of computed text to interval needs a form such as '1 day 2 hours'"),
               target);
-      case JSON, JSONB -> renderCast(checkFormat(context, value, JSON_TEXT, invalid), target);
+      case JSONB -> JsonRules.normalizeDocument(value);
+      case JSON -> renderCast(checkFormat(context, value, JSON_TEXT, invalid), target);
       default -> renderCast(value, target);
     };
   }

@@ -54,10 +54,22 @@ final class Comparisons {
     }
   }
 
+  /** Equal jsonb values can differ in their text, as 1 and 1.0 do. */
+  static void checkGroupable(Expression value) {
+    if (value.getKind() == Kind.JSONB) {
+      checkComparable(value.getType());
+    }
+  }
+
   static Expression compareValues(
       Context context, String operator, Expression left, Expression right) {
     if (left.isRow() && right.isRow()) {
       return compareRows(context, operator, left.getElements(), right.getElements());
+    }
+    if ((operator.equals("=") || operator.equals("<>"))
+        && Coercions.findCommonType(List.of(left, right)).equals(SqlType.JSONB)) {
+      Expression isEqual = context.callFunction("jsonb_eq", left, right);
+      return operator.equals("=") ? isEqual : negateCondition(isEqual);
     }
     List<Expression> operands = coerceOperands(context, List.of(left, right));
 
@@ -110,7 +122,7 @@ final class Comparisons {
   }
 
   static Expression testNull(Expression value, String test) {
-    return value.isRow()
+    return value.isRow() || value.isWholeRow()
         ? joinConditions(
             "AND",
             Lists.transform(value.getElements(), field -> Expression.ofPredicate(field + test)))

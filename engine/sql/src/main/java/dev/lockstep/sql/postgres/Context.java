@@ -2,14 +2,17 @@ package dev.lockstep.sql.postgres;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.primitives.Ints;
+import dev.lockstep.sql.postgres.function.JsonRules;
 import dev.lockstep.sql.postgres.function.Templates;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -25,6 +28,7 @@ public final class Context {
   private final FloatArithmetic floatArithmetic = new FloatArithmetic();
   private List<String> defaultQualifier = List.of();
   private final NumericUsage numericUsage;
+  private final Set<String> constrainedCasts = new HashSet<>();
   private int recursiveTableCount;
   private boolean isInView;
 
@@ -165,6 +169,9 @@ public final class Context {
     if (type.isDecimal()) {
       return cast(castToNumeric(Expression.ofString(text)), type);
     }
+    if (type.equals(SqlType.JSONB)) {
+      return JsonRules.normalizeDocument(environment.parseLiteral(text, type));
+    }
     if (type.holdsNumericKeys()) {
       return cast(environment.parseLiteral(text, SqlType.STORED_NUMERIC.toArrayType()), type);
     }
@@ -178,7 +185,10 @@ public final class Context {
     if (number == null || number < 1 || number > parameters.size()) {
       throw new DialectException("42P02", "there is no parameter " + token);
     }
-    return parameters.get(number - 1);
+    Expression value = parameters.get(number - 1);
+    return value.getType().equals(SqlType.JSONB) && !value.isNull()
+        ? JsonRules.normalizeDocument(value)
+        : value;
   }
 
   /** Records the first type that the context of an unbound parameter gives it. */
@@ -242,7 +252,7 @@ public final class Context {
 
   static List<Expression> convertColumns(List<Column> columns) {
     return columns.stream()
-        .map(column -> Expression.of("", column.type()).withLabel(column.name()))
+        .map(column -> Expression.of("", column.type()::decodeStoredType).withLabel(column.name()))
         .toList();
   }
 
@@ -260,8 +270,35 @@ public final class Context {
     numericUsage.addGroupKey(key);
   }
 
-  boolean isGroupKey(Expression value) {
+  public boolean isGroupKey(Expression value) {
     return numericUsage.isGroupKey(value);
+  }
+
+  /** Records that {@code cast} is to a type with a precision. */
+  void markConstrained(Expression cast) {
+    constrainedCasts.add(cast.getSql());
+  }
+
+  boolean isConstrained(Expression value) {
+    return constrainedCasts.contains(value.getSql());
+  }
+
+  boolean isInView() {
+    return isInView;
+  }
+
+  /** Refuses to rename a table, or its {@code column}, that a view may read by its old name. */
+  void checkRename(List<String> name, Optional<String> column) {
+    Optional<String> view = environment.findDependentView(name, column);
+    if (view.isPresent()) {
+      throw DialectException.createUnsupported(
+          "renaming "
+              + column.orElse(name.getLast())
+              + ", which the view "
+              + view.get()
+              + " names,",
+          "drop the view first, and create it again");
+    }
   }
 
   void countRecursiveTable() {

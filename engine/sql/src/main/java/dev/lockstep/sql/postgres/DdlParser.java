@@ -2,7 +2,9 @@ package dev.lockstep.sql.postgres;
 
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Translates the column types and the queries in DDL. The engine validates the rest. */
 final class DdlParser {
@@ -34,7 +36,10 @@ final class DdlParser {
           + cursor.copyUntil(Set.of());
     }
     if (keyword.equals("alter")) {
-      return header + readExistingName() + String.join(",", cursor.readList(this::readAlteration));
+      List<String> table = context.resolveName(cursor.readQualifiedName());
+      return header
+          + Cursor.quotePath(table)
+          + String.join(",", cursor.readList(() -> readAlteration(table)));
     }
     List<String> name = context.resolveNewName(cursor.readQualifiedName());
     if (header.contains("view")) {
@@ -61,17 +66,37 @@ final class DdlParser {
       String sql = query.render();
       query = new Query(_ -> sql, query.outputs(), false);
     }
-    return query.render(
-        (_, value) ->
-            value.getKind() != Kind.NUMERIC || value.getType().isDecimal()
-                ? Numerics.replaceKeys(context, value)
-                : value.getType().isUnscaled()
-                    ? Numbers.storeNumeric(context, value)
-                    : context.cast(value, SqlType.ofDecimal(SqlType.MAX_PRECISION, 0)));
+    Supplier<List<Expression>> outputs = query.outputs();
+    return query.render((index, value) -> convertStoredValue(value, outputs.get().get(index)));
   }
 
-  private String readAlteration() {
+  private Expression convertStoredValue(Expression value, Expression source) {
+    SqlType type = value.getType();
+    if (type.holdsNumericKeys()) {
+      return type.isUnscaled()
+          ? Numbers.storeNumeric(context, value)
+          : context.cast(value, SqlType.STORED_NUMERIC.toArrayType());
+    }
+    if (type.kind() != Kind.NUMERIC) {
+      return context.resolveUnknown(value, SqlType.TEXT);
+    }
+    // In PostgreSQL, a table column takes a precision only from a column or a cast.
+    boolean isUnconstrained =
+        !context.isInView()
+            && !context.isConstrained(source)
+            && (type.getPrecision() == SqlType.MAX_PRECISION || !source.getSql().startsWith("\""));
+    return context.cast(
+        value,
+        type.hasVariableScale() || isUnconstrained
+            ? type.encodeStoredType()
+            : SqlType.ofDecimal(type.getPrecision(), type.getScale()));
+  }
+
+  private String readAlteration(List<String> table) {
     int start = cursor.getPosition();
+    if (cursor.isAt("rename", "to")) {
+      context.checkRename(table, Optional.empty());
+    }
     if (cursor.accept("add")) {
       cursor.accept("column");
       cursor.accept("if", "not", "exists");
@@ -79,11 +104,12 @@ final class DdlParser {
     }
     if (cursor.accept("alter") || (!cursor.isAt("rename", "to") && cursor.accept("rename"))) {
       cursor.accept("column");
-      cursor.readName();
+      String column = cursor.readName();
       if (cursor.accept("type") || cursor.accept("set", "data", "type")) {
         return cursor.copyFrom(start) + readColumnType();
       }
       if (cursor.accept("to")) {
+        context.checkRename(table, Optional.of(column));
         SessionKeywords.checkColumnName(cursor);
       }
     }

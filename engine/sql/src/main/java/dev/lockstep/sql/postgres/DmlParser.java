@@ -53,7 +53,7 @@ final class DmlParser {
             || (!keyword.equals("insert") && cursor.isAtName() && !cursor.isAt("set"));
     target = hasAlias ? table.withAlias(cursor.readName(), List.of()) : table;
     header = prefix + " " + Cursor.quotePath(name) + cursor.copyFrom(start);
-    scope.addRelation(target);
+    scope.addRelation(target.qualifyColumns());
   }
 
   String readStatement() {
@@ -98,6 +98,12 @@ final class DmlParser {
                 (byName.isEmpty() ? target.columns() : query.outputs()).get(), Expression::getLabel)
             : names;
     List<Column> columns = columnNames.stream().map(this::getColumn).toList();
+    List<Expression> outputs = query.outputs().get();
+    if (prefix.isEmpty()
+        && outputs.size() < columns.size()
+        && !outputs.contains(Scope.OPAQUE_COLUMNS)) {
+      prefix = Cursor.quoteNames(columnNames.subList(0, outputs.size()));
+    }
     return prefix
         + " "
         + query.render(
@@ -116,6 +122,20 @@ final class DmlParser {
   /** Only trailing spaces may exceed the length of a {@code varchar(n)}, and they are removed. */
   private Expression assignValue(Expression value, Column column) {
     Expression converted = Coercions.assignValue(context, value, column.type());
+    if (column.type().decodeStoredType().hasVariableScale()
+        && !converted.isNull()
+        && !value.isUnboundParameter()) {
+      return Templates.expandTemplate(
+          column.type(),
+          Templates.failIf(
+              "%2$s",
+              "22003: a numeric column of CREATE TABLE AS keeps "
+                  + column.type().getScale()
+                  + " decimals; round the value",
+              "%1$s"),
+          converted,
+          context.applyOperator("<>", converted, context.castToNumeric(value)));
+    }
     int maxLength = column.maxLength();
     if (maxLength == 0
         || converted.isNull()

@@ -2,6 +2,7 @@ package dev.lockstep.sql.postgres;
 
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 
 /** What a translation needs from the session and the engine. */
 public interface Environment {
@@ -25,4 +26,7 @@ public interface Environment {
   Expression parseLiteral(String text, SqlType type);
 
   IntervalValue parseInterval(String text);
+
+  /** Returns a readable view whose query names the relation {@code name}, and {@code column}. */
+  Optional<String> findDependentView(List<String> name, Optional<String> column);
 }

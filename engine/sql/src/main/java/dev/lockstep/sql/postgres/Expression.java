@@ -205,12 +205,20 @@ public final class Expression {
     return form == Form.ROW;
   }
 
+  /** Returns whether this is the name of a relation. Its elements are then the columns. */
+  public boolean isWholeRow() {
+    return form == Form.OPERAND
+        && !elements.isEmpty()
+        && getKind() == SqlType.Kind.OTHER
+        && !sql.startsWith("[");
+  }
+
   public boolean isNamedArgument() {
     return form == Form.NAMED_ARGUMENT;
   }
 
   /**
-   * Returns the operands of a row, an array constructor or a JSON extraction by constant keys, and
+   * Returns the operands of a row or an array constructor, the source of a numeric or a jsonb, and
    * none for another expression.
    */
   public List<Expression> getElements() {

@@ -1,7 +1,6 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -14,21 +13,6 @@ final class ExpressionParser {
   private static final Set<String> PATTERN_KEYWORDS =
       Set.of("between", "in", "like", "ilike", "similar", "glob");
   private static final Set<String> QUANTIFIERS = Set.of("any", "some", "all");
-  private static final Set<String> FRAME_UNITS = Set.of("rows", "range", "groups");
-  private static final Set<String> FRAME_KEYWORDS =
-      Set.of(
-          "between",
-          "and",
-          "unbounded",
-          "preceding",
-          "following",
-          "current",
-          "row",
-          "exclude",
-          "group",
-          "ties",
-          "no",
-          "others");
 
   /** The precedence levels above AND, in ascending order. */
   private enum Level {
@@ -89,10 +73,23 @@ final class ExpressionParser {
     return cursor.accept("order", "by") ? cursor.readList(this::readSortKey) : List.of();
   }
 
-  private SortKey readSortKey() {
+  /** Reads a key of ORDER BY or GROUP BY, where a bare name prefers an alias to an outer column. */
+  Expression readKey() {
+    int start = cursor.getPosition();
     Expression key = readExpression();
-    // A bare name can be an output column, whose type the scope does not have.
-    if (!key.getSql().startsWith("\"")) {
+    return cursor.getPosition() == start + 1 && scope.hidesOuterColumn(key.getLabel())
+        ? Expression.of(Cursor.quoteName(key.getLabel()), key::getType)
+        : key;
+  }
+
+  private SortKey readSortKey() {
+    Expression key = readKey();
+    // A bare name can be an output column, which QueryParser checks.
+    if (!key.getSql().startsWith("\"")
+        || scope
+            .findInputColumn(key.getLabel())
+            .filter(column -> column.getKind() == SqlType.Kind.JSONB)
+            .isPresent()) {
       Comparisons.checkComparable(key.getType());
     }
     boolean isDescending =
@@ -107,40 +104,9 @@ final class ExpressionParser {
 
   /** Reads the name or the definition of a window. */
   String readWindow() {
-    if (!cursor.accept("(")) {
-      return Cursor.quoteName(cursor.readName());
-    }
-    List<String> parts = new ArrayList<>();
-    if (cursor.isAtName() && !cursor.isAt("partition", "by") && !cursor.isAtAny(FRAME_UNITS)) {
-      parts.add(Cursor.quoteName(cursor.readName()));
-    }
-    if (cursor.accept("partition", "by")) {
-      parts.add("PARTITION BY " + Expression.joinSql(cursor.readList(this::readExpression)));
-    }
-    List<SortKey> keys = readOptionalOrder();
-    if (!keys.isEmpty()) {
-      parts.add(Call.renderOrder(keys));
-    }
-    boolean isRange = cursor.isAt("range") && !keys.isEmpty();
-    while (!cursor.accept(")")) {
-      if (cursor.isAtAny(FRAME_UNITS) || cursor.isAtAny(FRAME_KEYWORDS)) {
-        parts.add(cursor.readToken().text());
-      } else {
-        SqlType keyType = isRange ? keys.getFirst().expression().getType() : SqlType.BIGINT;
-        if (keyType.isUnscaled()) {
-          throw DialectException.createUnsupported(
-              "a RANGE offset on a numeric without a fixed scale",
-              "cast the sort key to numeric(p,s)");
-        }
-        parts.add(
-            Coercions.resolveUnknown(
-                    context,
-                    Numerics.replaceKeys(context, readOperand()),
-                    keyType.isNumber() ? keyType : SqlType.INTERVAL)
-                .getSql());
-      }
-    }
-    return "(" + String.join(" ", parts) + ")";
+    return cursor.accept("(")
+        ? new WindowParser(cursor, context, this).readDefinition()
+        : Cursor.quoteName(cursor.readName());
   }
 
   private Expression resolveBoolean(Expression value) {
@@ -181,7 +147,13 @@ final class ExpressionParser {
               yield context.callFunction("timezone", readAbove(level), left).withLabel("timezone");
             }
             case COLLATE -> readCollation(left);
-            default -> readRightOperand(readOperator(), left, level).withoutLabel();
+            default -> {
+              String operator = readOperator();
+              Expression result = readRightOperand(operator, left, level);
+              yield operator.equals("overlaps")
+                  ? result.withLabel(operator)
+                  : result.withoutLabel();
+            }
           };
     }
     return left;

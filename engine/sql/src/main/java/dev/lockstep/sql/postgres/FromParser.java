@@ -49,14 +49,16 @@ final class FromParser {
   }
 
   private Source readJoins() {
+    int leftIndex = scope.getRelationCount();
     Source source = cursor.readNested(this::readSource);
     while (cursor.isAtAny(JOIN_KEYWORDS)) {
-      source = readJoin(source);
+      source = readJoin(source, leftIndex);
     }
     return source;
   }
 
-  private Source readJoin(Source left) {
+  private Source readJoin(Source left, int leftIndex) {
+    int rightIndex = scope.getRelationCount();
     String kind = cursor.copyUntil(Set.of("join"));
     cursor.expect("join");
     boolean isNatural = kind.contains("natural");
@@ -64,7 +66,14 @@ final class FromParser {
         isNatural || kind.contains("cross") || kind.contains("positional")
             ? readSource()
             : cursor.readNested(this::readJoins);
+    scope.markNullExtended(
+        kind.contains("right") || kind.contains("full") ? leftIndex : rightIndex,
+        kind.contains("left") || kind.contains("full") ? scope.getRelationCount() : rightIndex);
     List<String> names = cursor.accept("using") ? cursor.readOptionalNames() : List.of();
+    if (isNatural && context.isInView()) {
+      throw DialectException.createUnsupported(
+          "NATURAL JOIN in a view", "list the columns with USING");
+    }
     String condition =
         names.isEmpty()
             ? new ExpressionParser(cursor, context, scope).readOptionalCondition("on")
@@ -110,9 +119,14 @@ final class FromParser {
         throw DialectException.createUnsupported(
             "USING on a timestamptz and a column of another type", "write the condition with ON");
       }
-      if (pair.stream().filter(column -> column.getType().holdsNumericKeys()).count() == 1) {
+      if (pair.stream().map(Expression::getType).distinct().count() > 1
+          && pair.stream()
+              .anyMatch(
+                  column ->
+                      column.getType().holdsNumericKeys()
+                          || column.getType().equals(SqlType.REAL))) {
         throw DialectException.createUnsupported(
-            "USING on a numeric without a fixed scale and another number",
+            "USING on a real or a quotient and a number of another type",
             "write the condition with ON");
       }
       columns.add(

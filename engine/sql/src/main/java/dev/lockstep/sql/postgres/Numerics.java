@@ -114,7 +114,14 @@ public final class Numerics {
           "the text of this numeric, whose values can differ in scale,",
           "apply round(x, 2) or trim_scale(x) first");
     }
-    return renderCall(NumericFunction.PARSE, List.of(text));
+    return formatDigits(context, value);
+  }
+
+  /** Returns the text of a numeric, which lacks its trailing zeros if their number is unknown. */
+  public static Expression formatDigits(Context context, Expression value) {
+    return value.getType().hasVariableScale()
+        ? renderCall(NumericFunction.PARSE, List.of(toText(context, value)))
+        : context.cast(value, SqlType.TEXT);
   }
 
   /** Implements {@link Context#selectValue}. */

@@ -89,7 +89,16 @@ final class Operators {
     if (COMPARISONS.contains(operator)) {
       return Comparisons.compareValues(context, operator, left, right);
     }
-    if (left.getType().isJson() || (right.getType().isJson() && left.getKind() != Kind.TEXT)) {
+    // Only jsonb has its own ||, and text takes precedence.
+    boolean isTextConcatenation =
+        operator.equals("||")
+            && (left.getKind() == Kind.TEXT
+                || right.getKind() == Kind.TEXT
+                || (left.getKind() != Kind.JSONB
+                    && right.getKind() != Kind.JSONB
+                    && left.getKind() != right.getKind()));
+    if (!isTextConcatenation
+        && (left.getType().isJson() || (right.getType().isJson() && left.getKind() != Kind.TEXT))) {
       if (FunctionRules.findRule(operator).isEmpty()) {
         throw DialectException.createUnsupported(
             "the JSON operator " + operator,
@@ -113,9 +122,7 @@ final class Operators {
           Comparisons.negateCondition(applyBinary(context, operator.substring(1), left, right));
       case "~" -> context.callFunction("regexp_like", left, right);
       case "~*" -> context.callFunction("regexp_like", left, right, Expression.ofString("i"));
-      case "overlaps" ->
-          throw DialectException.createUnsupported(
-              "OVERLAPS", "write start1 < end2 AND start2 < end1");
+      case "overlaps" -> TimeArithmetic.testOverlap(context, left, right);
       default -> {
         if (Set.of("@>", "<@", "&&").contains(operator)
             && (left.getKind() == Kind.ARRAY || right.getKind() == Kind.ARRAY)) {
@@ -152,7 +159,9 @@ final class Operators {
     if (left.getKind() == Kind.ARRAY || right.getKind() == Kind.ARRAY) {
       return ArrayOperators.concatenateArrays(context, left, right);
     }
-    if (left.getKind() == Kind.OTHER || right.getKind() == Kind.OTHER) {
+    if (Stream.of(left, right)
+        .anyMatch(
+            value -> value.getKind() == Kind.OTHER && !value.isRow() && !value.isWholeRow())) {
       return renderOperator(context, "||", left, right);
     }
     SqlType type =

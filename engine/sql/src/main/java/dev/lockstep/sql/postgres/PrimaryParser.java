@@ -36,6 +36,10 @@ final class PrimaryParser {
       result = TypeName.read(cursor).castValue(context, value);
     } else if (cursor.accept("[")) {
       result = readSubscript(value).withDefaultLabel(value, value.getLabel());
+    } else if ((cursor.isAt(".", "*", ")") || cursor.isAt(".", "*", "order"))
+        && value.isWholeRow()) {
+      cursor.expect(".", "*");
+      result = value;
     } else if (cursor.accept(".", "*")) {
       context.markOpaqueSyntax();
       scope.countExpansion();
@@ -141,7 +145,11 @@ final class PrimaryParser {
       }
       return array;
     } else if (cursor.accept("row", "(")) {
-      return Expression.ofRow(context, cursor.readListUntil(")", expressions::readExpression));
+      List<Expression> fields = cursor.readListUntil(")", expressions::readExpression);
+      if (fields.stream().anyMatch(Expression::isWholeRow)) {
+        throw DialectException.createUnsupported("a whole row in ROW", "list its columns");
+      }
+      return Expression.ofRow(context, fields);
     } else if (cursor.isAt("map", "{")) {
       return readStruct(cursor.copyItem());
     } else if (cursor.isAt("columns", "(")) {
@@ -231,7 +239,7 @@ final class PrimaryParser {
       cursor.expect(".");
       path.add(cursor.readName());
     }
-    return scope.createReference(path);
+    return scope.createReference(path, context.isInView());
   }
 
   private boolean isQualifier(List<String> path) {

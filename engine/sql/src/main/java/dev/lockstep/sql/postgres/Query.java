@@ -4,8 +4,10 @@ import com.google.common.base.Suppliers;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * A translated query, whose outputs a set operation or an INSERT can still convert.
@@ -58,6 +60,17 @@ record Query(
         ? "SELECT %s FROM (%s) AS unconverted%s"
             .formatted(String.join(", ", items), sql, Cursor.quoteNames(names))
         : sql;
+  }
+
+  /** Returns the output whose position or name is {@code key}. */
+  static Optional<Expression> findOutput(List<Expression> outputs, Expression key) {
+    return IntStream.range(0, outputs.size())
+        .filter(
+            index ->
+                key.getSql().equals(Integer.toString(index + 1))
+                    || key.getSql().equals(Cursor.quoteName(outputs.get(index).getLabel())))
+        .mapToObj(outputs::get)
+        .findFirst();
   }
 
   Query addText(String prefix, String suffix) {

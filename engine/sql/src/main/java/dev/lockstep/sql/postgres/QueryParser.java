@@ -88,7 +88,8 @@ final class QueryParser {
                     readSetOperator(),
                     readIntersection(commonScope, new Scope(commonScope)));
           }
-          return query.addText(prefix, readModifiers(new ExpressionParser(cursor, context, scope)));
+          return query.addText(
+              prefix, readModifiers(new ExpressionParser(cursor, context, scope), query));
         });
   }
 
@@ -185,6 +186,9 @@ final class QueryParser {
                             Coercions.findCommonType(List.of(first.get(index), second.get(index))))
                         .withLabel(first.get(index).getLabel()))
             .toList();
+    if (!operator.contains("UNION ALL")) {
+      outputs.forEach(Comparisons::checkGroupable);
+    }
     Query.Conversion conversion =
         (index, value) -> Coercions.coerceValue(context, value, outputs.get(index).getType());
     String sql = left.render(conversion) + operator + right.render(conversion);
@@ -206,8 +210,7 @@ final class QueryParser {
               + Cursor.quoteNames(Lists.transform(values.outputs().get(), Expression::getLabel)));
     }
     if (cursor.accept("table")) {
-      FromParser.Source source = new FromParser(cursor, context, scope).readSources();
-      return new Query(_ -> "SELECT * FROM " + source.sql(), source.columns(), false);
+      return new SelectParser(cursor, context, scope).readTable();
     }
     if (cursor.isAtAny(ENGINE_QUERY_KEYWORDS)) {
       context.markOpaqueSyntax();
@@ -266,12 +269,17 @@ final class QueryParser {
         .collect(joining(", ", "VALUES ", ""));
   }
 
-  private String readModifiers(ExpressionParser expressions) {
+  private String readModifiers(ExpressionParser expressions, Query query) {
     String order = "";
     if (cursor.isAt("order", "by", "all")) {
       order = cursor.copyItem() + cursor.copyUntil(CLAUSE_KEYWORDS);
     } else if (cursor.isAt("order", "by")) {
-      order = " " + Call.renderOrder(expressions.readOptionalOrder());
+      List<SortKey> keys = expressions.readOptionalOrder();
+      keys.forEach(
+          key ->
+              Query.findOutput(query.outputs().get(), key.expression())
+                  .ifPresent(Comparisons::checkGroupable));
+      order = " " + Call.renderOrder(keys);
     }
     String limit = "";
     String offset = "";

@@ -6,9 +6,11 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,7 @@ final class Scope {
   private final @Nullable Scope parent;
   private final List<Relation> relations = new ArrayList<>();
   private final Map<String, Relation> commonTables = new HashMap<>();
+  private final Set<String> nullExtendedNames = new HashSet<>();
   private final List<Expression> aliases = new ArrayList<>();
   private final List<Expression> functionValues = new ArrayList<>();
   private Supplier<List<Expression>> outputs = List::of;
@@ -82,6 +85,68 @@ final class Scope {
   void addRelations(Scope other) {
     relations.addAll(other.relations);
     functionValues.addAll(other.functionValues);
+    nullExtendedNames.addAll(other.nullExtendedNames);
+  }
+
+  int getRelationCount() {
+    return relations.size();
+  }
+
+  /** Records that an outer join can replace the rows of a range of relations with NULL. */
+  void markNullExtended(int startIndex, int endIndex) {
+    relations
+        .subList(startIndex, endIndex)
+        .forEach(relation -> nullExtendedNames.add(relation.name()));
+  }
+
+  private boolean isNullExtended(Relation relation) {
+    return relations.contains(relation)
+        ? nullExtendedNames.contains(relation.name())
+        : parent != null && parent.isNullExtended(relation);
+  }
+
+  /**
+   * Returns whether DuckDB would read {@code name} as an alias, and PostgreSQL as an outer column.
+   */
+  boolean hidesOuterColumn(String name) {
+    if (parent == null
+        || relations.stream().anyMatch(relation -> hasColumn(relation.columns().get(), name))) {
+      return false;
+    }
+    return hasColumn(aliases, name)
+        ? parent.findInputColumn(name).isPresent()
+        : parent.hidesOuterColumn(name);
+  }
+
+  /** A view qualifies such a column, since an inner table can later get one with its name. */
+  private boolean isOuterColumn(String name) {
+    return findLocalColumn(name).isEmpty() && findAlias(name).isEmpty() && !isMergedOutside();
+  }
+
+  private boolean isMergedOutside() {
+    return parent != null && (parent.hasMergedColumns || parent.isMergedOutside());
+  }
+
+  private static boolean hasColumn(List<Expression> columns, String name) {
+    return columns.stream()
+        .anyMatch(
+            column ->
+                column.equals(OPAQUE_COLUMNS) || Ascii.equalsIgnoreCase(column.getLabel(), name));
+  }
+
+  /** DuckDB has a row of NULL fields where an outer join has found no match. */
+  private Expression createRowReference(Relation relation) {
+    List<Expression> columns = relation.columns().get();
+    String sql = Cursor.quoteName(relation.name());
+    if (isNullExtended(relation) && !columns.contains(OPAQUE_COLUMNS)) {
+      sql =
+          columns.stream()
+              .map(column -> column + " IS NOT NULL")
+              .collect(joining(" OR ", "CASE WHEN ", " THEN " + sql + " END"));
+    }
+    return Expression.of(sql, () -> getRowType(relation))
+        .withElements(relation.qualifyColumns().columns().get())
+        .withLabel(relation.name());
   }
 
   /** Lets the name of the last relation, a function, refer to its only column. */
@@ -128,11 +193,22 @@ final class Scope {
   }
 
   /** Returns a reference to a column. If there is none, only asking for its type fails. */
-  Expression createReference(List<String> path) {
+  Expression createReference(List<String> path, boolean isInView) {
     String name = path.getLast();
     Optional<Expression> functionValue = findFunctionValue(name);
     if (functionValue.isPresent() && path.size() == 1 && findInputColumn(name).isEmpty()) {
       return functionValue.get();
+    }
+    if (path.size() == 1) {
+      Optional<Expression> input = findInputColumn(name);
+      if (input.filter(value -> value.getSql().startsWith("\"")).isPresent()
+          && (hidesOuterColumn(name) || (isInView && isOuterColumn(name)))) {
+        return input.get();
+      }
+      Optional<Relation> relation = findRelation(name);
+      if (input.isEmpty() && relation.isPresent() && findAlias(name).isEmpty()) {
+        return createRowReference(relation.get());
+      }
     }
     Optional<Expression> column =
         path.size() == 1

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -49,19 +50,30 @@ final class SelectParser {
     if (cursor.getPosition() != listEnd) {
       throw cursor.createSyntaxError();
     }
+    if (prefix.equals("SELECT DISTINCT ")) {
+      listOutputs().forEach(Comparisons::checkGroupable);
+    }
     cursor.setPosition(fromEnd);
     String suffix = from + readClauses();
     return new Query(
-        conversion -> prefix + renderItems(items, conversion) + suffix,
-        () ->
-            items.stream()
-                .flatMap(
-                    item ->
-                        item.expansion() == null
-                            ? Stream.of(item.value())
-                            : item.expansion().get().stream())
-                .toList(),
-        false);
+        conversion -> prefix + renderItems(items, conversion) + suffix, this::listOutputs, false);
+  }
+
+  private List<Expression> listOutputs() {
+    return items.stream()
+        .flatMap(
+            item ->
+                item.expansion() == null
+                    ? Stream.of(item.value())
+                    : item.expansion().get().stream())
+        .toList();
+  }
+
+  /** Reads the name after TABLE. */
+  Query readTable() {
+    FromParser.Source source = new FromParser(cursor, context, scope).readSources();
+    String list = context.isInView() ? Expression.joinSql(source.columns().get()) : "*";
+    return new Query(_ -> "SELECT " + list + " FROM " + source.sql(), source.columns(), false);
   }
 
   private void skipSelectList() {
@@ -97,7 +109,7 @@ final class SelectParser {
   private String readQuantifier() {
     if (cursor.accept("distinct", "on", "(")) {
       return " DISTINCT ON ("
-          + Expression.joinSql(cursor.readListUntil(")", expressions::readExpression))
+          + Expression.joinSql(cursor.readListUntil(")", expressions::readKey))
           + ")";
     }
     return cursor.accept("all") ? "" : cursor.copyOptional("distinct");
@@ -119,10 +131,7 @@ final class SelectParser {
     }
     int expansionCount = scope.getExpansionCount();
     Expression value = expressions.readExpression();
-    if (value.isRow()
-        || (value.getSql().equals(Cursor.quoteName(value.getLabel()))
-            && scope.findInputColumn(value.getLabel()).isEmpty()
-            && scope.findRelation(value.getLabel()).isPresent())) {
+    if (value.isRow() || value.isWholeRow() || isRowArray(value)) {
       throw DialectException.createUnsupported(
           "a row as a column", "select its fields, or use row_to_json");
     }
@@ -145,6 +154,13 @@ final class SelectParser {
     return new Item(value, null);
   }
 
+  /** A list of DuckDB's own structs is no such array. */
+  private static boolean isRowArray(Expression value) {
+    return (value.getLabel().equals("array") || value.getLabel().equals("array_agg"))
+        && value.getType().getElementType().kind() == SqlType.Kind.OTHER
+        && !value.getSql().matches("(?s).*(\\{|struct_|map).*");
+  }
+
   private Item readStar(int distance) {
     int start = cursor.getPosition();
     Supplier<List<Expression>> opaque = () -> List.of(Scope.OPAQUE_COLUMNS);
@@ -156,8 +172,9 @@ final class SelectParser {
                 .map(Scope.Relation::columns)
                 .orElse(opaque);
     cursor.setPosition(start + distance + 1);
-    if (distance == 0
-        && scope.hasMergedColumns()
+    // A view keeps the columns that it has at its creation.
+    if (((distance == 0 && scope.hasMergedColumns())
+            || (context.isInView() && hasDistinctNames(columns.get())))
         && !cursor.isAtAny(STAR_MODIFIERS)
         && !columns.get().contains(Scope.OPAQUE_COLUMNS)) {
       return new Item(Expression.of(Expression.joinSql(columns.get()), SqlType.OPAQUE), columns);
@@ -196,6 +213,11 @@ final class SelectParser {
       }
     }
     return new Item(Expression.of(sql.toString(), SqlType.OPAQUE), columns);
+  }
+
+  private static boolean hasDistinctNames(List<Expression> columns) {
+    return columns.stream().map(column -> Ascii.toLowerCase(column.getLabel())).distinct().count()
+        == columns.size();
   }
 
   private static String renderItems(List<Item> items, Query.Conversion conversion) {
@@ -254,7 +276,7 @@ final class SelectParser {
               ", ", cursor.readListUntil(")", () -> cursor.readNested(this::readGroupingElement)))
           + ")";
     }
-    Expression key = expressions.readExpression();
+    Expression key = expressions.readKey();
     (key.isRow() ? key.getElements() : List.of(key)).forEach(this::recordGroupKey);
     return key.isRow() ? "(" + Expression.joinSql(key.getElements()) + ")" : key.getSql();
   }
@@ -262,12 +284,8 @@ final class SelectParser {
   /** {@code key} can be the position or the name of an item. */
   private void recordGroupKey(Expression key) {
     context.addGroupKey(key);
-    for (int index = 0; index < items.size(); index++) {
-      Expression item = items.get(index).value();
-      if (key.getSql().equals(Integer.toString(index + 1))
-          || key.getSql().equals(Cursor.quoteName(item.getLabel()))) {
-        context.addGroupKey(item);
-      }
-    }
+    Optional<Expression> output = Query.findOutput(listOutputs(), key);
+    output.ifPresent(context::addGroupKey);
+    Comparisons.checkGroupable(output.orElse(key));
   }
 }

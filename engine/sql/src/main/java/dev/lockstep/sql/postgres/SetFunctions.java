@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.JsonRules;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,17 +46,8 @@ final class SetFunctions {
       call.arguments()
           .forEach(array -> columns.add(call.render("unnest", array).withLabel("unnest")));
     } else if (call.name().matches("jsonb?_each(_text)?")) {
-      Context context = call.context();
-      Expression object =
-          context.resolveUnknown(
-              call.getArgument(0), call.name().startsWith("jsonb") ? SqlType.JSONB : SqlType.JSON);
-      Expression key = Expression.of("series_value", SqlType.TEXT);
-      columns.add(key.withLabel("key"));
-      columns.add(
-          context
-              .callFunction(call.name().endsWith("_text") ? "->>" : "->", object, key)
-              .withLabel("value"));
-      from = " FROM " + context.callFunction("json_object_keys", object) + suffix;
+      columns.add(JsonRules.unnestKeys(call).withLabel("key"));
+      columns.add(JsonRules.unnestValues(call, "OBJECT").withLabel("value"));
     } else {
       Expression value = Calls.translateCall(call);
       checkScalar(call.name(), value);
@@ -164,6 +157,18 @@ final class SetFunctions {
     ZoneId zone = context.getTimeZone();
     return new Series(
         call.render(call.name(), context.toLocal(start, zone), context.toLocal(stop, zone), step),
-        local -> context.toInstant(local, zone));
+        local -> {
+          // After a skipped local time, PostgreSQL continues from the shifted one.
+          Expression instant = context.toInstant(local, zone);
+          return context.format(
+              SqlType.TIMESTAMPTZ,
+              Templates.failIf(
+                  "%s <> %s",
+                  "0A000: a series through a local time that the zone skips is not supported; generate values of type timestamp",
+                  "%s"),
+              context.toLocal(instant, zone),
+              local,
+              instant);
+        });
   }
 }

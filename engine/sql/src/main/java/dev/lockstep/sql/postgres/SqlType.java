@@ -44,6 +44,9 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
   public static final SqlType TIMESTAMPTZ = new SqlType(Kind.TIMESTAMPTZ, "TIMESTAMPTZ");
   public static final SqlType INTERVAL = new SqlType(Kind.INTERVAL, "INTERVAL");
 
+  /** Marks a column of a view or a table as PostgreSQL's numeric without a precision. */
+  private static final int VARIABLE_SCALE_PRECISION = 37;
+
   /** PostgreSQL's types. Numbers, and dates and timestamps, are in the order of implicit casts. */
   public enum Kind {
     UNKNOWN,
@@ -106,14 +109,16 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
   }
 
   public SqlType toArrayType() {
-    return equals(OPAQUE) ? OPAQUE : new SqlType(Kind.ARRAY, engineName + "[]");
+    return equals(OPAQUE) ? OPAQUE : new SqlType(Kind.ARRAY, engineName + "[]", hasVariableScale);
   }
 
   /** Returns the type of the elements of this array type. */
   public SqlType getElementType() {
-    return kind == Kind.ARRAY
-        ? fromEngineName(engineName.substring(0, engineName.lastIndexOf('[')))
-        : OPAQUE;
+    SqlType element =
+        kind == Kind.ARRAY
+            ? fromEngineName(engineName.substring(0, engineName.lastIndexOf('[')))
+            : OPAQUE;
+    return hasVariableScale ? element.withVariableScale() : element;
   }
 
   public boolean isInteger() {
@@ -150,7 +155,22 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
   }
 
   SqlType withVariableScale() {
-    return isDecimal() ? new SqlType(kind, engineName, true) : this;
+    return engineName.startsWith("DECIMAL(") ? new SqlType(kind, engineName, true) : this;
+  }
+
+  /** Returns the type of a stored column that {@link #decodeStoredType} gives a variable scale. */
+  SqlType encodeStoredType() {
+    return equals(STORED_NUMERIC)
+        ? this
+        : ofDecimal(VARIABLE_SCALE_PRECISION, Math.min(getScale(), VARIABLE_SCALE_PRECISION));
+  }
+
+  /** Gives a variable scale to a column that CREATE VIEW or CREATE TABLE AS has marked. */
+  public SqlType decodeStoredType() {
+    if (holdsNumericKeys()) {
+      throw DialectException.createUnsupported("a BIGNUM column", "cast it in its view");
+    }
+    return isDecimal() && getPrecision() == VARIABLE_SCALE_PRECISION ? withVariableScale() : this;
   }
 
   /** Returns the number of decimal digits that an exact number type can have. */

@@ -4,8 +4,6 @@ import static dev.lockstep.sql.postgres.SqlType.BYTEA;
 import static dev.lockstep.sql.postgres.SqlType.DATE;
 import static dev.lockstep.sql.postgres.SqlType.DOUBLE;
 import static dev.lockstep.sql.postgres.SqlType.INTERVAL;
-import static dev.lockstep.sql.postgres.SqlType.JSON;
-import static dev.lockstep.sql.postgres.SqlType.JSONB;
 import static dev.lockstep.sql.postgres.SqlType.REAL;
 import static dev.lockstep.sql.postgres.SqlType.TIMESTAMP;
 import static dev.lockstep.sql.postgres.SqlType.TIMESTAMPTZ;
@@ -29,13 +27,7 @@ final class TextOutput {
             ? text
             : replacePattern(context, text, "^(-?)\\.", "\\10.");
       }
-      case JSON -> {
-        if (value.getSql().matches("(?s).*\\bjson_(object|array|strip_nulls)\\(.*")) {
-          throw DialectException.createUnsupported(
-              "the text of constructed JSON", "select the JSON value without a cast");
-        }
-        yield text;
-      }
+
       case BYTEA -> context.format(SqlType.TEXT, "('\\x' || lower(hex(%s)))", value);
       case DATE, TIMESTAMP -> moveEra(context, text);
       case TIMESTAMPTZ -> moveEra(context, context.isUtc() ? text : formatInstant(context, value));
@@ -48,9 +40,7 @@ final class TextOutput {
                 "\\1s");
         yield replacePattern(context, plural, "(-\\d+ [a-z]+ )(\\d)", "\\1+\\2");
       }
-      case JSONB ->
-          throw DialectException.createUnsupported(
-              "the text of a jsonb", "use ->> or the type json");
+
       case ARRAY -> formatArray(context, value);
       default -> text;
     };

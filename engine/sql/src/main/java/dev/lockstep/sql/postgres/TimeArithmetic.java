@@ -2,6 +2,7 @@ package dev.lockstep.sql.postgres;
 
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.Templates;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -151,5 +152,32 @@ final class TimeArithmetic {
         carriedSeconds,
         interval,
         divisor);
+  }
+
+  /** Periods are half-open, except that one without a length contains its start. */
+  static Expression testOverlap(Context context, Expression left, Expression right) {
+    List<Expression> bounds = new ArrayList<>();
+    for (Expression period : List.of(left, right)) {
+      if (!period.isRow() || period.getElements().size() != 2) {
+        throw new DialectException("42601", "OVERLAPS needs two values on each side");
+      }
+      Expression start = period.getElements().getFirst();
+      Expression end = period.getElements().getLast();
+      bounds.add(start);
+      bounds.add(end.getKind() == Kind.INTERVAL ? context.applyOperator("+", start, end) : end);
+    }
+    if (!isTemporal(Coercions.findCommonType(bounds))) {
+      throw new DialectException(
+          "42725", "OVERLAPS needs a date, a time or a timestamp; cast a value");
+    }
+    // A period with one NULL starts at its other value, and its end is unknown.
+    return Templates.expandTemplate(
+        SqlType.BOOLEAN,
+        """
+        CASE WHEN least(%1$s, %2$s) > least(%3$s, %4$s) AND least(%1$s, %2$s) < greatest(%3$s, %4$s) \
+        OR least(%3$s, %4$s) > least(%1$s, %2$s) AND least(%3$s, %4$s) < greatest(%1$s, %2$s) THEN true \
+        WHEN %1$s IS NOT NULL AND %2$s IS NOT NULL AND %3$s IS NOT NULL AND %4$s IS NOT NULL \
+        THEN least(%1$s, %2$s) = least(%3$s, %4$s) END""",
+        context.unifyTypes(bounds).toArray(Expression[]::new));
   }
 }

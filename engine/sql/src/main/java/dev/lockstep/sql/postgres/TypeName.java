@@ -188,10 +188,13 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
       result = applyModifier(context, context.cast(value, type));
     }
     // A bare integer in ORDER BY or GROUP BY would be a position.
-    return (result.findConstant().filter(result.getSql()::equals).isPresent()
-            ? Casts.renderConstantCast(result, result.getType())
-            : result)
-        .withDefaultLabel(value, name);
+    if (result.findConstant().filter(result.getSql()::equals).isPresent()) {
+      result = Casts.renderConstantCast(result, result.getType());
+    }
+    if (!modifiers.isEmpty()) {
+      context.markConstrained(result);
+    }
+    return result.withDefaultLabel(value, name);
   }
 
   private Expression applyModifier(Context context, Expression value) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,11 @@ class TranslatorTest {
 
   private static final class RecordingEnvironment implements Environment {
     final List<String> queries = new ArrayList<>();
+
+    @Override
+    public Optional<String> findDependentView(List<String> name, Optional<String> column) {
+      return Optional.empty();
+    }
 
     @Override
     public List<String> getSearchPath() {

@@ -14,6 +14,7 @@ import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
@@ -172,7 +173,9 @@ public final class CopyRows implements RowSource {
 
     private static BigDecimal roundDecimal(BigDecimal number, ColumnType type) {
       BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
-      if (rounded.precision() > type.precision()) {
+      if (rounded.precision() > type.precision()
+          || (rounded.compareTo(number) != 0
+              && SqlType.fromEngineName(type.toString()).decodeStoredType().hasVariableScale())) {
         throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
             "value %s is out of range for type %s", number, type);
       }

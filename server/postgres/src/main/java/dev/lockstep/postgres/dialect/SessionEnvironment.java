@@ -1,11 +1,16 @@
 package dev.lockstep.postgres.dialect;
 
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.postgres.Column;
 import dev.lockstep.sql.postgres.Environment;
 import dev.lockstep.sql.postgres.Expression;
@@ -13,8 +18,12 @@ import dev.lockstep.sql.postgres.IntervalValue;
 import dev.lockstep.sql.postgres.SqlType;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The environment of one translation: a session's zone, and the sources of its types. */
 record SessionEnvironment(
@@ -70,6 +79,37 @@ record SessionEnvironment(
   @Override
   public IntervalValue parseInterval(String text) {
     return TextDecoder.parseInterval(text);
+  }
+
+  @Override
+  public Optional<String> findDependentView(List<String> name, Optional<String> column) {
+    TableName table = statement.qualifyName(name);
+    List<String> expectedNames =
+        Stream.concat(Stream.of(table.dataset(), name.getLast()), column.stream())
+            .map(Identifiers::normalize)
+            .toList();
+    Snapshot snapshot = context.get().snapshot();
+    for (Dataset dataset : snapshot.listDatasets()) {
+      if (statement.principal().grants().canRead(Identifiers.normalize(dataset.name()))) {
+        for (Relation relation : snapshot.listRelations(dataset)) {
+          if (relation instanceof Relation.View view
+              && listIdentifiers(dataset, view).containsAll(expectedNames)) {
+            return Optional.of(dataset.name() + "." + view.name());
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Set<String> listIdentifiers(Dataset dataset, Relation.View view) {
+    return Stream.concat(
+            Stream.of(dataset.name()),
+            Lexer.tokenize(view.sql()).stream()
+                .filter(Token::isIdentifier)
+                .map(Token::getUnquotedText))
+        .map(Identifiers::normalize)
+        .collect(Collectors.toSet());
   }
 
   static List<Column> convertColumns(List<ResultColumn> columns) {

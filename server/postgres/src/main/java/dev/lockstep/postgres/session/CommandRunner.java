@@ -24,11 +24,14 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the commands that return no rows. */
 final class CommandRunner {
+  private static final Pattern WITH_NO_DATA = Pattern.compile("(?i)\\bWITH\\s+NO\\s+DATA[\\s;]*$");
+
   private final NodeServices services;
   private final Principal principal;
   private final Settings settings;
@@ -218,7 +221,10 @@ final class CommandRunner {
       case INSERT -> "INSERT 0 " + rowCount.orElse(0);
       case UPDATE, DELETE, MERGE -> write.kind().getKeywords() + " " + rowCount.orElse(0);
       case TRUNCATE -> "TRUNCATE TABLE";
-      case CREATE_TABLE -> rowCount.isPresent() ? "SELECT " + rowCount.getAsLong() : "CREATE TABLE";
+      case CREATE_TABLE ->
+          WITH_NO_DATA.matcher(statement.getSql()).find()
+              ? "CREATE TABLE AS"
+              : rowCount.isPresent() ? "SELECT " + rowCount.getAsLong() : "CREATE TABLE";
       default -> write.kind().getKeywords();
     };
   }

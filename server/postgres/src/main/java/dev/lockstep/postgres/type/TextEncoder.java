@@ -88,7 +88,8 @@ public final class TextEncoder {
 
   /** Keeps Java's shortest digits, but uses an exponent only where PostgreSQL does. */
   private static String formatFloat(String javaText, int maxPlainDigits) {
-    if (javaText.indexOf('E') < 0) {
+    int integerDigits = javaText.indexOf('.') - (javaText.startsWith("-") ? 1 : 0);
+    if (javaText.indexOf('E') < 0 && integerDigits <= maxPlainDigits) {
       return javaText.endsWith(".0") ? javaText.substring(0, javaText.length() - 2) : javaText;
     }
     BigDecimal number = new BigDecimal(javaText).stripTrailingZeros();

@@ -67,7 +67,9 @@ public final class Errors {
 
   /** The message of a call such as {@code error('22012: division by zero')} in translated SQL. */
   private static final Pattern RAISED_ERROR =
-      Pattern.compile("Invalid Input Error: (?:java.lang.ArithmeticException: )?(\\w{5}): ");
+      Pattern.compile(
+          "(?s)(?:Invalid Input Error: (?:java.lang.ArithmeticException: )?|Conversion Error: Could not convert string '(?=0A000))"
+              + "(\\w{5}): (.*?)(?:' to INT32.*)?");
 
   private Errors() {}
 
@@ -94,11 +96,11 @@ public final class Errors {
     String message = error.getMessage();
     Matcher raised = RAISED_ERROR.matcher(message);
     Optional<SqlState> raisedState =
-        raised.lookingAt()
+        raised.matches()
             ? SqlState.findByCode(Objects.requireNonNull(raised.group(1)))
             : Optional.empty();
     return raisedState.isPresent()
-        ? new PostgresException(raisedState.get(), message.substring(raised.end()))
+        ? new PostgresException(raisedState.get(), Objects.requireNonNull(raised.group(2)))
         : new PostgresException(chooseState(error), message);
   }
 

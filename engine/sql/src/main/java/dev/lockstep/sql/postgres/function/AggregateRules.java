@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 
 /** Aggregates and window functions. */
 final class AggregateRules {
+  private static final int MAX_PERCENTILE_SCALE = 6;
+
   private AggregateRules() {}
 
   static void addRules(RuleTable rules) {
@@ -165,12 +167,9 @@ final class AggregateRules {
     }
     return expandTemplate(
         INTERVAL,
-        "(to_months(CAST(%s AS INTEGER)) + to_days(CAST(%s AS INTEGER)) + to_microseconds(CAST(%s AS BIGINT)))",
-        Stream.of(
-                "(year(%1$s) * 12 + month(%1$s))",
-                "day(%s)",
-                "(hour(%1$s) * 3600000000 + minute(%1$s) * 60000000 + microsecond(%1$s))")
-            .map(field -> call.render("sum", expandTemplate(BIGINT, field, call.getArgument(0))))
+        DateTimeRules.MAKE_INTERVAL,
+        DateTimeRules.splitInterval(call.getArgument(0)).stream()
+            .map(field -> call.render("sum", field))
             .toArray(Expression[]::new));
   }
 
@@ -236,18 +235,19 @@ final class AggregateRules {
     SortKey key = getSortKey(call);
     SqlType type = key.expression().getType();
     if (call.name().equals("percentile_disc")) {
-      Expression result = call.render(call.name(), fraction);
-      return fraction.getKind() == Kind.ARRAY ? result : result.withType(type);
+      return translateDiscretePercentile(call, key, fraction);
     }
     if (type.kind() == Kind.INTERVAL) {
-      throw DialectException.createUnsupported(
-          "percentile_cont of intervals", "order by extract(epoch FROM value)");
+      return interpolateIntervals(call, key, fraction);
     }
     Expression value =
         type.isNumber() ? call.context().cast(key.expression(), DOUBLE) : key.expression();
     Expression result =
         replaceSortKeys(call, List.of(), List.of(new SortKey(value, key.isDescending(), false)))
             .render(call.name(), fraction);
+    if (type.isNumber()) {
+      result = result.withType(fraction.getKind() == Kind.ARRAY ? DOUBLE.toArrayType() : DOUBLE);
+    }
     return type.isFloat()
         ? expandTemplate(
             result.getType(),
@@ -259,6 +259,74 @@ final class AggregateRules {
                 "%1$s"),
             result)
         : result;
+  }
+
+  /**
+   * PostgreSQL rounds the product of the fraction and the count up, in double precision, so 0.07 of
+   * 100 values is the 8th. DuckDB agrees unless the fraction's conversion error can show in a
+   * product.
+   */
+  private static Expression translateDiscretePercentile(
+      Call call, SortKey key, Expression fraction) {
+    SqlType type = key.expression().getType();
+    if (fraction
+        .findNumber()
+        .filter(exact -> exact.stripTrailingZeros().scale() <= MAX_PERCENTILE_SCALE)
+        .filter(
+            exact ->
+                new BigDecimal(exact.doubleValue()).subtract(exact).doubleValue()
+                    <= Math.scalb(exact.doubleValue(), -54))
+        .isPresent()) {
+      return call.render(call.name(), Expression.ofNumeric(fraction.findNumber().orElseThrow()))
+          .withType(type);
+    }
+    String element =
+        failIf(
+            "percentile NOT BETWEEN 0 AND 1",
+            "22003: a percentile must be between 0 and 1",
+            "%1$s[CAST(ceil(percentile * len(%1$s)) AS BIGINT) + CAST(percentile = 0 AS BIGINT)]");
+    boolean isArray = fraction.getKind() == Kind.ARRAY;
+    return expandTemplate(
+        isArray ? type.toArrayType() : type,
+        "list_transform("
+            + (isArray ? "CASE WHEN len(%1$s) > 0 THEN %2$s END" : "[%2$s]")
+            + ", lambda percentile: "
+            + element
+            + (isArray ? ")" : ")[1]"),
+        listSortedValues(call, key),
+        call.context().cast(fraction, isArray ? DOUBLE.toArrayType() : DOUBLE));
+  }
+
+  private static Expression listSortedValues(Call call, SortKey key) {
+    return expandTemplate(
+        key.expression().getType().toArrayType(),
+        "list_filter(%s, lambda sorted_value: sorted_value IS NOT NULL)",
+        replaceSortKeys(call, List.of(key), List.of()).render("list", key.expression()));
+  }
+
+  private static Expression interpolateIntervals(Call call, SortKey key, Expression fraction) {
+    if (fraction.findNumber().isEmpty()) {
+      throw DialectException.createUnsupported(
+          "percentile_cont of intervals with this fraction", "write one constant");
+    }
+    String position = "(%2$s * (len(%1$s) - 1))";
+    String lower = "%1$s[CAST(floor" + position + " AS BIGINT) + 1]";
+    String upper = "%1$s[CAST(ceil" + position + " AS BIGINT) + 1]";
+    return expandTemplate(
+        INTERVAL,
+        "("
+            + lower
+            + " + ("
+            + upper
+            + " - "
+            + lower
+            + ") * ("
+            + position
+            + " - floor"
+            + position
+            + "))",
+        listSortedValues(call, key),
+        call.context().cast(fraction, DOUBLE));
   }
 
   /** Returns {@code result}, which fails if {@code bound} is infinite. */

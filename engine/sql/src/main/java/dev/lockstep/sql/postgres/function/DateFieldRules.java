@@ -119,6 +119,10 @@ final class DateFieldRules {
           expandTemplate(DOUBLE, "julian(%s)", local),
           isNumeric ? SqlType.ofDecimal(18, 0) : DOUBLE);
     }
+    if (field.equals("epoch") && kind == Kind.DATE) {
+      return castResult(
+          expandTemplate(BIGINT, "(epoch_us(%s) // 1000000)", value), SqlType.ofDecimal(18, 0));
+    }
     // A difference of timestamps has no years, so its epoch needs no correction.
     boolean isElapsedTime =
         field.equals("epoch")

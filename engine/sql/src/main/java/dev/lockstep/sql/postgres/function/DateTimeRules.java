@@ -23,9 +23,14 @@ import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Functions that construct, convert and format dates and times. */
 final class DateTimeRules {
+  /** The inverse of {@link #splitInterval}. */
+  static final String MAKE_INTERVAL =
+      "(to_months(CAST(%s AS INTEGER)) + to_days(CAST(%s AS INTEGER)) + to_microseconds(CAST(%s AS BIGINT)))";
+
   private static final String FIELD_RANGE_ERROR = "22008: date/time field value out of range";
   private static final String MAKE_DATE =
       failIf(
@@ -45,9 +50,8 @@ final class DateTimeRules {
     rules.addRule("localtimestamp", call -> getCurrentTime(call, TIMESTAMP));
     rules.addRule("localtime", call -> getCurrentTime(call, TIME));
     rules.addRefusal("clock_timestamp timeofday", "use now()");
-    rules.addRefusal(
-        "justify_days justify_hours justify_interval", "compute with extract(epoch FROM value)");
-    rules.addRefusal("to_number", "remove the separators with replace and cast to numeric");
+    rules.addRule("justify_days justify_hours justify_interval", DateTimeRules::translateJustify);
+    rules.addRule("to_number", NumberFormats::parseNumber);
     rules.addRule(
         "isfinite",
         call ->
@@ -117,6 +121,33 @@ final class DateTimeRules {
     return value.getKind() == Kind.TIMESTAMP
         ? zone.toInstant().apply(value)
         : zone.toLocal().apply(call.context().cast(value, TIMESTAMPTZ));
+  }
+
+  /** Returns the months, the days and the microseconds of {@code interval}. */
+  static List<Expression> splitInterval(Expression interval) {
+    return Stream.of(
+            "(year(%1$s) * 12 + month(%1$s))",
+            "day(%s)", "(hour(%1$s) * 3600000000 + minute(%1$s) * 60000000 + microsecond(%1$s))")
+        .map(field -> expandTemplate(SqlType.BIGINT, field, interval))
+        .toList();
+  }
+
+  /** Sums the fields that carry, and splits that sum, which gives them one sign. */
+  private static Expression translateJustify(Call call) {
+    String microseconds =
+        call.name().equals("justify_hours")
+            ? "(%2$s * 86400000000 + %3$s)"
+            : "((%1$s * 30 + %2$s) * 86400000000 + %3$s)";
+    boolean carriesHours = !call.name().equals("justify_days");
+    boolean carriesDays = !call.name().equals("justify_hours");
+    String days = carriesHours ? microseconds + " // 86400000000" : "(%1$s * 30 + %2$s)";
+    return expandTemplate(
+        INTERVAL,
+        MAKE_INTERVAL.formatted(
+            carriesDays ? days + " // 30" : "%1$s",
+            carriesDays ? days + " %% 30" : days,
+            carriesHours ? microseconds + " %% 86400000000" : "%3$s"),
+        splitInterval(resolveArgument(call, 0, INTERVAL)).toArray(Expression[]::new));
   }
 
   private static Expression translateAge(Call call) {

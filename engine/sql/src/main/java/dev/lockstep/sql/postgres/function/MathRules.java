@@ -243,8 +243,8 @@ final class MathRules {
           INTEGER,
           "CASE WHEN %1$s IS NOT NULL THEN CAST(len(list_filter(%2$s, lambda bucket_bound: "
               + failIf(
-                  "bucket_bound IS NULL",
-                  "22004: thresholds array must not contain NULLs",
+                  "bucket_bound IS NULL OR %2$s <> list_sort(%2$s)",
+                  "22004: thresholds array must be sorted and must not contain NULLs",
                   "bucket_bound <= %1$s")
               + ")) AS INTEGER) END",
           value,

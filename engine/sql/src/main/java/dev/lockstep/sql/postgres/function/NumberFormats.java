@@ -17,6 +17,7 @@ import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +35,9 @@ final class NumberFormats {
               + "(?<trailingSign>S|MI|)(?<suffix>"
               + LITERAL
               + ")");
+
+  private static final Pattern INPUT_FORMAT =
+      Pattern.compile("(?i)([09]++(?:[,G][09]++)*+)(?:[.D]([09]+))?");
 
   private final MatchResult format;
   private final String integerPattern;
@@ -60,6 +64,36 @@ final class NumberFormats {
           "use FM, 9, 0, a comma or G, a period or D, and S or MI, as in 'FM9,990.00'");
     }
     return new NumberFormats(matcher).formatValue(call.context(), call.getArgument(0));
+  }
+
+  /** Reads text whose digits and separators are all at positions where the pattern has them. */
+  static Expression parseNumber(Call call) {
+    Matcher pattern =
+        INPUT_FORMAT.matcher(call.getArgument(1).isNull() ? "" : call.requireConstant(1, "9"));
+    String advice = "remove the separators with replace and cast to numeric";
+    if (!pattern.matches()) {
+      throw DialectException.createUnsupported(
+          "to_number with a pattern other than digits, G and D", advice);
+    }
+    String integerPattern = requireNonNull(pattern.group(1)).replaceAll("[Gg]", ",");
+    String fractionPattern = Objects.requireNonNullElse(pattern.group(2), "");
+    String regex =
+        "-?(%s|\\d{1,%d})%s"
+            .formatted(
+                integerPattern.replaceAll("[09]", "\\\\d"),
+                integerPattern.replace(",", "").length(),
+                fractionPattern.isEmpty() ? "" : "(\\.\\d{1," + fractionPattern.length() + "})?");
+    return call.context()
+        .castToNumeric(
+            expandTemplate(
+                TEXT,
+                failIf(
+                    "NOT regexp_full_match(%1$s, %2$s)",
+                    "0A000: to_number of text that deviates from the pattern is not supported; "
+                        + advice,
+                    "replace(%1$s, ',', '')"),
+                Templates.resolveArgument(call, 0, TEXT),
+                ofString(regex)));
   }
 
   private String getPart(String name) {

@@ -1,23 +1,27 @@
 package dev.lockstep.duckdb.child;
 
+import com.google.common.collect.Iterables;
+import dev.lockstep.sql.TextFunction;
+import dev.lockstep.sql.json.JsonFunction;
 import dev.lockstep.sql.numeric.NumericFunction;
-import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBFunctions;
-import org.duckdb.DuckDBReadableVector;
 import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBWritableVector;
 import org.jspecify.annotations.Nullable;
 
-/** Defines each {@link NumericFunction} in a DuckDB instance. */
-public final class NumericFunctions {
-  private NumericFunctions() {}
+/** Defines each {@link TextFunction} in a DuckDB instance. */
+public final class DialectFunctions {
+  private DialectFunctions() {}
 
   public static void registerFunctions(Connection connection) throws SQLException {
-    for (NumericFunction function : NumericFunction.values()) {
+    for (TextFunction function :
+        Iterables.<TextFunction>concat(
+            List.of(NumericFunction.values()), List.of(JsonFunction.values()))) {
       try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
         for (int index = 0; index < function.getArgumentCount(); index++) {
           builder.withParameter(DuckDBColumnType.VARCHAR);
@@ -32,19 +36,15 @@ public final class NumericFunctions {
   }
 
   private static void evaluateChunk(
-      NumericFunction function, DuckDBDataChunkReader input, DuckDBWritableVector output) {
-    BigDecimal[] arguments = new BigDecimal[function.getArgumentCount()];
+      TextFunction function, DuckDBDataChunkReader input, DuckDBWritableVector output) {
+    String[] arguments = new String[function.getArgumentCount()];
     @Nullable String[] results = new String[Math.toIntExact(input.rowCount())];
-    DuckDBReadableVector first = input.vector(0);
-    DuckDBReadableVector last = input.vector(arguments.length - 1);
     for (int row = 0; row < results.length; row++) {
-      if (!first.isNull(row) && !last.isNull(row)) {
-        for (int index = 0; index < arguments.length; index++) {
-          arguments[index] = NumericFunction.parseArgument(input.vector(index).getString(row));
-        }
-        BigDecimal result = function.apply(arguments);
-        results[row] = result.toPlainString();
+      int index = 0;
+      for (; index < arguments.length && !input.vector(index).isNull(row); index++) {
+        arguments[index] = input.vector(index).getString(row);
       }
+      results[row] = index == arguments.length ? function.applyToText(arguments) : null;
     }
     output.setStrings(0, results);
   }
