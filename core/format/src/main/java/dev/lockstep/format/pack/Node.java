@@ -20,6 +20,9 @@ public final class Node {
   /** {@code payload} is a view of the node's bytes. */
   private record Envelope(List<NodeRef> children, ByteString payload) {}
 
+  /** The reference bit of {@link NodeCache}. A lost update only affects the order of eviction. */
+  boolean wasRead = true;
+
   private final ByteString bytes;
   private volatile @Nullable Envelope envelope;
   private volatile @Nullable Decoded decoded;
@@ -75,10 +78,7 @@ public final class Node {
     return getEnvelope().children;
   }
 
-  /** Returns an equal node that holds only its bytes until it is read. */
-  Node withoutDecodedForm() {
-    return new Node(bytes, null);
-  }
+  
 
   Node withChildren(List<NodeRef> newChildren) {
     return create(newChildren, getPayload());

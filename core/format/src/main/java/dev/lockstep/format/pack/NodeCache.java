@@ -1,5 +1,10 @@
 package dev.lockstep.format.pack;
 
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import com.google.protobuf.ByteString;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
@@ -13,37 +18,34 @@ import org.jspecify.annotations.Nullable;
  * A bounded cache of metadata nodes in front of the object store. References are never reused, so
  * entries need no invalidation. Thread-safe.
  *
- * <p>Nearly every node is superseded within seconds. Those move to a separate, smaller cache, where
- * they cannot evict the long-lived nodes of quiet tables.
+ * <p>Nearly every node is superseded within seconds. Those soon move to a {@link NodeRing}, where they cannot evict the long-lived nodes of quiet tables. The others are evicted by the CLOCK algorithm, because the lists of an LRU cache took an eighth of a busy sequencer; see journal/sequencer-load.md.
  */
 public final class NodeCache implements NodeReader {
   private static final int HEAP_BYTES_PER_STORED_BYTE = 8;
   private static final int HEAP_BYTES_PER_NODE = 300;
   private static final int MAX_PREFETCH_BYTES = 1 << 20;
 
-  /** Seconds of commits, for conflict checks. More would only be marked by each collection. */
-  private static final long MAX_SUPERSEDED_BYTES = 256 << 20;
+  /** Seconds of commits, for conflict checks and long queries. */
+  private static final int MAX_RING_BYTES = 64 << 20;
+
+  /** A pack supersedes nodes before it is published, so readers still need their decoded form. */
+  private static final int MAX_DECODED_SUPERSEDED_COUNT = 2048;
 
   private final RangeReader rangeReader;
-  private final Cache<NodeRef, Node> current;
-  private final Cache<NodeRef, Node> superseded;
+  private final long maxNodeBytes;
+  private final Map<NodeRef, Node> nodes = new ConcurrentHashMap<>();
+  private final NodeRing ring;
   private final Map<PackId, Map<NodeRef, Node>> unpublished = new ConcurrentHashMap<>();
+
+  // Guarded by this, as are all changes of nodes.
+  private final Deque<NodeRef> supersededRefs = new ArrayDeque<>();
+  private Iterator<Map.Entry<NodeRef, Node>> clockHand = Collections.emptyIterator();
+  private long nodeBytes;
 
   public NodeCache(RangeReader rangeReader, long maxHeapBytes) {
     this.rangeReader = rangeReader;
-    this.current = createCache(maxHeapBytes / 3 * 2);
-    this.superseded = createCache(Math.min(maxHeapBytes / 3, MAX_SUPERSEDED_BYTES));
-  }
-
-  // LRU suits this workload: the most frequently read nodes are the next ones to be superseded.
-  private static Cache<NodeRef, Node> createCache(long maxHeapBytes) {
-    return CacheBuilder.newBuilder()
-        .maximumWeight(maxHeapBytes)
-        .<NodeRef, Node>weigher(
-            (ref, _) ->
-                Ints.saturatedCast(
-                    (long) ref.length() * HEAP_BYTES_PER_STORED_BYTE + HEAP_BYTES_PER_NODE))
-        .build();
+    this.maxNodeBytes = maxHeapBytes / 8 * 7;
+    this.ring = new NodeRing((int) Math.min(maxHeapBytes / 16, MAX_RING_BYTES));
   }
 
   /** Keeps nodes readable, beyond the reach of eviction, while their pack is not yet stored. */
@@ -58,15 +60,47 @@ public final class NodeCache implements NodeReader {
     unpublished.remove(pack.toCheckpoint());
   }
 
-  public void add(NodeBatch batch) {
-    current.putAll(batch.nodes());
-    for (NodeRef ref : batch.superseded()) {
-      Node node = current.getIfPresent(ref);
-      if (node != null) {
-        superseded.put(ref, node.withoutDecodedForm());
-        current.invalidate(ref);
+  public synchronized void add(NodeBatch batch) {
+    batch.nodes().forEach(this::putNode);
+    batch.superseded().forEach(this::markSuperseded);
+  }
+
+  private synchronized void putNode(NodeRef ref, Node node) {
+    if (nodes.putIfAbsent(ref, node) == null) {
+      nodeBytes += estimateHeapBytes(ref);
+    }
+    while (nodeBytes > maxNodeBytes) {
+      if (!clockHand.hasNext()) {
+        clockHand = nodes.entrySet().iterator();
+      }
+      Map.Entry<NodeRef, Node> candidate = clockHand.next();
+      if (!candidate.getValue().wasRead) {
+        removeNode(candidate.getKey());
+      }
+      candidate.getValue().wasRead = false;
+    }
+  }
+
+  private synchronized void removeNode(NodeRef ref) {
+    if (nodes.remove(ref) != null) {
+      nodeBytes -= estimateHeapBytes(ref);
+    }
+  }
+
+  private synchronized void markSuperseded(NodeRef ref) {
+    supersededRefs.add(ref);
+    if (supersededRefs.size() > MAX_DECODED_SUPERSEDED_COUNT) {
+      NodeRef oldestRef = supersededRefs.remove();
+      Node oldest = nodes.get(oldestRef);
+      if (oldest != null) {
+        ring.addNode(oldestRef, oldest);
+        removeNode(oldestRef);
       }
     }
+  }
+
+  private static long estimateHeapBytes(NodeRef ref) {
+    return (long) ref.length() * HEAP_BYTES_PER_STORED_BYTE + HEAP_BYTES_PER_NODE;
   }
 
   /**
@@ -122,9 +156,26 @@ public final class NodeCache implements NodeReader {
     Map<NodeRef, Node> heldNodes = unpublished.get(ref.pack());
     Node node = heldNodes == null ? null : heldNodes.get(ref);
     if (node == null) {
-      node = current.getIfPresent(ref);
+      node = nodes.get(ref);
     }
-    return node != null ? node : superseded.getIfPresent(ref);
+    if (node == null) {
+      return restoreSuperseded(ref);
+    }
+    // An unconditional write would move the cache line of a root between all cores.
+    if (!node.wasRead) {
+      node.wasRead = true;
+    }
+    return node;
+  }
+
+  private @Nullable Node restoreSuperseded(NodeRef ref) {
+    ByteString bytes = ring.findBytes(ref);
+    if (bytes == null) {
+      return null;
+    }
+    Node node = Node.parse(ref, bytes);
+    add(new NodeBatch(Map.of(ref, node), List.of(ref)));
+    return node;
   }
 
   @Override
@@ -134,10 +185,10 @@ public final class NodeCache implements NodeReader {
   }
 
   private List<Node> fetchAndCache(NodeReader fetcher, List<NodeRef> refs) {
-    List<Node> nodes = fetcher.readNodes(refs);
+    List<Node> fetched = fetcher.readNodes(refs);
     for (int i = 0; i < refs.size(); i++) {
-      current.put(refs.get(i), nodes.get(i));
+      putNode(refs.get(i), fetched.get(i));
     }
-    return nodes;
+    return fetched;
   }
 }

@@ -1,0 +1,60 @@
+package dev.lockstep.format.pack;
+
+import java.util.stream.IntStream;
+import java.util.Random;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class NodeCacheTest {
+  private final Random random = new Random(1);
+  private final NodeCache cache = new NodeCache((_, _, _) -> new byte[0], 16 << 20);
+  private final List<NodeRef> refs = new ArrayList<>();
+  private final List<ByteString> contents = new ArrayList<>();
+
+  @Test
+  void keepsQuietNodeAndRecentlySupersededOnes() {
+    addNode(/* isSuperseded= */ false);
+    for (int count = 0; count < 20_000; count++) {
+      addNode(/* isSuperseded= */ true);
+    }
+
+    assertThat(isCached(0)).isTrue();
+    assertThat(IntStream.range(1, 10_000).filter(this::isCached)).isEmpty();
+    assertThat(IntStream.range(10_000, 20_000).filter(this::isCached).count()).isGreaterThan(4500);
+  }
+
+  @Test
+  void evictsUnreadNodesFirst() {
+    for (int count = 0; count < 30_000; count++) {
+      addNode(/* isSuperseded= */ false);
+      if (count >= 10_000) {
+        assertThat(isCached(10_000)).isTrue();
+      }
+    }
+
+    assertThat(IntStream.range(0, 30_000).filter(this::isCached).count()).isBetween(5000L, 6000L);
+  }
+
+  private void addNode(boolean isSuperseded) {
+    byte[] bytes = new byte[random.nextInt(1, 600)];
+    random.nextBytes(bytes);
+    ByteString content = ByteString.copyFrom(bytes);
+    int index = refs.size();
+    NodeRef ref = NodeRef.create(new PackId(index % 2 == 0, index / 2 % 2, index / 8), index / 4 % 2, content, List.of());
+    refs.add(ref);
+    contents.add(content);
+    cache.add(new NodeBatch(Map.of(ref, Node.parse(ref, content)), isSuperseded ? List.of(ref) : List.of()));
+  }
+
+  private boolean isCached(int index) {
+    try {
+      assertThat((Object) cache.getCachedOnlyReader().readNode(refs.get(index)).toBytes()).isEqualTo(contents.get(index));
+      return true;
+    } catch (NodeNotCachedException _) {
+      return false;
+    }
+  }
+}
