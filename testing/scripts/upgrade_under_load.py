@@ -1,0 +1,216 @@
+"""Upgrades a cluster by the steps in CHANGELOG.md while the previous release's clients use it.
+
+Usage: upgrade_under_load.py PREVIOUS_TREE CURRENT_TREE CLUSTER_DIRECTORY
+
+The previous release's Python client must be on PYTHONPATH.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import lockstep
+import pyarrow as pa
+
+PREVIOUS_TREE, CURRENT_TREE, CLUSTER_DIRECTORY = map(Path, sys.argv[1:])
+WRITER_COUNT = 6
+READER_COUNT = 3
+PHASE_DURATION_S = 20
+RETRY_TIMEOUT_S = 600
+SCHEMA = [
+    "CREATE SCHEMA up",
+    "CREATE TABLE up.events (writer INT, batch INT)",
+    "CREATE TABLE up.offsets (writer INT PRIMARY KEY, batch INT)",
+    "CREATE TABLE up.totals (writer INT, total INT)",
+    "CREATE TABLE up.jobs (batch INT)",
+]
+CHECK_SQL = """
+    SELECT e.writer, count(*) AS row_count, sum(e.batch)::BIGINT AS batch_sum, o.batch, t.total
+    FROM up.events e LEFT JOIN up.offsets o ON o.writer = e.writer
+    LEFT JOIN up.totals t ON t.writer = e.writer GROUP BY ALL"""
+JAVA_JOB = """
+import dev.lockstep.client.*;
+import dev.lockstep.input.*;
+
+void main(String[] arguments) throws IOException {
+  try (var client = LockstepClient.create(ClientConfig.fromClusterDirectory(Path.of(".")))) {
+    for (String batch : arguments) {
+      IO.println(client.runTransaction("java-" + batch, transaction -> {
+        var rows = MemoryRows.of(List.of(Map.of("batch", Integer.valueOf(batch))));
+        transaction.append("up.jobs", rows);
+        transaction.executeSql("INSERT INTO up.jobs SELECT -max(batch) FROM up.jobs");
+      }).replayed());
+    }
+  }
+}
+"""
+PYTHON_JOB = """
+import sys, lockstep, pyarrow
+client = lockstep.Client.from_cluster_directory(".")
+for batch in sys.argv[1:]:
+    operations = [lockstep.Append("up.jobs", pyarrow.table({"batch": [int(batch)]}))]
+    try:
+        print(client.run_transaction("python", lambda _: operations).replayed)
+    except lockstep.LockstepError as error:
+        print(error.code)
+"""
+
+
+def run_program(*command: str | Path, **environment: str) -> str:
+    return subprocess.check_output(
+        command, cwd=CLUSTER_DIRECTORY, env=os.environ | environment, text=True
+    )
+
+
+def run_lockstep(tree: Path, *arguments: str) -> str:
+    return run_program(tree / "bin/lockstep", *arguments, "--dir", CLUSTER_DIRECTORY)
+
+
+def run_previous_java_job(*batches: str) -> list[str]:
+    (CLUSTER_DIRECTORY / "Job.java").write_text(JAVA_JOB)
+    class_path = PREVIOUS_TREE / ".tools/runtime/lib/*"
+    return run_program("java", "-cp", class_path, "Job.java", *batches).split()
+
+
+def run_python_job(client_directory: Path, *batches: str) -> list[str]:
+    command = [sys.executable, "-c", PYTHON_JOB, *batches]
+    return run_program(*command, PYTHONPATH=str(client_directory / "src")).split()
+
+
+def read_cluster() -> Any:
+    return json.loads((CLUSTER_DIRECTORY / "cluster.json").read_text())
+
+
+def create_client() -> lockstep.Client:
+    cluster = read_cluster()
+    urls = [process["url"] for process in cluster["processes"] if process["role"] == "node"]
+    return lockstep.Client(urls, cluster["token"], retry_timeout_s=RETRY_TIMEOUT_S)
+
+
+def is_running(pid: int) -> bool:
+    state = subprocess.run(["ps", "-o", "state=", "-p", str(pid)], capture_output=True).stdout
+    return state.strip() not in (b"", b"Z")
+
+
+def upgrade_processes(*names: str) -> None:
+    """Stops all of ``names``, and then starts them with the current release."""
+    for process in read_cluster()["processes"]:
+        if process["name"] in names:
+            os.kill(process["pid"], signal.SIGTERM)
+            while is_running(process["pid"]):
+                time.sleep(0.1)
+    for name in names:
+        run_lockstep(CURRENT_TREE, "cluster", "start", name)
+    status = [str(CURRENT_TREE / "bin/lockstep"), "cluster", "status", f"--dir={CLUSTER_DIRECTORY}"]
+    deadline = time.monotonic() + RETRY_TIMEOUT_S / 2
+    while (result := subprocess.run(status, capture_output=True)).returncode != 0:
+        assert time.monotonic() < deadline, result.stdout
+    print("Upgraded", *names, flush=True)
+
+
+class Load:
+    """Writers that commit consecutive batches to three tables, and readers that check them."""
+
+    def __init__(self) -> None:
+        self.acknowledged_batches = [0] * WRITER_COUNT
+        self.stop_event = threading.Event()
+
+    def run_writer(self, writer: int) -> list[int]:
+        client = create_client()
+        versions: list[int] = []
+        while not self.stop_event.is_set():
+            versions.append(commit_batch(client, writer, len(versions) + 1).version)
+            self.acknowledged_batches[writer] = len(versions)
+        return versions
+
+    def run_reader(self) -> int:
+        read_count = 0
+        while not self.stop_event.is_set():
+            self.check_latest_version()
+            read_count += 1
+        return read_count
+
+    def check_latest_version(self) -> None:
+        minimum_batches = list(self.acknowledged_batches)
+        batches = [0] * WRITER_COUNT
+        for row in create_client().query(CHECK_SQL).table.to_pylist():
+            assert row["row_count"] == row["batch"] and row["batch_sum"] == row["total"], row
+            batches[row["writer"]] = row["batch"]
+        assert all(map(int.__ge__, batches, minimum_batches)), f"{batches=}, {minimum_batches=}"
+
+
+def commit_batch(client: lockstep.Client, writer: int, batch: int) -> lockstep.CommitResult:
+    rows = pa.table({"writer": [writer], "batch": [batch]})
+    totals = pa.table({"writer": [writer], "total": [batch * (batch + 1) // 2]})
+    operations: list[lockstep.Operation] = [
+        lockstep.Append("up.events", rows),
+        lockstep.Upsert("up.offsets", rows),
+        lockstep.Overwrite("up.totals", f"writer = {writer}", totals),
+    ]
+    return client.commit(f"{writer}-{batch}", operations, base_version="latest")
+
+
+def upgrade_cluster() -> None:
+    load = Load()
+    with ThreadPoolExecutor(WRITER_COUNT + READER_COUNT) as executor:
+        writers = [executor.submit(load.run_writer, writer) for writer in range(WRITER_COUNT)]
+        readers = [executor.submit(load.run_reader) for _ in range(READER_COUNT)]
+        try:
+            time.sleep(PHASE_DURATION_S)
+            previous_commit_count = sum(load.acknowledged_batches)
+            upgrade_processes("node-0", "node-1")
+            for name in ("catalog-0", "catalog-1", "catalog-2", "store-0"):
+                upgrade_processes(name)
+            time.sleep(PHASE_DURATION_S)
+        finally:
+            load.stop_event.set()
+    load.check_latest_version()
+    client = create_client()
+    for writer, versions in enumerate(writers):
+        for batch, version in enumerate(versions.result(), start=1):
+            assert commit_batch(client, writer, batch) == lockstep.CommitResult(version, True)
+    commit_count = sum(load.acknowledged_batches)
+    read_count = sum(reader.result() for reader in readers)
+    assert 0 < previous_commit_count < commit_count
+    print(f"Checked {read_count} reads and {commit_count} commits, {previous_commit_count} before")
+
+
+def check_upgraded_settings() -> None:
+    cluster = read_cluster()
+    url = next(process["url"] for process in cluster["processes"] if process["role"] == "node")
+    headers = {"Authorization": f"Bearer {cluster['token']}"}
+    with urllib.request.urlopen(urllib.request.Request(f"{url}/metrics", headers=headers)) as body:
+        assert b"\nlockstep_witnesses_enabled 1" in body.read()
+    print(run_lockstep(CURRENT_TREE, "retention", "show"))
+    print(run_lockstep(CURRENT_TREE, "verify"))
+
+
+def main() -> None:
+    CLUSTER_DIRECTORY.mkdir()
+    run_lockstep(PREVIOUS_TREE, "cluster", "up", "--store-profile=s3", "--jvm-option=-Xmx1g")
+    try:
+        create_client().commit("schema", [lockstep.Sql(sql) for sql in SCHEMA])
+        assert run_previous_java_job("1") == ["false"]
+        assert run_python_job(PREVIOUS_TREE / "python", "0") == ["False"]
+        upgrade_cluster()
+        assert run_previous_java_job("1", "2", "2") == ["true", "false", "true"]
+        assert run_python_job(PREVIOUS_TREE / "python", "0") == ["True"]
+        outcomes = run_python_job(CURRENT_TREE / "clients/python", "0", "9")
+        assert outcomes == ["True", "IDEMPOTENCY_KEY_REUSED"], outcomes
+        jobs = create_client().query("FROM up.jobs ORDER BY batch").table
+        assert jobs["batch"].to_pylist() == [-2, -1, 0, 1, 2]
+        check_upgraded_settings()
+    finally:
+        run_lockstep(CURRENT_TREE, "cluster", "down")
+
+
+if __name__ == "__main__":
+    main()
