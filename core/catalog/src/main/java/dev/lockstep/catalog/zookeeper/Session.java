@@ -132,8 +132,7 @@ final class Session {
                     HANDSHAKE_TIMEOUT.multipliedBy(increaseCount + 1), MAX_HANDSHAKE_TIMEOUT);
         if (serveConnection(config.servers().get(serverIndex), timeout)) {
           failureCount = 0;
-        } else {
-          failureCount++;
+        } else if (++failureCount % serverCount == 0) {
           Thread.sleep(RECONNECT_BACKOFF.getDelay(roundCount, random));
         }
         // In rotation, a frozen server is tried again only after all the others.

@@ -78,8 +78,6 @@ public final class Node {
     return getEnvelope().children;
   }
 
-  
-
   Node withChildren(List<NodeRef> newChildren) {
     return create(newChildren, getPayload());
   }

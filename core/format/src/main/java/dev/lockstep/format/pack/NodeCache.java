@@ -1,14 +1,11 @@
 package dev.lockstep.format.pack;
 
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import com.google.protobuf.ByteString;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * A bounded cache of metadata nodes in front of the object store. References are never reused, so
  * entries need no invalidation. Thread-safe.
  *
- * <p>Nearly every node is superseded within seconds. Those soon move to a {@link NodeRing}, where they cannot evict the long-lived nodes of quiet tables. The others are evicted by the CLOCK algorithm, because the lists of an LRU cache took an eighth of a busy sequencer; see journal/sequencer-load.md.
+ * <p>Nearly every node is superseded within seconds. Those soon move to a {@link NodeRing}, where
+ * they cannot evict the long-lived nodes of quiet tables. The others are evicted by the CLOCK
+ * algorithm, because the lists of an LRU cache took an eighth of a busy sequencer; see
+ * journal/sequencer-load.md.
  */
 public final class NodeCache implements NodeReader {
   private static final int HEAP_BYTES_PER_STORED_BYTE = 8;

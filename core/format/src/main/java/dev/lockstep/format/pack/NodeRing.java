@@ -1,8 +1,9 @@
 package dev.lockstep.format.pack;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The bytes of the most recently added nodes, in one circular array with a hash index. It has no
  * object for each node, so the collector neither marks nor copies its content. Thread-safe.
@@ -17,7 +18,9 @@ final class NodeRing {
   private final int capacityBytes;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
-  /** Positions count all bytes ever added. The first is beyond the capacity, so 0 is overwritten. */
+  /**
+   * Positions count all bytes ever added. The first is beyond the capacity, so 0 is overwritten.
+   */
   private long[] positions = new long[PROBE_COUNT];
 
   private long endPosition;
@@ -45,7 +48,11 @@ final class NodeRing {
       oldestSlot = positions[slot] < positions[oldestSlot] ? slot : oldestSlot;
     }
     positions[oldestSlot] = endPosition;
-    buffer.position(getOffset(endPosition)).putLong(encodeEpoch(ref.pack())).putLong(ref.pack().sequence()).putInt(ref.offset());
+    buffer
+        .position(getOffset(endPosition))
+        .putLong(encodeEpoch(ref.pack()))
+        .putLong(ref.pack().sequence())
+        .putInt(ref.offset());
     node.toBytes().copyTo(buffer);
     endPosition += recordBytes;
   }

@@ -1,13 +1,15 @@
 package dev.lockstep.format.pack;
 
-import java.util.stream.IntStream;
-import java.util.Random;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class NodeCacheTest {
   private final Random random = new Random(1);
   private final NodeCache cache = new NodeCache((_, _, _) -> new byte[0], 16 << 20);
@@ -43,15 +45,23 @@ class NodeCacheTest {
     random.nextBytes(bytes);
     ByteString content = ByteString.copyFrom(bytes);
     int index = refs.size();
-    NodeRef ref = NodeRef.create(new PackId(index % 2 == 0, index / 2 % 2, index / 8), index / 4 % 2, content, List.of());
+    NodeRef ref =
+        NodeRef.create(
+            new PackId(index % 2 == 0, index / 2 % 2, index / 8),
+            index / 4 % 2,
+            content,
+            List.of());
     refs.add(ref);
     contents.add(content);
-    cache.add(new NodeBatch(Map.of(ref, Node.parse(ref, content)), isSuperseded ? List.of(ref) : List.of()));
+    cache.add(
+        new NodeBatch(
+            Map.of(ref, Node.parse(ref, content)), isSuperseded ? List.of(ref) : List.of()));
   }
 
   private boolean isCached(int index) {
     try {
-      assertThat((Object) cache.getCachedOnlyReader().readNode(refs.get(index)).toBytes()).isEqualTo(contents.get(index));
+      assertThat((Object) cache.getCachedOnlyReader().readNode(refs.get(index)).toBytes())
+          .isEqualTo(contents.get(index));
       return true;
     } catch (NodeNotCachedException _) {
       return false;
