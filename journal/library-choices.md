@@ -13,7 +13,7 @@ later ones.
 | HTTP for the store | Jetty | Helidon refuses the `aws-chunked` bodies that unmodified S3 clients send. |
 | Object store client | AWS SDK | The engine must reach the stand-in exactly as it reaches S3. |
 | Metadata encoding | protobuf | Fields can be added without a migration. |
-| Internal RPC | gRPC | Deadlines, streams and TLS, with the protobuf toolchain that was already there. |
+| Internal RPC | Netty | It [replaced gRPC](internal-rpc.md), at a third of the CPU time per call. |
 
 **What Java keeps.** Names, versions, rights, pruning, caching and all remote I/O. DuckDB sees only local
 files and tables, with external access and extensions off. Its own settings do not separate datasets, so
