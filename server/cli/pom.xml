@@ -63,7 +63,6 @@
       <groupId>dev.lockstep</groupId>
       <artifactId>lockstep-client</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.trino.tpch</groupId>

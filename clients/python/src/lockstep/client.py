@@ -17,6 +17,7 @@ from urllib.parse import quote
 import pyarrow as pa
 
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
+from lockstep.nodes import guess_dataset
 from lockstep.operations import ARROW_STREAM, Operation, Read, encode_commit
 from lockstep.transport import RetriesExhaustedError, Transport, compute_backoff
 
@@ -214,7 +215,7 @@ class Client:
         }
         body = json.dumps(_drop_none_values(request)).encode()
         response = self._transport.send_request(
-            "POST", "/v1/query", [body], {"Accept": ARROW_STREAM}, _read_table
+            "POST", "/v1/query", [body], {"Accept": ARROW_STREAM}, _read_table, guess_dataset(sql)
         )
         return QueryResult(int(response.headers["Lockstep-Version"]), response.body)
 

@@ -1,6 +1,5 @@
 """HTTP requests with retries and failover between nodes."""
 
-import contextlib
 import http.client
 import itertools
 import json
@@ -10,11 +9,10 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import SplitResult, urlsplit
 
 from lockstep.errors import ConflictError, LockstepError
+from lockstep.nodes import Node, ReplicaDirectory
 
-_CONNECT_TIMEOUT_S = 5.0
 _INITIAL_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
 # 502 and 504 come from a load balancer in front of the nodes.
@@ -34,8 +32,24 @@ class RetriesExhaustedError(LockstepError):
     """No node gave a final answer within the retry timeout."""
 
 
+@dataclass(frozen=True)
+class _Request:
+    method: str
+    path: str
+    body_chunks: Sequence[Any]
+    headers: dict[str, str]
+    read_body: Callable[[http.client.HTTPResponse], object]
+    dataset: str | None
+
+
+@dataclass(frozen=True)
+class _RetryableFailure:
+    error: Exception
+    retry_after_s: int = 0
+
+
 class Transport:
-    """Sends requests that are safe to repeat. Thread-safe: each request has its own connection."""
+    """Sends requests that are safe to repeat. Thread-safe."""
 
     def __init__(
         self,
@@ -45,15 +59,16 @@ class Transport:
         retry_timeout_s: float,
         ssl_context: ssl.SSLContext | None,
     ) -> None:
-        self._nodes = [urlsplit(url) for url in urls]
+        self._nodes = [Node(url, ssl_context) for url in urls]
         if not self._nodes or any(
-            node.scheme not in ("http", "https") or not node.hostname for node in self._nodes
+            node.address.scheme not in ("http", "https") or not node.address.hostname
+            for node in self._nodes
         ):
             raise ValueError(f"urls must be of the form http(s)://host:port, got {list(urls)}")
         self._token = token
         self._request_timeout_s = request_timeout_s
         self._retry_timeout_s = retry_timeout_s
-        self._ssl_context = ssl_context
+        self._replicas = ReplicaDirectory({node.url for node in self._nodes}, ssl_context)
         self._node_index = random.randrange(len(self._nodes))
 
     def send_request(
@@ -63,10 +78,12 @@ class Transport:
         body_chunks: Sequence[Any] = (),
         headers: Mapping[str, str] | None = None,
         read_body: Callable[[http.client.HTTPResponse], object] = http.client.HTTPResponse.read,
+        dataset: str | None = None,
     ) -> Response:
         """Returns the first successful response, moving to the next node after each failure.
 
         ``body_chunks`` are bytes-like. ``read_body`` consumes the body of a successful response.
+        A query of ``dataset`` goes to one of its replicas first, once a response has named one.
         """
         all_headers = {
             "Authorization": f"Bearer {self._token}",
@@ -75,27 +92,19 @@ class Transport:
             **(headers or {}),
         }
         deadline = time.monotonic() + self._retry_timeout_s
+        request = _Request(method, path, body_chunks, all_headers, read_body, dataset)
+        if response := self._try_replica(request):
+            return response
         for retry_count in itertools.count():
             node_index = self._node_index
             node = self._nodes[node_index]
-            delay_s = compute_backoff(retry_count // len(self._nodes))
-            failure: Exception
-            try:
-                status, response = self._exchange(
-                    node, method, path, body_chunks, all_headers, read_body
-                )
-            except ssl.SSLCertVerificationError:
-                raise
-            except (OSError, http.client.HTTPException) as error:
-                failure = error
-            else:
-                if status < 300:
-                    return response
-                failure = _parse_error(status, response)
-                if status not in _RETRYABLE_STATUSES:
-                    raise failure
-                retry_after = response.headers.get("Retry-After", "")
-                delay_s += int(retry_after) if retry_after.isdecimal() else 0
+            result = self._try_node(node, request)
+            if isinstance(result, Response):
+                return result
+            failure = result.error
+            if isinstance(failure, ssl.SSLCertVerificationError):
+                raise failure
+            delay_s = compute_backoff(retry_count // len(self._nodes)) + result.retry_after_s
             self._node_index = (node_index + 1) % len(self._nodes)
             has_tried_all_nodes = retry_count + 1 >= len(self._nodes)
             if has_tried_all_nodes and time.monotonic() + delay_s > deadline:
@@ -104,36 +113,45 @@ class Transport:
         raise RetriesExhaustedError(
             "UNAVAILABLE",
             f"{method} {path} did not succeed within retry_timeout_s={self._retry_timeout_s}; "
-            f"last failure from {node.netloc}: {failure}",
+            f"last failure from {node.address.netloc}: {failure}",
         ) from failure
 
-    def _exchange(
-        self,
-        node: SplitResult,
-        method: str,
-        path: str,
-        body_chunks: Sequence[Any],
-        headers: Mapping[str, str],
-        read_body: Callable[[http.client.HTTPResponse], object],
-    ) -> tuple[int, Response]:
-        connection = (
-            http.client.HTTPSConnection(
-                node.netloc, timeout=_CONNECT_TIMEOUT_S, context=self._ssl_context
-            )
-            if node.scheme == "https"
-            else http.client.HTTPConnection(node.netloc, timeout=_CONNECT_TIMEOUT_S)
-        )
+    def _try_replica(self, request: _Request) -> Response | None:
+        replica = self._replicas.find_replica(request.dataset) if request.dataset else None
+        if replica is None:
+            return None
+        replica.watch_requests()
+        result = self._try_node(replica, request)
+        if isinstance(result, Response):
+            return result
+        if not isinstance(result.error, LockstepError):
+            replica.record_failure()
+        time.sleep(result.retry_after_s)
+        return None
+
+    def _try_node(self, node: Node, request: _Request) -> Response | _RetryableFailure:
         try:
-            connection.connect()
-            connection.sock.settimeout(self._request_timeout_s)
-            # A node that refuses a large request early closes the connection after its answer.
-            with contextlib.suppress(BrokenPipeError, ConnectionResetError):
-                connection.request(method, node.path.rstrip("/") + path, body_chunks, headers)
-            response = connection.getresponse()
-            body = read_body(response) if response.status < 300 else response.read()
-            return response.status, Response(response.headers, body)
-        finally:
-            connection.close()
+            with node.open_response(
+                request.method,
+                request.path,
+                request.body_chunks,
+                request.headers,
+                self._request_timeout_s,
+            ) as reply:
+                body = request.read_body(reply) if reply.status < 300 else reply.read()
+        except (OSError, http.client.HTTPException) as error:
+            return _RetryableFailure(error)
+        response = Response(reply.headers, body)
+        if reply.status < 300:
+            if request.dataset:
+                header = reply.headers.get("Lockstep-Preferred-Nodes", "")
+                self._replicas.record_replicas(request.dataset, node, header)
+            return response
+        failure = _parse_error(reply.status, response)
+        if reply.status not in _RETRYABLE_STATUSES:
+            raise failure
+        retry_after = reply.headers.get("Retry-After", "")
+        return _RetryableFailure(failure, int(retry_after) if retry_after.isdecimal() else 0)
 
 
 def compute_backoff(retry_count: int) -> float:

@@ -17,10 +17,5 @@ final class Json {
     return MAPPER.createObjectNode();
   }
 
-  /** Converts the {@code error} object of a response. A code from a newer server is INTERNAL. */
-  static LockstepException toException(JsonNode error) {
-    ErrorCode code =
-        Enums.getIfPresent(ErrorCode.class, error.path("code").asText()).or(ErrorCode.INTERNAL);
-    return new LockstepException(code, error.path("message").asText());
-  }
+  
 }

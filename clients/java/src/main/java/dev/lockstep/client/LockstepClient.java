@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.client.http.ClusterHttpClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
@@ -79,7 +80,7 @@ public final class LockstepClient implements AutoCloseable {
     return switch (response.required("state").asText()) {
       case "committed" -> new Committed(response.required("version").asLong(), true);
       case "refused" -> {
-        LockstepException error = Json.toException(response.path("error"));
+        LockstepException error = ClusterHttpClient.parseError(response.path("error"));
         yield new Refused(error.getCode(), error.getMessage());
       }
       default -> {
@@ -129,7 +130,7 @@ public final class LockstepClient implements AutoCloseable {
               throw e;
             }
           }
-          Transport.sleep(CONFLICT_BACKOFF.getDelay(runCount - 1, random));
+          ClusterHttpClient.sleep(CONFLICT_BACKOFF.getDelay(runCount - 1, random));
         }
       }
     }

@@ -54,7 +54,7 @@ final class ArchitectureTest {
       benchmark: cli
       chaos: client cli
       differential
-      cli: server postgres iceberg catalogserver storeserver
+      cli: server postgres iceberg catalogserver storeserver client
       """;
 
   private static final JavaClasses CLASSES =

@@ -1,5 +1,12 @@
 package dev.lockstep.cli.client;
 
+import dev.lockstep.client.http.ClusterHttpClient;
+import dev.lockstep.common.MonotonicClock;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,7 +14,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.UrlEscapers;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lockstep.cli.client.NodeWatchdog.UnresponsiveNodeException;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -30,20 +36,18 @@ import java.util.stream.Collectors;
 final class ApiClient implements AutoCloseable {
   static final ObjectMapper JSON = new ObjectMapper();
 
-  private static final int MAX_ATTEMPTS = 8;
+  private static final int MAX_ATTEMPTS_PER_NODE = 8;
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2));
 
-  private final HttpClient httpClient;
-  private final List<URI> urls;
-  private final String token;
-  private final Duration nodeTimeout;
-  private int urlIndex;
+  /** A query or a load may take any time, as long as its node answers health checks. */
+  private static final Duration NO_TIMEOUT = Duration.ofDays(365);
 
-  ApiClient(HttpClient httpClient, List<URI> urls, String token, Duration nodeTimeout) {
-    this.httpClient = httpClient;
-    this.urls = List.copyOf(urls);
-    this.token = token;
-    this.nodeTimeout = nodeTimeout;
+  private final ClusterHttpClient http;
+  private final ClusterHttpClient.RetryPolicy policy;
+
+  ApiClient(List<URI> urls, String token, @Nullable Path trustedCertificate, Duration nodeTimeout) {
+    this.http = new ClusterHttpClient(urls, token, trustedCertificate, MonotonicClock.SYSTEM, new Random());
+    this.policy = new ClusterHttpClient.RetryPolicy(NO_TIMEOUT, nodeTimeout, NO_TIMEOUT, MAX_ATTEMPTS_PER_NODE * urls.size(), BACKOFF);
   }
 
   static String encodeSegment(String text) {
@@ -59,11 +63,11 @@ final class ApiClient implements AutoCloseable {
   }
 
   JsonNode get(String path) {
-    return readJson(sendWithRetries("GET", path, BodyPublishers.noBody(), Map.of()));
+    return readJson(sendWithRetries(HttpRequest.newBuilder(), path, ""));
   }
 
   void delete(String path) {
-    readJson(sendWithRetries("DELETE", path, BodyPublishers.noBody(), Map.of()));
+    readJson(sendWithRetries(HttpRequest.newBuilder().DELETE(), path, ""));
   }
 
   /** Sends a request that is safe to repeat. */
@@ -74,10 +78,7 @@ final class ApiClient implements AutoCloseable {
   /** Like {@link #send}, but returns the body of a successful response as it arrives. */
   InputStream openStream(String method, String path, JsonNode body) {
     return sendWithRetries(
-        method,
-        path,
-        BodyPublishers.ofString(body.toString()),
-        Map.of("Content-Type", "application/json"));
+        HttpRequest.newBuilder().method(method, BodyPublishers.ofString(body.toString())).header("Content-Type", "application/json"), path, body.at("/statements/0/sql").asText());
   }
 
   /** Sends a commit. Every attempt carries {@code key}, so it takes effect at most once. */
@@ -85,10 +86,7 @@ final class ApiClient implements AutoCloseable {
     try {
       return readJson(
           sendWithRetries(
-              "POST",
-              "/v1/commits",
-              body,
-              Map.of("Idempotency-Key", key, "Content-Type", contentType)));
+              HttpRequest.newBuilder().POST(body).headers("Idempotency-Key", key, "Content-Type", contentType), "/v1/commits", ""));
     } catch (LockstepException e) {
       if (!e.getCode().isRetryable()) {
         throw e;
@@ -101,67 +99,23 @@ final class ApiClient implements AutoCloseable {
     }
   }
 
-  static LockstepException parseError(JsonNode error) {
-    return new LockstepException(
-        ErrorCode.valueOf(error.path("code").asText(ErrorCode.INTERNAL.name())),
-        error.path("message").asText("the server sent an error without a message"));
-  }
-
   @Override
   public void close() {
-    httpClient.shutdownNow();
+    http.close();
   }
 
-  private InputStream sendWithRetries(
-      String method, String path, BodyPublisher body, Map<String, String> headers) {
-    int timeoutCount = 0;
-    for (int retryCount = 0; ; retryCount++) {
-      try {
-        return sendOnce(urls.get(urlIndex), method, path, body, headers);
-      } catch (LockstepException e) {
-        if (e.getCause() instanceof UnresponsiveNodeException) {
-          timeoutCount++;
-        }
-        if (!e.getCode().isRetryable()
-            || timeoutCount == urls.size()
-            || retryCount + 1 >= Math.max(MAX_ATTEMPTS, urls.size())) {
-          throw e;
-        }
-      }
-      urlIndex = (urlIndex + 1) % urls.size();
-      Uninterruptibles.sleepUninterruptibly(
-          BACKOFF.getDelay(retryCount, ThreadLocalRandom.current()));
-    }
-  }
-
-  private InputStream sendOnce(
-      URI url, String method, String path, BodyPublisher body, Map<String, String> headers) {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(url.resolve(path))
-            .method(method, body)
-            .header("Authorization", "Bearer " + token);
-    headers.forEach(request::header);
-    HttpResponse<InputStream> response;
+  private InputStream sendWithRetries(HttpRequest.Builder request, String path, String querySql) {
     try {
-      response = new NodeWatchdog(httpClient, request.build(), nodeTimeout).sendRequest();
-    } catch (IOException e) {
-      throw new LockstepException(
-          ErrorCode.UNAVAILABLE, "cannot reach %s: %s".formatted(url, describeFailure(e)), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("the request was interrupted", e);
+      return http.sendRequest(request, path, querySql, BodyHandlers.ofInputStream(), policy).body();
+    } catch (LockstepException e) {
+      // The node's own error says more than the number of attempts.
+      throw e.getCause() instanceof LockstepException cause && cause.getCode().isRetryable() ? cause : e;
     }
-    if (response.statusCode() / 100 != 2) {
-      throw parseError(readJson(response.body()).path("error"));
-    }
-    return response.body();
   }
 
-  /** The JDK's exceptions often have no message, so their class name is included. */
+  /** The JDK's exceptions often have no message, and are then named by their class. */
   private static String describeFailure(IOException failure) {
-    return failure instanceof UnresponsiveNodeException
-        ? String.valueOf(failure.getMessage())
-        : failure.toString();
+    return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }
 
   private static JsonNode readJson(InputStream body) {

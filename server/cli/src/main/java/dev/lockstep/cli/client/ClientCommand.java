@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 abstract class ClientCommand implements Callable<Integer> {
   static final Duration DEFAULT_NODE_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  
 
   @Spec private @Nullable CommandSpec spec;
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
@@ -53,15 +53,7 @@ abstract class ClientCommand implements Callable<Integer> {
     if (!nodeTimeout.isPositive()) {
       throw createUsageError("--node-timeout must be positive.");
     }
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT);
-    if (trustedCertificate != null) {
-      builder.sslContext(PemFiles.createClientSslContext(trustedCertificate));
-    }
-    try (ApiClient client =
-        new ApiClient(builder.build(), connection.getUrls(), connection.getToken(), nodeTimeout)) {
+    try (ApiClient client = new ApiClient(connection.getUrls(), connection.getToken(), trustedCertificate, nodeTimeout)) {
       runCommand(client);
     }
     return CommandLine.ExitCode.OK;

@@ -21,8 +21,7 @@ public final class RetentionCommand {
 
   /** Sets the period through the nodes of a local cluster, which use no TLS. */
   public static void setLocalPeriod(List<URI> urls, String token, Duration period) {
-    HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    try (ApiClient client = new ApiClient(http, urls, token, ClientCommand.DEFAULT_NODE_TIMEOUT)) {
+    try (ApiClient client = new ApiClient(urls, token, null, ClientCommand.DEFAULT_NODE_TIMEOUT)) {
       var _ = sendPeriod(client, period);
     }
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.cli.client;
 
+import dev.lockstep.client.http.ClusterHttpClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -22,7 +23,7 @@ abstract class TaskCommand extends ClientCommand {
           return result;
         }
         if (line.has("error")) {
-          throw ApiClient.parseError(line.path("error"));
+          throw ClusterHttpClient.parseError(line.path("error"));
         }
         printProgress(
             line.path("progress")

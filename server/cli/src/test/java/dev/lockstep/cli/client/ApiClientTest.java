@@ -1,5 +1,6 @@
 package dev.lockstep.cli.client;
 
+import dev.lockstep.client.http.NodeWatchdog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -104,7 +105,7 @@ class ApiClientTest {
   }
 
   private static ApiClient createClient(URI... urls) {
-    return new ApiClient(HttpClient.newHttpClient(), List.of(urls), "token", NODE_TIMEOUT);
+    return new ApiClient(List.of(urls), "token", null, NODE_TIMEOUT);
   }
 
   private static void sendBody(HttpExchange exchange) throws IOException {

@@ -54,7 +54,7 @@ class NodeFailureTest {
     ClusterFile file = cluster.readClusterFile();
     URI url = file.getNodeUrls().get(nodeNames.indexOf(nodeName));
     return new ApiClient(
-        HttpClient.newHttpClient(), List.of(url), file.token(), ClientCommand.DEFAULT_NODE_TIMEOUT);
+        List.of(url), file.token(), null, ClientCommand.DEFAULT_NODE_TIMEOUT);
   }
 
   private static JsonNode commitSql(String nodeName, String key, String... statements) {

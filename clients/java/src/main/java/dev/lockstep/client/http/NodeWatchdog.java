@@ -1,10 +1,14 @@
-package dev.lockstep.cli.client;
+package dev.lockstep.client.http;
 
+import java.net.http.HttpResponse.BodyHandler;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import com.google.common.io.Closeables;
 import dev.lockstep.common.MonotonicClock;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,8 +24,7 @@ import java.util.concurrent.ExecutionException;
  * Sends one request, and aborts it if its node stops answering {@code GET /health}. A timeout on
  * the request itself could not tell a frozen node from a long query or load.
  */
-final class NodeWatchdog {
-  static final int PROBES_PER_TIMEOUT = 10;
+public final class NodeWatchdog { public static final int PROBES_PER_TIMEOUT = 10;
 
   /** The node answered no health check within the timeout. */
   static final class UnresponsiveNodeException extends IOException {
@@ -49,18 +52,32 @@ final class NodeWatchdog {
   }
 
   /** Returns the response. The health checks continue until its body is closed. */
-  HttpResponse<InputStream> sendRequest() throws IOException, InterruptedException {
+  HttpResponse<InputStream> sendRequest(BodyHandler<InputStream> handler, Duration requestTimeout) throws IOException {
     CompletableFuture<HttpResponse<InputStream>> response =
-        httpClient.sendAsync(
-            request, _ -> BodySubscribers.mapping(BodySubscribers.ofInputStream(), Body::new));
+        httpClient.sendAsync(request, info -> BodySubscribers.mapping(handler.apply(info), Body::new));
     var _ = expiry.thenRun(() -> response.cancel(true));
     prober.start();
     try {
-      return response.get();
-    } catch (ExecutionException | CancellationException e) {
+      return awaitResponse(response, requestTimeout);
+    } catch (IOException e) {
       prober.interrupt();
-      throw translateFailure(
-          e.getCause() instanceof IOException cause ? cause : new IOException(e));
+      throw translateFailure(e);
+    }
+  }
+
+  /** Waits without health checks. An interrupt is an {@link InterruptedIOException}. */
+  static <T> T awaitResponse(CompletableFuture<T> response, Duration timeout) throws IOException {
+    try {
+      return response.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | CancellationException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } catch (TimeoutException e) {
+      response.cancel(true);
+      throw new IOException("no response within " + timeout, e);
+    } catch (InterruptedException _) {
+      response.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
     }
   }
 

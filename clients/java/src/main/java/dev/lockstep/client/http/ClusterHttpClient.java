@@ -1,0 +1,235 @@
+package dev.lockstep.client.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Enums;
+import com.google.common.primitives.Longs;
+import dev.lockstep.common.Backoff;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.PemFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+/**
+ * Sends requests that are safe to repeat, moving to the next node after each failure. A query goes to
+ * a replica of its dataset first, once a response has named one. Thread-safe.
+ */
+public final class ClusterHttpClient implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_QUOTED_LENGTH = 200;
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** 502 and 504 come from a load balancer in front of the nodes. */
+  private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 502, 503, 504);
+
+  /**
+   * Bounds a request. Every node is tried once, whatever the limits.
+   *
+   * @param requestTimeout how long one node may take to answer
+   * @param healthTimeout how long that node may leave health checks unanswered, or null for no checks
+   */
+  public record RetryPolicy(
+      Duration requestTimeout, @Nullable Duration healthTimeout, Duration retryTimeout, int maxAttemptCount, Backoff backoff) {}
+
+  private final List<String> urls;
+  private final String token;
+  private final HttpClient http;
+  private final MonotonicClock clock;
+  private final RandomGenerator random;
+  private final ReplicaDirectory replicas;
+  private final AtomicInteger nodeIndex = new AtomicInteger();
+  private volatile boolean closed;
+
+  /** Starts with the first of {@code urls}. {@code trustedCertificate} replaces the trust store. */
+  public ClusterHttpClient(
+      List<URI> urls, String token, @Nullable Path trustedCertificate, MonotonicClock clock, RandomGenerator random) {
+    this.urls = urls.stream().map(url -> CharMatcher.is('/').trimTrailingFrom(url.toString())).toList();
+    this.token = token;
+    this.clock = clock;
+    this.random = random;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            // No body handler blocks, so a second thread would only add a handoff for each read.
+            .executor(Runnable::run)
+            .connectTimeout(CONNECT_TIMEOUT);
+    if (trustedCertificate != null) {
+      builder.sslContext(PemFiles.createClientSslContext(trustedCertificate));
+    }
+    this.http = builder.build();
+    this.replicas = new ReplicaDirectory(http, this.urls, clock);
+  }
+
+  /**
+   * Returns the first successful response. The caller closes its body.
+   *
+   * @param request has everything but the URI and the token
+   * @param querySql the first statement of a query, or "" for another request
+   * @throws LockstepException with the node's code, or with {@code UNAVAILABLE} and the last failure
+   *     as its cause once {@code policy} allows no further attempt
+   */
+  public HttpResponse<InputStream> sendRequest(
+      HttpRequest.Builder request, String path, String querySql, BodyHandler<InputStream> handler, RetryPolicy policy) {
+    request.header("Authorization", "Bearer " + token);
+    Call call = new Call(request, path, ReplicaDirectory.guessDataset(querySql), handler, policy);
+    HttpResponse<InputStream> response = call.tryReplica();
+    return response != null ? response : call.sendWithRetries();
+  }
+
+  /** The attempts of one request. */
+  private final class Call {
+    private final HttpRequest.Builder request;
+    private final String path;
+    private final @Nullable String dataset;
+    private final BodyHandler<InputStream> handler;
+    private final RetryPolicy policy;
+    private final long startNanos = clock.getNanos();
+    private @Nullable Exception failure;
+    private Duration retryAfter = Duration.ZERO;
+
+    Call(HttpRequest.Builder request, String path, @Nullable String dataset, BodyHandler<InputStream> handler, RetryPolicy policy) {
+      this.request = request;
+      this.path = path;
+      this.dataset = dataset;
+      this.handler = handler;
+      this.policy = policy;
+    }
+
+    /** No balancer watches this connection, so the client checks the replica's health itself. */
+    @Nullable HttpResponse<InputStream> tryReplica() {
+      String replica = dataset == null ? null : replicas.findReplica(dataset).orElse(null);
+      if (replica == null) {
+        return null;
+      }
+      HttpResponse<InputStream> response = tryNode(replica, ReplicaDirectory.HEALTH_TIMEOUT);
+      if (failure instanceof IOException) {
+        replicas.recordFailure(replica);
+      } else if (response == null) {
+        sleep(retryAfter);
+      }
+      return response;
+    }
+
+    HttpResponse<InputStream> sendWithRetries() {
+      int unresponsiveCount = 0;
+      for (int attemptCount = 1; ; attemptCount++) {
+        int index = nodeIndex.get();
+        HttpResponse<InputStream> response = tryNode(urls.get(index), policy.healthTimeout);
+        if (response != null) {
+          return response;
+        }
+        nodeIndex.compareAndSet(index, (index + 1) % urls.size());
+        boolean isUnresponsive = failure instanceof NodeWatchdog.UnresponsiveNodeException;
+        unresponsiveCount += isUnresponsive ? 1 : 0;
+        Duration delay = policy.backoff.getDelay((attemptCount - 1) / urls.size(), random).plus(retryAfter);
+        if (attemptCount >= urls.size()
+            && (failure instanceof SSLHandshakeException
+                || unresponsiveCount >= urls.size()
+                || attemptCount >= policy.maxAttemptCount
+                || clock.hasElapsed(startNanos, policy.retryTimeout.minus(delay)))) {
+          throw new LockstepException(
+              ErrorCode.UNAVAILABLE,
+              "%s %s failed %d times; last failure from %s: %s"
+                  .formatted(request.build().method(), path, attemptCount, urls.get(index), isUnresponsive ? requireNonNull(failure).getMessage() : failure),
+              failure);
+        }
+        sleep(delay);
+      }
+    }
+
+    /** Returns null after a retryable failure, which it records. */
+    private @Nullable HttpResponse<InputStream> tryNode(String url, @Nullable Duration healthTimeout) {
+      if (closed) {
+        throw new LockstepException(ErrorCode.UNAVAILABLE, "the client is closed");
+      }
+      HttpRequest built = request.uri(URI.create(url + path)).build();
+      retryAfter = Duration.ZERO;
+      try {
+        HttpResponse<InputStream> response =
+            healthTimeout == null
+                ? NodeWatchdog.awaitResponse(http.sendAsync(built, handler), policy.requestTimeout)
+                : new NodeWatchdog(http, built, healthTimeout).sendRequest(handler, policy.requestTimeout);
+        if (response.statusCode() < HttpURLConnection.HTTP_MULT_CHOICE) {
+          if (dataset != null) {
+            replicas.recordReplicas(dataset, url, response.headers().firstValue("Lockstep-Preferred-Nodes").orElse(""));
+          }
+          return response;
+        }
+        LockstepException error = readError(response);
+        if (!RETRYABLE_STATUSES.contains(response.statusCode())) {
+          throw error;
+        }
+        failure = error;
+        Long seconds = Longs.tryParse(response.headers().firstValue("Retry-After").orElse(""));
+        retryAfter = Duration.ofSeconds(seconds == null ? 0 : seconds);
+      } catch (IOException e) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw createInterruptError(e);
+        }
+        failure = e;
+      }
+      return null;
+    }
+  }
+
+  private static LockstepException readError(HttpResponse<InputStream> response) throws IOException {
+    try (InputStream input = response.body()) {
+      String body = new String(input.readAllBytes(), UTF_8);
+      if (response.headers().firstValue("Content-Type").orElse("").startsWith("application/json")) {
+        return parseError(MAPPER.readTree(body).path("error"));
+      }
+      return new LockstepException(
+          ErrorCode.INTERNAL,
+          "HTTP status %d: %s".formatted(response.statusCode(), Ascii.truncate(body, MAX_QUOTED_LENGTH, "...")));
+    }
+  }
+
+  /** Converts the {@code error} object of a response. A code from a newer server is INTERNAL. */
+  public static LockstepException parseError(JsonNode error) {
+    ErrorCode code = Enums.getIfPresent(ErrorCode.class, error.path("code").asText()).or(ErrorCode.INTERNAL);
+    return new LockstepException(code, error.path("message").asText("the server sent an error without a message"));
+  }
+
+  /** Waits before a retry. */
+  public static void sleep(Duration delay) {
+    try {
+      Thread.sleep(delay);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw createInterruptError(e);
+    }
+  }
+
+  private static LockstepException createInterruptError(Exception cause) {
+    return new LockstepException(ErrorCode.UNAVAILABLE, "the request was interrupted", cause);
+  }
+
+  public boolean isOpen() {
+    return !closed;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    http.shutdownNow();
+  }
+}

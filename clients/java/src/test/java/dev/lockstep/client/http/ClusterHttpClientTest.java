@@ -1,0 +1,130 @@
+package dev.lockstep.client.http;
+
+import dev.lockstep.common.Backoff;
+import dev.lockstep.common.MonotonicClock;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+/** Runs against fake nodes that all advertise one replica. */
+@Timeout(60)
+class ClusterHttpClientTest {
+  private static final ClusterHttpClient.RetryPolicy POLICY =
+      new ClusterHttpClient.RetryPolicy(
+          Duration.ofMinutes(5), null, Duration.ZERO, 1, new Backoff(Duration.ofMillis(1), Duration.ofMillis(1)));
+
+  @AutoClose private final FakeNode entry = new FakeNode("entry");
+  @AutoClose private final FakeNode replica = new FakeNode("replica");
+
+  ClusterHttpClientTest() throws IOException {}
+
+  @Test
+  void sendsLaterQueriesOfTheDatasetToItsReplica() throws IOException {
+    try (ClusterHttpClient client = createClient(entry, replica)) {
+      assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
+      waitUntilRouted(client);
+
+      assertThat(sendQuery(client, "other")).isEqualTo("entry");
+    }
+  }
+
+  @Test
+  void returnsToTheConfiguredNodeWhenTheReplicaStops() throws IOException {
+    try (ClusterHttpClient client = createClient(entry, replica)) {
+      waitUntilRouted(client);
+      replica.close();
+
+      assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
+    }
+  }
+
+  @Test
+  void abandonsFrozenReplicaBeforeTheRequestTimeout() throws IOException {
+    try (ClusterHttpClient client = createClient(entry, replica)) {
+      waitUntilRouted(client);
+      replica.isFrozen = true;
+      int requestCount = replica.tokenCount.get();
+
+      assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
+      assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
+      assertThat(replica.tokenCount).hasValue(requestCount + 1);
+    }
+  }
+
+  @Test
+  void sendsNoTokenToPlainTextAddressThatIsNotConfigured() throws IOException {
+    try (ClusterHttpClient client = createClient(entry)) {
+      for (int index = 0; index < 20; index++) {
+        assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
+      }
+      assertThat(replica.tokenCount).hasValue(0);
+    }
+  }
+
+  private static ClusterHttpClient createClient(FakeNode... nodes) {
+    return new ClusterHttpClient(
+        Stream.of(nodes).map(node -> URI.create(node.getUrl())).toList(), "token", null, MonotonicClock.SYSTEM, new Random(1));
+  }
+
+  private static void waitUntilRouted(ClusterHttpClient client) throws IOException {
+    while (!sendQuery(client, "fleet").equals("replica")) {
+      Thread.onSpinWait();
+    }
+  }
+
+  /** Returns the name of the node that answers. */
+  private static String sendQuery(ClusterHttpClient client, String dataset) throws IOException {
+    String sql = "SELECT extract(day FROM e.ts) FROM " + dataset + ".events e";
+    try (InputStream body =
+        client.sendRequest(HttpRequest.newBuilder(), "/v1/query", sql, BodyHandlers.ofInputStream(), POLICY).body()) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
+  }
+
+  private final class FakeNode implements AutoCloseable {
+    private final String name;
+    private final HttpServer server;
+    private final AtomicInteger tokenCount = new AtomicInteger();
+    private volatile boolean isFrozen;
+
+    FakeNode(String name) throws IOException {
+      this.name = name;
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answerRequest);
+      server.start();
+    }
+
+    String getUrl() {
+      return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private void answerRequest(HttpExchange exchange) throws IOException {
+      tokenCount.addAndGet(exchange.getRequestHeaders().containsKey("Authorization") ? 1 : 0);
+      if (!isFrozen) {
+        try (exchange) {
+          exchange.getResponseHeaders().add("Lockstep-Preferred-Nodes", replica.getUrl());
+          exchange.sendResponseHeaders(200, name.length());
+          exchange.getResponseBody().write(name.getBytes(UTF_8));
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      server.stop(0);
+    }
+  }
+}

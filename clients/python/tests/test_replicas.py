@@ -1,0 +1,141 @@
+"""Tests of connection reuse and routing, against fake nodes that advertise one replica."""
+
+import pickle
+import socket
+import ssl
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from shutil import which
+
+import pyarrow as pa
+import pytest
+
+import lockstep
+
+
+class FakeNode(ThreadingHTTPServer):
+    def __init__(self, tls: ssl.SSLContext | None) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_side=True)
+        self.url = f"{'https' if tls else 'http'}://127.0.0.1:{self.server_port}"
+        self.advertised_url = self.url
+        self.is_frozen = False
+        self.token_count = 0
+        self.query_connections: set[socket.socket] = set()
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    server: FakeNode
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.query_connections.add(self.connection)
+        self.do_GET()
+
+    def do_GET(self) -> None:
+        self.server.token_count += "Authorization" in self.headers
+        if self.server.is_frozen:
+            return
+        sink = pa.BufferOutputStream()
+        pa.ipc.new_stream(sink, pa.schema([])).close()
+        body = bytes(sink.getvalue())
+        self.send_response_only(200)
+        self.send_header("Lockstep-Version", str(self.server.server_port))
+        self.send_header("Lockstep-Preferred-Nodes", self.server.advertised_url)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+NodeFactory = Callable[[ssl.SSLContext | None], FakeNode]
+
+
+@pytest.fixture
+def start_node() -> Iterator[NodeFactory]:
+    nodes: list[FakeNode] = []
+
+    def start_fake_node(tls: ssl.SSLContext | None) -> FakeNode:
+        nodes.append(FakeNode(tls))
+        threading.Thread(target=nodes[-1].serve_forever, args=(0.01,)).start()
+        return nodes[-1]
+
+    yield start_fake_node
+    for node in nodes:
+        node.shutdown()
+        node.server_close()
+
+
+def create_identity(path: Path) -> ssl.SSLContext:
+    """Returns a server context with a new self-signed certificate, which it writes to `path`."""
+    openssl = which("openssl", path=Path(sys.executable).parent) or "openssl"
+    options = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    key_path = path.with_suffix(".key")
+    command = [openssl, *options.split(), "-out", str(path), "-keyout", str(key_path)]
+    subprocess.run(command, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(path, key_path)
+    return context
+
+
+def query_port(client: lockstep.Client) -> int:
+    return client.query("SELECT 1 FROM fleet.events").version
+
+
+def wait_until_routed(client: lockstep.Client, replica: FakeNode) -> None:
+    deadline = time.monotonic() + 60
+    while query_port(client) != replica.server_port:
+        assert time.monotonic() < deadline
+
+
+def test_reuses_connection_until_the_node_closes_it(start_node: NodeFactory) -> None:
+    node = start_node(None)
+    client = lockstep.Client(node.url, "token", retry_timeout_s=0)
+    for _ in range(3):
+        client.query("SELECT 1")
+    [connection] = node.query_connections
+
+    connection.shutdown(socket.SHUT_RDWR)
+
+    assert client.query("SELECT 1").version == node.server_port
+    assert query_port(pickle.loads(pickle.dumps(client))) == node.server_port
+
+
+def test_uses_verified_replica_until_it_freezes(start_node: NodeFactory, tmp_path: Path) -> None:
+    identity = create_identity(tmp_path / "trusted.crt")
+    entry, replica = start_node(identity), start_node(identity)
+    entry.advertised_url = replica.url
+    trust = ssl.create_default_context(cafile=tmp_path / "trusted.crt")
+    client = lockstep.Client(entry.url, "token", request_timeout_s=3600, ssl_context=trust)
+    wait_until_routed(client, replica)
+
+    replica.is_frozen = True
+
+    assert [query_port(client), query_port(client)] == [entry.server_port] * 2
+    assert replica.token_count == 2
+
+
+@pytest.mark.parametrize(
+    ("entry_name", "replica_name"),
+    [("plain", "plain"), ("trusted", "plain"), ("plain", "trusted"), ("trusted", "untrusted")],
+)
+def test_sends_no_token_to_unverified_address(
+    start_node: NodeFactory, tmp_path: Path, entry_name: str, replica_name: str
+) -> None:
+    identities = {
+        name: create_identity(tmp_path / f"{name}.crt") for name in ("trusted", "untrusted")
+    }
+    entry, replica = (start_node(identities.get(name)) for name in (entry_name, replica_name))
+    entry.advertised_url = replica.url
+    trust = ssl.create_default_context(cafile=tmp_path / "trusted.crt")
+    client = lockstep.Client(entry.url, "token", ssl_context=trust)
+
+    assert {query_port(client) for _ in range(200)} == {entry.server_port}
+    assert replica.token_count == 0
