@@ -111,3 +111,4 @@ json_object_agg(id, code) FROM events
 json_agg(id) FROM events WHERE false
 jsonb_set('{"a": 1}', '{a}', '2')
 jsonb_strip_nulls('{"a": null}')
+payload::jsonb - code FROM events, (VALUES (NULL::text)) t (missing) WHERE payload::jsonb - missing IS NULL

@@ -1,7 +1,7 @@
 package dev.lockstep.client;
 
-import dev.lockstep.client.http.ClusterHttpClient;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.client.http.ClusterHttpClient;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;

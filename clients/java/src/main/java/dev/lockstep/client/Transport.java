@@ -1,25 +1,15 @@
 package dev.lockstep.client;
 
-import dev.lockstep.client.http.ClusterHttpClient;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
-import com.google.common.primitives.Longs;
+import dev.lockstep.client.http.ClusterHttpClient;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.common.PemFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -27,24 +17,17 @@ import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.random.RandomGenerator;
-import javax.net.ssl.SSLHandshakeException;
 
 /** Sends JSON requests with the timeouts of a {@link ClientConfig}. Thread-safe. */
 final class Transport implements AutoCloseable {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2));
-  
 
   /** The HTTP client would wake the reader of a stream for every 16 KiB. */
   private static final int STREAM_BUFFER_BYTES = 256 << 10;
-
-  
 
   /** Receives the whole body within the request's timeout, so that a frozen node is skipped. */
   private static final BodyHandler<InputStream> BUFFERED =
@@ -57,7 +40,8 @@ final class Transport implements AutoCloseable {
     this.config = config;
     List<URI> urls = new ArrayList<>(config.urls());
     Collections.rotate(urls, -random.nextInt(urls.size()));
-    this.http = new ClusterHttpClient(urls, config.token(), config.trustedCertificate(), clock, random);
+    this.http =
+        new ClusterHttpClient(urls, config.token(), config.trustedCertificate(), clock, random);
   }
 
   /**
@@ -101,7 +85,9 @@ final class Transport implements AutoCloseable {
         HttpRequest.newBuilder()
             .header("Accept", accept)
             .header("Content-Type", "application/json")
-            .method(request.method(), body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body.toString()));
+            .method(
+                request.method(),
+                body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body.toString()));
     if (request.idempotencyKey() != null) {
       builder.header("Idempotency-Key", request.idempotencyKey());
     }
@@ -110,7 +96,8 @@ final class Transport implements AutoCloseable {
         request.path(),
         body == null ? "" : body.path("statements").path(0).path("sql").asText(),
         handler,
-        new ClusterHttpClient.RetryPolicy(requestTimeout, null, retryTimeout, Integer.MAX_VALUE, BACKOFF));
+        new ClusterHttpClient.RetryPolicy(
+            requestTimeout, null, retryTimeout, Integer.MAX_VALUE, BACKOFF));
   }
 
   boolean isOpen() {

@@ -1,5 +1,8 @@
 package dev.lockstep.client.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Ascii;
@@ -17,8 +20,8 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,11 +30,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+
 /**
- * Sends requests that are safe to repeat, moving to the next node after each failure. A query goes to
- * a replica of its dataset first, once a response has named one. Thread-safe.
+ * Sends requests that are safe to repeat, moving to the next node after each failure. A query goes
+ * to a replica of its dataset first, once a response has named one. Thread-safe.
  */
 public final class ClusterHttpClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -45,10 +47,15 @@ public final class ClusterHttpClient implements AutoCloseable {
    * Bounds a request. Every node is tried once, whatever the limits.
    *
    * @param requestTimeout how long one node may take to answer
-   * @param healthTimeout how long that node may leave health checks unanswered, or null for no checks
+   * @param healthTimeout how long that node may leave health checks unanswered, or null for no
+   *     checks
    */
   public record RetryPolicy(
-      Duration requestTimeout, @Nullable Duration healthTimeout, Duration retryTimeout, int maxAttemptCount, Backoff backoff) {}
+      Duration requestTimeout,
+      @Nullable Duration healthTimeout,
+      Duration retryTimeout,
+      int maxAttemptCount,
+      Backoff backoff) {}
 
   private final List<String> urls;
   private final String token;
@@ -61,8 +68,13 @@ public final class ClusterHttpClient implements AutoCloseable {
 
   /** Starts with the first of {@code urls}. {@code trustedCertificate} replaces the trust store. */
   public ClusterHttpClient(
-      List<URI> urls, String token, @Nullable Path trustedCertificate, MonotonicClock clock, RandomGenerator random) {
-    this.urls = urls.stream().map(url -> CharMatcher.is('/').trimTrailingFrom(url.toString())).toList();
+      List<URI> urls,
+      String token,
+      @Nullable Path trustedCertificate,
+      MonotonicClock clock,
+      RandomGenerator random) {
+    this.urls =
+        urls.stream().map(url -> CharMatcher.is('/').trimTrailingFrom(url.toString())).toList();
     this.token = token;
     this.clock = clock;
     this.random = random;
@@ -84,11 +96,15 @@ public final class ClusterHttpClient implements AutoCloseable {
    *
    * @param request has everything but the URI and the token
    * @param querySql the first statement of a query, or "" for another request
-   * @throws LockstepException with the node's code, or with {@code UNAVAILABLE} and the last failure
-   *     as its cause once {@code policy} allows no further attempt
+   * @throws LockstepException with the node's code, or with {@code UNAVAILABLE} and the last
+   *     failure as its cause once {@code policy} allows no further attempt
    */
   public HttpResponse<InputStream> sendRequest(
-      HttpRequest.Builder request, String path, String querySql, BodyHandler<InputStream> handler, RetryPolicy policy) {
+      HttpRequest.Builder request,
+      String path,
+      String querySql,
+      BodyHandler<InputStream> handler,
+      RetryPolicy policy) {
     request.header("Authorization", "Bearer " + token);
     Call call = new Call(request, path, ReplicaDirectory.guessDataset(querySql), handler, policy);
     HttpResponse<InputStream> response = call.tryReplica();
@@ -106,7 +122,12 @@ public final class ClusterHttpClient implements AutoCloseable {
     private @Nullable Exception failure;
     private Duration retryAfter = Duration.ZERO;
 
-    Call(HttpRequest.Builder request, String path, @Nullable String dataset, BodyHandler<InputStream> handler, RetryPolicy policy) {
+    Call(
+        HttpRequest.Builder request,
+        String path,
+        @Nullable String dataset,
+        BodyHandler<InputStream> handler,
+        RetryPolicy policy) {
       this.request = request;
       this.path = path;
       this.dataset = dataset;
@@ -140,7 +161,8 @@ public final class ClusterHttpClient implements AutoCloseable {
         nodeIndex.compareAndSet(index, (index + 1) % urls.size());
         boolean isUnresponsive = failure instanceof NodeWatchdog.UnresponsiveNodeException;
         unresponsiveCount += isUnresponsive ? 1 : 0;
-        Duration delay = policy.backoff.getDelay((attemptCount - 1) / urls.size(), random).plus(retryAfter);
+        Duration delay =
+            policy.backoff.getDelay((attemptCount - 1) / urls.size(), random).plus(retryAfter);
         if (attemptCount >= urls.size()
             && (failure instanceof SSLHandshakeException
                 || unresponsiveCount >= urls.size()
@@ -149,7 +171,12 @@ public final class ClusterHttpClient implements AutoCloseable {
           throw new LockstepException(
               ErrorCode.UNAVAILABLE,
               "%s %s failed %d times; last failure from %s: %s"
-                  .formatted(request.build().method(), path, attemptCount, urls.get(index), isUnresponsive ? requireNonNull(failure).getMessage() : failure),
+                  .formatted(
+                      request.build().method(),
+                      path,
+                      attemptCount,
+                      urls.get(index),
+                      isUnresponsive ? requireNonNull(failure).getMessage() : failure),
               failure);
         }
         sleep(delay);
@@ -157,7 +184,8 @@ public final class ClusterHttpClient implements AutoCloseable {
     }
 
     /** Returns null after a retryable failure, which it records. */
-    private @Nullable HttpResponse<InputStream> tryNode(String url, @Nullable Duration healthTimeout) {
+    private @Nullable HttpResponse<InputStream> tryNode(
+        String url, @Nullable Duration healthTimeout) {
       if (closed) {
         throw new LockstepException(ErrorCode.UNAVAILABLE, "the client is closed");
       }
@@ -167,10 +195,12 @@ public final class ClusterHttpClient implements AutoCloseable {
         HttpResponse<InputStream> response =
             healthTimeout == null
                 ? NodeWatchdog.awaitResponse(http.sendAsync(built, handler), policy.requestTimeout)
-                : new NodeWatchdog(http, built, healthTimeout).sendRequest(handler, policy.requestTimeout);
+                : new NodeWatchdog(http, built, healthTimeout)
+                    .sendRequest(handler, policy.requestTimeout);
         if (response.statusCode() < HttpURLConnection.HTTP_MULT_CHOICE) {
           if (dataset != null) {
-            replicas.recordReplicas(dataset, url, response.headers().firstValue("Lockstep-Preferred-Nodes").orElse(""));
+            replicas.recordReplicas(
+                dataset, url, response.headers().firstValue("Lockstep-Preferred-Nodes").orElse(""));
           }
           return response;
         }
@@ -191,7 +221,8 @@ public final class ClusterHttpClient implements AutoCloseable {
     }
   }
 
-  private static LockstepException readError(HttpResponse<InputStream> response) throws IOException {
+  private static LockstepException readError(HttpResponse<InputStream> response)
+      throws IOException {
     try (InputStream input = response.body()) {
       String body = new String(input.readAllBytes(), UTF_8);
       if (response.headers().firstValue("Content-Type").orElse("").startsWith("application/json")) {
@@ -199,14 +230,17 @@ public final class ClusterHttpClient implements AutoCloseable {
       }
       return new LockstepException(
           ErrorCode.INTERNAL,
-          "HTTP status %d: %s".formatted(response.statusCode(), Ascii.truncate(body, MAX_QUOTED_LENGTH, "...")));
+          "HTTP status %d: %s"
+              .formatted(response.statusCode(), Ascii.truncate(body, MAX_QUOTED_LENGTH, "...")));
     }
   }
 
   /** Converts the {@code error} object of a response. A code from a newer server is INTERNAL. */
   public static LockstepException parseError(JsonNode error) {
-    ErrorCode code = Enums.getIfPresent(ErrorCode.class, error.path("code").asText()).or(ErrorCode.INTERNAL);
-    return new LockstepException(code, error.path("message").asText("the server sent an error without a message"));
+    ErrorCode code =
+        Enums.getIfPresent(ErrorCode.class, error.path("code").asText()).or(ErrorCode.INTERNAL);
+    return new LockstepException(
+        code, error.path("message").asText("the server sent an error without a message"));
   }
 
   /** Waits before a retry. */

@@ -1,8 +1,5 @@
 package dev.lockstep.client.http;
 
-import java.net.http.HttpResponse.BodyHandler;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import com.google.common.io.Closeables;
 import dev.lockstep.common.MonotonicClock;
 import java.io.FilterInputStream;
@@ -13,18 +10,22 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Sends one request, and aborts it if its node stops answering {@code GET /health}. A timeout on
  * the request itself could not tell a frozen node from a long query or load.
  */
-public final class NodeWatchdog { public static final int PROBES_PER_TIMEOUT = 10;
+public final class NodeWatchdog {
+  public static final int PROBES_PER_TIMEOUT = 10;
 
   /** The node answered no health check within the timeout. */
   static final class UnresponsiveNodeException extends IOException {
@@ -52,9 +53,11 @@ public final class NodeWatchdog { public static final int PROBES_PER_TIMEOUT = 1
   }
 
   /** Returns the response. The health checks continue until its body is closed. */
-  HttpResponse<InputStream> sendRequest(BodyHandler<InputStream> handler, Duration requestTimeout) throws IOException {
+  HttpResponse<InputStream> sendRequest(BodyHandler<InputStream> handler, Duration requestTimeout)
+      throws IOException {
     CompletableFuture<HttpResponse<InputStream>> response =
-        httpClient.sendAsync(request, info -> BodySubscribers.mapping(handler.apply(info), Body::new));
+        httpClient.sendAsync(
+            request, info -> BodySubscribers.mapping(handler.apply(info), Body::new));
     var _ = expiry.thenRun(() -> response.cancel(true));
     prober.start();
     try {

@@ -1,9 +1,11 @@
 package dev.lockstep.client.http;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -19,7 +21,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The replicas that responses have named for each dataset. Thread-safe.
  *
@@ -33,8 +35,10 @@ final class ReplicaDirectory {
   private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(30);
   private static final int MAX_ENTRY_COUNT = 4_096;
   private static final int MAX_REPLICA_COUNT = 8;
-  private static final Pattern NODE_URL = Pattern.compile("https?://([a-zA-Z0-9.-]+|\\[[\\p{XDigit}:]+]):\\d{1,5}");
-  private static final Pattern QUALIFIED_TABLE = Pattern.compile("(?i)\\b(?:from|join)\\s+\"?(\\w+)\"?\\.(?!\"?\\w+\"?\\))");
+  private static final Pattern NODE_URL =
+      Pattern.compile("https?://([a-zA-Z0-9.-]+|\\[[\\p{XDigit}:]+]):\\d{1,5}");
+  private static final Pattern QUALIFIED_TABLE =
+      Pattern.compile("(?i)\\b(?:from|join)\\s+\"?(\\w+)\"?\\.(?!\"?\\w+\"?\\))");
 
   /** The state of one address. {@code isHealthy} is false while its check is running. */
   private record Health(boolean isHealthy, long sinceNanos) {}
@@ -42,8 +46,10 @@ final class ReplicaDirectory {
   private final HttpClient http;
   private final Set<String> configuredUrls;
   private final MonotonicClock clock;
-  private final Cache<String, List<String>> urlsByDataset = CacheBuilder.newBuilder().maximumSize(MAX_ENTRY_COUNT).build();
-  private final Cache<String, Health> healthByUrl = CacheBuilder.newBuilder().maximumSize(MAX_ENTRY_COUNT).build();
+  private final Cache<String, List<String>> urlsByDataset =
+      CacheBuilder.newBuilder().maximumSize(MAX_ENTRY_COUNT).build();
+  private final Cache<String, Health> healthByUrl =
+      CacheBuilder.newBuilder().maximumSize(MAX_ENTRY_COUNT).build();
 
   ReplicaDirectory(HttpClient http, List<String> configuredUrls, MonotonicClock clock) {
     this.http = http;
@@ -59,8 +65,13 @@ final class ReplicaDirectory {
 
   /** Nodes rotate the list in each response, which spreads the queries. */
   Optional<String> findReplica(String dataset) {
-    return Objects.requireNonNullElse(urlsByDataset.getIfPresent(dataset), List.<String>of()).stream()
-        .filter(url -> healthByUrl.getIfPresent(url) instanceof Health health && health.isHealthy)
+    return Objects.requireNonNullElse(urlsByDataset.getIfPresent(dataset), List.<String>of())
+        .stream()
+        .filter(
+            url ->
+                Optional.ofNullable(healthByUrl.getIfPresent(url))
+                    .filter(Health::isHealthy)
+                    .isPresent())
         .findFirst();
   }
 
@@ -70,12 +81,16 @@ final class ReplicaDirectory {
         Splitter.on(',')
             .splitToStream(header)
             .limit(MAX_REPLICA_COUNT)
-            .filter(url -> configuredUrls.contains(url) || (isSecure(source) && isSecure(url) && NODE_URL.matcher(url).matches()))
+            .filter(
+                url ->
+                    configuredUrls.contains(url)
+                        || (isSecure(source) && isSecure(url) && NODE_URL.matcher(url).matches()))
             .toList();
     urlsByDataset.put(dataset, urls);
     for (String url : urls) {
       Health health = healthByUrl.getIfPresent(url);
-      if (health == null || (!health.isHealthy && clock.hasElapsed(health.sinceNanos, RECHECK_INTERVAL))) {
+      if (health == null
+          || (!health.isHealthy && clock.hasElapsed(health.sinceNanos, RECHECK_INTERVAL))) {
         recordFailure(url);
         Thread.startVirtualThread(() -> checkHealth(url));
       }
@@ -92,8 +107,10 @@ final class ReplicaDirectory {
 
   private void checkHealth(String url) {
     try {
-      HttpRequest probe = HttpRequest.newBuilder(URI.create(url + "/health")).timeout(HEALTH_TIMEOUT).build();
-      boolean isHealthy = http.send(probe, BodyHandlers.discarding()).statusCode() == HttpURLConnection.HTTP_OK;
+      HttpRequest probe =
+          HttpRequest.newBuilder(URI.create(url + "/health")).timeout(HEALTH_TIMEOUT).build();
+      boolean isHealthy =
+          http.send(probe, BodyHandlers.discarding()).statusCode() == HttpURLConnection.HTTP_OK;
       healthByUrl.put(url, new Health(isHealthy, clock.getNanos()));
     } catch (IOException | InterruptedException | IllegalArgumentException _) {
       recordFailure(url);

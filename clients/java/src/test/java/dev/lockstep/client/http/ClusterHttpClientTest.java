@@ -1,5 +1,10 @@
 package dev.lockstep.client.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
@@ -16,16 +21,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
+
 /** Runs against fake nodes that all advertise one replica. */
 @Timeout(60)
 class ClusterHttpClientTest {
   private static final ClusterHttpClient.RetryPolicy POLICY =
       new ClusterHttpClient.RetryPolicy(
-          Duration.ofMinutes(5), null, Duration.ZERO, 1, new Backoff(Duration.ofMillis(1), Duration.ofMillis(1)));
+          Duration.ofMinutes(5),
+          null,
+          Duration.ZERO,
+          1,
+          new Backoff(Duration.ofMillis(1), Duration.ofMillis(1)));
 
   @AutoClose private final FakeNode entry = new FakeNode("entry");
   @AutoClose private final FakeNode replica = new FakeNode("replica");
@@ -77,7 +83,11 @@ class ClusterHttpClientTest {
 
   private static ClusterHttpClient createClient(FakeNode... nodes) {
     return new ClusterHttpClient(
-        Stream.of(nodes).map(node -> URI.create(node.getUrl())).toList(), "token", null, MonotonicClock.SYSTEM, new Random(1));
+        Stream.of(nodes).map(node -> URI.create(node.getUrl())).toList(),
+        "token",
+        null,
+        MonotonicClock.SYSTEM,
+        new Random(1));
   }
 
   private static void waitUntilRouted(ClusterHttpClient client) throws IOException {
@@ -90,7 +100,10 @@ class ClusterHttpClientTest {
   private static String sendQuery(ClusterHttpClient client, String dataset) throws IOException {
     String sql = "SELECT extract(day FROM e.ts) FROM " + dataset + ".events e";
     try (InputStream body =
-        client.sendRequest(HttpRequest.newBuilder(), "/v1/query", sql, BodyHandlers.ofInputStream(), POLICY).body()) {
+        client
+            .sendRequest(
+                HttpRequest.newBuilder(), "/v1/query", sql, BodyHandlers.ofInputStream(), POLICY)
+            .body()) {
       return new String(body.readAllBytes(), UTF_8);
     }
   }
@@ -103,7 +116,12 @@ class ClusterHttpClientTest {
 
     FakeNode(String name) throws IOException {
       this.name = name;
-      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answerRequest);
+      server =
+          HttpServer.create(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              0,
+              "/",
+              this::answerRequest);
       server.start();
     }
 

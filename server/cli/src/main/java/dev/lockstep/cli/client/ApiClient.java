@@ -1,36 +1,31 @@
 package dev.lockstep.cli.client;
 
-import dev.lockstep.client.http.ClusterHttpClient;
-import dev.lockstep.common.MonotonicClock;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Path;
-import java.util.Objects;
-import java.util.Random;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.UrlEscapers;
-import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.client.http.ClusterHttpClient;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Objects;
+import java.util.Random;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the HTTP API, and moves to the next node when one is unavailable. */
 final class ApiClient implements AutoCloseable {
@@ -46,8 +41,11 @@ final class ApiClient implements AutoCloseable {
   private final ClusterHttpClient.RetryPolicy policy;
 
   ApiClient(List<URI> urls, String token, @Nullable Path trustedCertificate, Duration nodeTimeout) {
-    this.http = new ClusterHttpClient(urls, token, trustedCertificate, MonotonicClock.SYSTEM, new Random());
-    this.policy = new ClusterHttpClient.RetryPolicy(NO_TIMEOUT, nodeTimeout, NO_TIMEOUT, MAX_ATTEMPTS_PER_NODE * urls.size(), BACKOFF);
+    this.http =
+        new ClusterHttpClient(urls, token, trustedCertificate, MonotonicClock.SYSTEM, new Random());
+    this.policy =
+        new ClusterHttpClient.RetryPolicy(
+            NO_TIMEOUT, nodeTimeout, NO_TIMEOUT, MAX_ATTEMPTS_PER_NODE * urls.size(), BACKOFF);
   }
 
   static String encodeSegment(String text) {
@@ -78,7 +76,11 @@ final class ApiClient implements AutoCloseable {
   /** Like {@link #send}, but returns the body of a successful response as it arrives. */
   InputStream openStream(String method, String path, JsonNode body) {
     return sendWithRetries(
-        HttpRequest.newBuilder().method(method, BodyPublishers.ofString(body.toString())).header("Content-Type", "application/json"), path, body.at("/statements/0/sql").asText());
+        HttpRequest.newBuilder()
+            .method(method, BodyPublishers.ofString(body.toString()))
+            .header("Content-Type", "application/json"),
+        path,
+        body.at("/statements/0/sql").asText());
   }
 
   /** Sends a commit. Every attempt carries {@code key}, so it takes effect at most once. */
@@ -86,7 +88,11 @@ final class ApiClient implements AutoCloseable {
     try {
       return readJson(
           sendWithRetries(
-              HttpRequest.newBuilder().POST(body).headers("Idempotency-Key", key, "Content-Type", contentType), "/v1/commits", ""));
+              HttpRequest.newBuilder()
+                  .POST(body)
+                  .headers("Idempotency-Key", key, "Content-Type", contentType),
+              "/v1/commits",
+              ""));
     } catch (LockstepException e) {
       if (!e.getCode().isRetryable()) {
         throw e;
@@ -109,7 +115,9 @@ final class ApiClient implements AutoCloseable {
       return http.sendRequest(request, path, querySql, BodyHandlers.ofInputStream(), policy).body();
     } catch (LockstepException e) {
       // The node's own error says more than the number of attempts.
-      throw e.getCause() instanceof LockstepException cause && cause.getCode().isRetryable() ? cause : e;
+      throw e.getCause() instanceof LockstepException cause && cause.getCode().isRetryable()
+          ? cause
+          : e;
     }
   }
 

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.cli.option.ConnectionOptions;
-import dev.lockstep.common.PemFiles;
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -20,8 +18,6 @@ import picocli.CommandLine.Spec;
 /** A command that calls the HTTP API and prints the result. */
 abstract class ClientCommand implements Callable<Integer> {
   static final Duration DEFAULT_NODE_TIMEOUT = Duration.ofSeconds(30);
-
-  
 
   @Spec private @Nullable CommandSpec spec;
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
@@ -53,7 +49,9 @@ abstract class ClientCommand implements Callable<Integer> {
     if (!nodeTimeout.isPositive()) {
       throw createUsageError("--node-timeout must be positive.");
     }
-    try (ApiClient client = new ApiClient(connection.getUrls(), connection.getToken(), trustedCertificate, nodeTimeout)) {
+    try (ApiClient client =
+        new ApiClient(
+            connection.getUrls(), connection.getToken(), trustedCertificate, nodeTimeout)) {
       runCommand(client);
     }
     return CommandLine.ExitCode.OK;

@@ -1,9 +1,9 @@
 package dev.lockstep.cli.client;
 
-import dev.lockstep.client.http.ClusterHttpClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.client.http.ClusterHttpClient;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.io.IOException;

@@ -53,8 +53,7 @@ class NodeFailureTest {
   private static ApiClient createClient(String nodeName) {
     ClusterFile file = cluster.readClusterFile();
     URI url = file.getNodeUrls().get(nodeNames.indexOf(nodeName));
-    return new ApiClient(
-        List.of(url), file.token(), null, ClientCommand.DEFAULT_NODE_TIMEOUT);
+    return new ApiClient(List.of(url), file.token(), null, ClientCommand.DEFAULT_NODE_TIMEOUT);
   }
 
   private static JsonNode commitSql(String nodeName, String key, String... statements) {

@@ -201,7 +201,10 @@ public final class JsonRules {
                 JsonFunction.DELETE_KEYS,
                 getDocument(call),
                 formatKeys(
-                    key.getKind() == Kind.ARRAY ? key : expandTemplate(TEXT_ARRAY, "[%s]", key))),
+                    key.getKind() == Kind.ARRAY
+                        ? key
+                        : expandTemplate(
+                            TEXT_ARRAY, "CASE WHEN %1$s IS NOT NULL THEN [%1$s] END", key))),
         JSONB);
   }
 
