@@ -106,6 +106,14 @@ public final class ColumnBuffer {
     numbers[valueCount++] = value;
   }
 
+  /** Like {@link #addLong}, for the values of {@code source} at {@code indexes}. */
+  public void addLongs(long[] source, int[] indexes) {
+    for (int i = 0; i < indexes.length; i++) {
+      numbers[valueCount + i] = source[indexes[i]];
+    }
+    valueCount += indexes.length;
+  }
+
   private void addInt(int value) {
     addLong(value);
   }

@@ -10,11 +10,16 @@ import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.scan.vector.CanonicalValues;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** Sorts the batches of a scan in memory and encodes them as Parquet, with no object per row. */
 final class BatchEncoder {
+
+  private static final int SORT_BYTES_PER_ROW = 24;
+  private static final int BYTES_PER_OBJECT = 48;
+  private static final int MAX_LONG_PRECISION = 18;
 
   private final List<Column> columns;
   private final List<Vector> vectors;
@@ -27,9 +32,22 @@ final class BatchEncoder {
 
   private static Vector createVector(Column column, int capacity) {
     Vector vector = new Vector(Layout.of(column.type().kind()));
-    vector.resize(capacity);
-    vector.resize(0);
+    vector.ensureCapacity(capacity);
     return vector;
+  }
+
+  /** Returns about the peak heap of a merge, with its sort and its encoded output. */
+  static long estimateHeapBytes(
+      List<Column> columns, long rowCount, long decodedBytes, long storedBytes) {
+    long objectCount = columns.stream().filter(BatchEncoder::hasObjects).count();
+    return decodedBytes
+        + 3 * storedBytes
+        + rowCount * (SORT_BYTES_PER_ROW + BYTES_PER_OBJECT * objectCount);
+  }
+
+  static boolean hasObjects(Column column) {
+    return Layout.of(column.type().kind()) == Layout.OBJECTS
+        || column.type().precision() > MAX_LONG_PRECISION;
   }
 
   void addBatches(BatchSource source) {
@@ -45,17 +63,39 @@ final class BatchEncoder {
     return rowCount;
   }
 
-  /** Writes all rows in the order of {@code sortColumns}. */
-  void writeRows(List<Column> sortColumns, int rowGroupRowCount, ParquetEncoder encoder) {
+  /**
+   * Divides the rows into {@code rangeCount} ranges of {@code rangeColumns}, and returns the
+   * indexes of each range in the order of {@code sortColumns}.
+   */
+  List<int[]> sortRows(List<Column> rangeColumns, int rangeCount, List<Column> sortColumns) {
     RowSorter sorter = new RowSorter(rowCount);
-    for (Column column : sortColumns.reversed()) {
-      sorter.sortByColumn(vectors.get(columns.indexOf(column)), column.type());
+    int rangeRowCount = Math.ceilDiv(rowCount, Math.max(1, rangeCount));
+    if (rangeCount <= 1 || rangeColumns.equals(sortColumns)) {
+      sortByColumns(sorter, sortColumns);
+    } else {
+      sortByColumns(sorter, rangeColumns);
+      Vector ranges = sorter.divideRows(rangeRowCount);
+      sortByColumns(sorter, sortColumns);
+      sorter.sortByColumn(ranges, ColumnType.of(TypeKind.BIGINT));
     }
-
-    for (int start = 0; start < rowCount; start += rowGroupRowCount) {
-      int[] rowIndexes =
+    List<int[]> ranges = new ArrayList<>();
+    for (int start = 0; start < rowCount; start += rangeRowCount) {
+      ranges.add(
           Arrays.copyOfRange(
-              sorter.getRowIndexes(), start, Math.min(rowCount, start + rowGroupRowCount));
+              sorter.getRowIndexes(), start, Math.min(rowCount, start + rangeRowCount)));
+    }
+    return ranges;
+  }
+
+  private void sortByColumns(RowSorter sorter, List<Column> keys) {
+    keys.reversed()
+        .forEach(key -> sorter.sortByColumn(vectors.get(columns.indexOf(key)), key.type()));
+  }
+
+  void writeRows(int[] range, int rowGroupRowCount, ParquetEncoder encoder) {
+    for (int start = 0; start < range.length; start += rowGroupRowCount) {
+      int[] rowIndexes =
+          Arrays.copyOfRange(range, start, Math.min(range.length, start + rowGroupRowCount));
       encoder.writeRowGroup(
           rowIndexes.length, (target, index) -> copyValues(vectors.get(index), rowIndexes, target));
     }
@@ -64,6 +104,10 @@ final class BatchEncoder {
   private static void copyValues(Vector source, int[] rowIndexes, ColumnBuffer target) {
     ColumnType type = target.getColumn().type();
     boolean hasLongs = source.getLayout() == Layout.LONGS && !target.isBinary();
+    if (hasLongs && !source.mayHaveNulls()) {
+      target.addLongs(source.getLongs(), rowIndexes);
+      return;
+    }
     for (int row : rowIndexes) {
       if (source.isNull(row)) {
         target.addNulls(1);

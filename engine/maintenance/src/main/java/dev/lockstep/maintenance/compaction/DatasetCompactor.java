@@ -85,7 +85,15 @@ public final class DatasetCompactor {
             .build();
     this.claims = new InputClaims(scheduler);
     this.runner =
-        new PlanRunner(context, engine, scratchDirectory, duties, metrics, weights, claims);
+        new PlanRunner(
+            context,
+            engine,
+            scratchDirectory,
+            duties,
+            metrics,
+            weights,
+            new MergeMemory(Runtime.getRuntime().maxMemory() / 8),
+            claims);
   }
 
   /**

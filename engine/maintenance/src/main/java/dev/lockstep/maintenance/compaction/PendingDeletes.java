@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.TableSchema;
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
 /** The oldest deletes of a table, and the data files that they may affect. */
 final class PendingDeletes {
   private static final int MAX_DELETE_COUNT = 4_096;
+  private static final int MAX_LISTED_FILE_COUNT = 32;
 
   /** From this count, all deletes are applied, well before writers are throttled. */
   private static final int URGENT_DELETE_COUNT = BacklogThrottle.MAX_BACKLOG / 2;
@@ -88,8 +90,18 @@ final class PendingDeletes {
   /** Returns the deletes that affect no file other than {@code inputs}. */
   List<FileEntry> listRetiredBy(List<FileEntry> inputs) {
     Predicate<FileEntry> remains = excludeEntries(inputs);
+    // One listing serves all deletes, unless many files remain.
+    List<FileEntry> remainingFiles =
+        deletes.isEmpty()
+            ? List.of()
+            : table.listEntries(
+                _ -> true, file -> !file.isDelete() && remains.test(file), MAX_LISTED_FILE_COUNT);
     return deletes.stream()
-        .filter(delete -> listAffectedFiles(delete, remains, 1).isEmpty())
+        .filter(
+            delete ->
+                remainingFiles.size() < MAX_LISTED_FILE_COUNT
+                    ? !Iterables.any(remainingFiles, delete::mayAffect)
+                    : listAffectedFiles(delete, remains, 1).isEmpty())
         .map(Delete::entry)
         .toList();
   }

@@ -48,6 +48,7 @@ record PlanRunner(
     MaintenanceDuties duties,
     MaintenanceMetrics metrics,
     FileWeights weights,
+    MergeMemory memory,
     InputClaims claims) {
   private static final Logger LOG = LoggerFactory.getLogger(PlanRunner.class);
   private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(30);
@@ -146,7 +147,7 @@ record PlanRunner(
       List<Change.Compact> changes = new ArrayList<>();
       for (CompactionPlan.Merge merge : plan.merges()) {
         List<EntryContent> outputs =
-            new TableRewriter(plan, merge, weights, session, stager).writeOutputs();
+            new TableRewriter(plan, merge, weights, memory, session, stager).writeOutputs();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
       }
       if (!plan.retiredDeletes().isEmpty()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.scan.vector.CanonicalValues;
+import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,17 +18,20 @@ import java.util.stream.IntStream;
 /** A stable radix sort of row indexes. Sort by the least significant column first. */
 final class RowSorter {
 
-  private static final int DIGIT_BITS = 8;
-  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+  private static final int MAX_DIGIT_BITS = 11;
 
   /** By row index, a number that orders as the current column does. */
   private final long[] keys;
 
-  private final int[] bucketOffsets = new int[DIGIT_MASK + 2];
+  private final int digitBits;
+  private final int[] bucketOffsets;
   private int[] rowIndexes;
   private int[] nextRowIndexes;
 
   RowSorter(int rowCount) {
+    this.digitBits =
+        Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(rowCount | 15));
+    this.bucketOffsets = new int[(1 << digitBits) + 1];
     this.keys = new long[rowCount];
     this.rowIndexes = IntStream.range(0, rowCount).toArray();
     this.nextRowIndexes = new int[rowCount];
@@ -50,6 +54,17 @@ final class RowSorter {
       Arrays.setAll(keys, row -> values.isNull(row) ? 1 : 0);
     }
     sortByKeys();
+  }
+
+  /** Returns for each row the index of its range, if the current order is divided equally. */
+  Vector divideRows(int rangeRowCount) {
+    Vector ranges = new Vector(Layout.LONGS);
+    ranges.resize(keys.length);
+    long[] rangeIndexes = ranges.getLongs();
+    for (int index = 0; index < keys.length; index++) {
+      rangeIndexes[rowIndexes[index]] = index / rangeRowCount;
+    }
+    return ranges;
   }
 
   private static long toSortKey(double value) {
@@ -85,7 +100,7 @@ final class RowSorter {
       max = Math.max(max, key);
     }
     int bitCount = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-    for (int shift = 0; shift < bitCount; shift += DIGIT_BITS) {
+    for (int shift = 0; shift < bitCount; shift += digitBits) {
       sortByDigit(min, shift);
     }
   }
@@ -95,7 +110,7 @@ final class RowSorter {
     for (long key : keys) {
       bucketOffsets[extractDigit(key - min, shift) + 1]++;
     }
-    for (int digit = 0; digit < DIGIT_MASK; digit++) {
+    for (int digit = 0; digit < bucketOffsets.length - 1; digit++) {
       bucketOffsets[digit + 1] += bucketOffsets[digit];
     }
     int[] sorted = nextRowIndexes;
@@ -106,7 +121,7 @@ final class RowSorter {
     rowIndexes = sorted;
   }
 
-  private static int extractDigit(long unsignedKey, int shift) {
-    return (int) (unsignedKey >>> shift) & DIGIT_MASK;
+  private int extractDigit(long unsignedKey, int shift) {
+    return (int) (unsignedKey >>> shift) & ((1 << digitBits) - 1);
   }
 }

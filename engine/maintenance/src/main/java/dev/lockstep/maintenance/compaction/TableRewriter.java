@@ -8,7 +8,6 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.staging.StagedFile;
@@ -16,8 +15,8 @@ import dev.lockstep.staging.Stager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Stages the outputs of one merge of a {@link CompactionPlan}. */
 final class TableRewriter {
@@ -27,12 +26,13 @@ final class TableRewriter {
   /** Writers and readers hold a decoded row group in memory. */
   private static final long MAX_ROW_GROUP_BYTES = 32 << 20;
 
-  /** Larger inputs are merged by DuckDB, which has a memory limit and can spill. */
-  private static final long MAX_HEAP_BYTES = 8 << 20;
+  /** A merge of fewer decoded bytes waits for no memory. */
+  private static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
 
   private final CompactionPlan plan;
   private final CompactionPlan.Merge merge;
   private final FileWeights weights;
+  private final MergeMemory memory;
   private final InternalSession session;
   private final Stager stager;
   private final Table table;
@@ -45,11 +45,13 @@ final class TableRewriter {
       CompactionPlan plan,
       CompactionPlan.Merge merge,
       FileWeights weights,
+      MergeMemory memory,
       InternalSession session,
       Stager stager) {
     this.plan = plan;
     this.merge = merge;
     this.weights = weights;
+    this.memory = memory;
     this.session = session;
     this.stager = stager;
     this.table = plan.table();
@@ -81,25 +83,45 @@ final class TableRewriter {
   }
 
   private List<DataFile> writeLiveRows() {
-    long weight = weights.sumWeights(merge.inputs());
-    boolean mayKeepInput = merge.output() == CompactionPlan.Output.INPUT_IF_LIVE;
-    if (!mayKeepInput && weight <= weights.getMaxOutputWeight()) {
-      return inputDecodedBytes <= MAX_HEAP_BYTES
-          ? writeInMemory()
-          : writeRanges(session.bindLiveRows(table, merge.inputs()), 1);
-    }
-    String liveRows = session.bindLiveRows(table, merge.inputs());
-    long liveRowCount = FileWeights.queryLong(session, "SELECT count(*) FROM " + liveRows);
-    if (liveRowCount == 0) {
-      return List.of();
-    }
-    if (mayKeepInput && liveRowCount == inputRowCount) {
+    if (merge.output() == CompactionPlan.Output.INPUT_IF_LIVE && countLiveRows() == inputRowCount) {
       return List.of(
           FileWeights.getFile(merge.inputs().getFirst()).withDecodedBytes(inputDecodedBytes));
     }
-    double liveWeight = (double) weight * liveRowCount / inputRowCount;
-    List<DataFile> files =
-        writeRanges(liveRows, (long) Math.ceil(liveWeight / weights.getMaxOutputWeight()));
+    if (inputDecodedBytes <= Math.min(MAX_SMALL_MERGE_BYTES, weights.getMaxOutputWeight())) {
+      return writeInMemory();
+    }
+    long heapBytes =
+        BatchEncoder.estimateHeapBytes(
+            schema.columns(),
+            inputRowCount,
+            inputDecodedBytes,
+            Math.min(weights.sumWeights(merge.inputs()), weights.getMaxOutputWeight()));
+    // DuckDB can spill, and sorts many distinct strings faster.
+    boolean sortsObjects =
+        Stream.concat(sortColumns.stream(), OutputRanges.listRangeColumns(schema).stream())
+            .anyMatch(BatchEncoder::hasObjects);
+    return !sortsObjects && memory.canHold(heapBytes)
+        ? memory.runWithReservation(heapBytes, this::writeInMemory)
+        : writeWithDuckDb();
+  }
+
+  private long countLiveRows() {
+    return FileWeights.queryLong(
+        session, "SELECT count(*) FROM " + session.bindLiveRows(table, merge.inputs()));
+  }
+
+  private int countRanges(long liveRowCount) {
+    double liveWeight = (double) weights.sumWeights(merge.inputs()) * liveRowCount / inputRowCount;
+    return (int) Math.ceil(liveWeight / weights.getMaxOutputWeight());
+  }
+
+  private List<DataFile> writeWithDuckDb() {
+    String liveRows = session.bindLiveRows(table, merge.inputs());
+    if (countRanges(inputRowCount) <= 1) {
+      return writeRanges(liveRows, 1);
+    }
+    long liveRowCount = countLiveRows();
+    List<DataFile> files = writeRanges(liveRows, countRanges(liveRowCount));
     long writtenRowCount = files.stream().mapToLong(DataFile::rowCount).sum();
     checkState(
         writtenRowCount == liveRowCount,
@@ -130,11 +152,15 @@ final class TableRewriter {
 
     Stager target =
         merge.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
-    Consumer<ParquetEncoder> writer =
-        encoder -> batches.writeRows(sortColumns, computeRowGroupRowCount(), encoder);
-    return batches.getRowCount() == 0
-        ? List.of()
-        : List.of(target.stageFile(schema, batches.getRowCount(), writer));
+    int rangeCount = countRanges(batches.getRowCount());
+    return batches.sortRows(OutputRanges.listRangeColumns(schema), rangeCount, sortColumns).stream()
+        .map(
+            range ->
+                target.stageFile(
+                    schema,
+                    range.length,
+                    encoder -> batches.writeRows(range, computeRowGroupRowCount(), encoder)))
+        .toList();
   }
 
   private int computeRowGroupRowCount() {

@@ -54,7 +54,7 @@ class ConvergenceTest {
           new Column(ID, "id", ColumnType.of(TypeKind.BIGINT), false),
           new Column(CUSTOMER, "customer", ColumnType.of(TypeKind.BIGINT), false),
           new Column(TIME, "event_time", ColumnType.of(TypeKind.TIMESTAMP), false),
-          new Column(PAYLOAD, "payload", ColumnType.of(TypeKind.VARCHAR), true));
+          new Column(PAYLOAD, "payload", ColumnType.of(TypeKind.VARCHAR), false));
 
   private final Random random = new Random(1);
   private final Map<Long, List<Object>> expectedRows = new HashMap<>();
@@ -131,6 +131,17 @@ class ConvergenceTest {
     }
     assertThat(maxBytes).isLessThan(2 * initialBytes);
     assertThat(getWrittenBytes()).isLessThan(5 * loadedBytes);
+  }
+
+  @Test
+  void dividesTableWithStringKeyIntoDisjointRanges() {
+    createTable(List.of(PAYLOAD), List.of());
+    appendFiles(1, 10_000);
+
+    compactTable(ALL_AGED);
+
+    assertThat(listFiles()).hasSizeBetween(3, 6);
+    assertDisjoint(listFiles(), PAYLOAD);
   }
 
   @Test
