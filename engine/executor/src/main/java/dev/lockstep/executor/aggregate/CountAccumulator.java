@@ -15,16 +15,16 @@ final class CountAccumulator implements Accumulator {
 
   @Override
   public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
-    if (!inputs.isEmpty() && inputs.getFirst().mayHaveNulls()) {
-      Vector input = inputs.getFirst();
-      for (int i = start; i < end; i++) {
-        counts[groups[i]] += input.isNull(i) ? 0 : 1;
+    long[] groupCounts = counts;
+if (!inputs.isEmpty() && inputs.getFirst().mayHaveNulls()) {
+      boolean[] nulls = inputs.getFirst().getNulls();
+for (int i = start; i < end; i++) { groupCounts[groups[i]] += nulls[i] ? 0 : 1;
       }
     } else if (counts.length == 1) {
       counts[0] += end - start;
     } else {
       for (int i = start; i < end; i++) {
-        counts[groups[i]]++;
+        groupCounts[groups[i]]++;
       }
     }
   }

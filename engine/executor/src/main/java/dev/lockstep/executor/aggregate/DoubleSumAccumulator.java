@@ -25,10 +25,10 @@ final class DoubleSumAccumulator implements Accumulator {
   public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
     Vector input = inputs.getFirst();
     double[] values = input.getDoubles();
-    for (int i = start; i < end; i++) {
-      if (!input.isNull(i)) {
-        sums[groups[i]] += values[i];
-        counts[groups[i]]++;
+    boolean[] nulls = input.mayHaveNulls() ? input.getNulls() : null;
+double[] groupSums = sums;
+long[] groupCounts = counts;
+for (int i = start; i < end; i++) { if (nulls == null || !nulls[i]) { groupSums[groups[i]] += values[i]; groupCounts[groups[i]]++;
       }
     }
   }

@@ -1,5 +1,8 @@
 package dev.lockstep.scan.filter;
 
+import java.util.function.IntFunction;
+import com.google.common.collect.TreeRangeSet;
+import java.util.ArrayList;
 import com.google.common.collect.BoundType;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Iterables;
@@ -26,19 +29,20 @@ import org.jspecify.annotations.Nullable;
 final class ColumnFilter implements CompiledFilter {
   private final ColumnRef column;
   private final ColumnType type;
-  private final ImmutableRangeSet<Value> values;
-  private final List<Range<Value>> ranges;
+  
+/** Not empty, disjoint and ascending. */
+private final List<Range<Value>> ranges;
+
   private final boolean matchesNull;
 
-  /** The codes of {@code values} in a column that has no dictionary. */
+  /** The codes of {@code ranges} in a column that has no dictionary. */
   private final CodeRanges plainCodes;
 
   ColumnFilter(
-      int columnId, ColumnType type, ImmutableRangeSet<Value> values, boolean matchesNull) {
+      int columnId, ColumnType type, List<Range<Value>> ranges, boolean matchesNull) {
     this.column = new ColumnRef(columnId, type.scale());
     this.type = type;
-    this.values = values;
-    this.ranges = values.asRanges().asList();
+    this.ranges = ranges;
     this.matchesNull = matchesNull;
     this.plainCodes =
         switch (Layout.of(type.kind())) {
@@ -48,21 +52,47 @@ final class ColumnFilter implements CompiledFilter {
         };
   }
 
-  static ColumnFilter ofRange(Filter.Range range, ColumnType type) {
-    Value lower = range.lower();
-    Value upper = range.upper();
-    Range<Value> above =
-        lower == null ? Range.all() : Range.downTo(lower, toBoundType(range.lowerInclusive()));
-    Range<Value> below =
-        upper == null ? Range.all() : Range.upTo(upper, toBoundType(range.upperInclusive()));
-    return new ColumnFilter(
-        range.columnId(),
-        type,
-        above.isConnected(below)
-            ? ImmutableRangeSet.of(above.intersection(below))
-            : ImmutableRangeSet.of(),
-        false);
-  }
+  /** Returns the union of {@code ranges}, which are all of one column. */
+static ColumnFilter ofRanges(List<Filter.Range> ranges, IntFunction<ColumnType> types) {
+List<Range<Value>> converted = new ArrayList<>(ranges.size());
+for (Filter.Range range : ranges) {
+Value lower = range.lower();
+Value upper = range.upper();
+addIntersection(lower == null ? Range.all() : Range.downTo(lower, toBoundType(range.lowerInclusive())),
+ upper == null ? Range.all() : Range.upTo(upper, toBoundType(range.upperInclusive())), converted);
+}
+int columnId = ranges.getFirst().columnId();
+return new ColumnFilter(columnId, types.apply(columnId), uniteRanges(converted), false);
+}
+
+private static void addIntersection(Range<Value> first, Range<Value> second, List<Range<Value>> target) {
+Range<Value> intersection = first.isConnected(second) ? first.intersection(second) : null;
+if (intersection != null && !intersection.isEmpty()) { target.add(intersection); }
+}
+
+/** Lists of values are mostly sorted already, and a range set costs a microsecond per range. */
+private static List<Range<Value>> uniteRanges(List<Range<Value>> ranges) {
+for (int i = 1; i < ranges.size(); i++) {
+Range<Value> previous = ranges.get(i - 1);
+Range<Value> range = ranges.get(i);
+if (!previous.hasUpperBound() || !range.hasLowerBound() || previous.upperEndpoint().compareTo(range.lowerEndpoint()) >= 0) {
+return new ArrayList<>(TreeRangeSet.create(ranges).asRanges());
+} }
+return ranges;
+}
+
+private static List<Range<Value>> intersectRanges(List<Range<Value>> first, List<Range<Value>> second) {
+List<Range<Value>> intersection = new ArrayList<>();
+for (int i = 0, j = 0; i < first.size() && j < second.size(); ) {
+addIntersection(first.get(i), second.get(j), intersection);
+if (endsNoLater(first.get(i), second.get(j))) { i++; } else { j++; }
+}
+return intersection;
+}
+
+private static boolean endsNoLater(Range<Value> range, Range<Value> other) {
+return !other.hasUpperBound() || Range.upTo(other.upperEndpoint(), other.upperBoundType()).encloses(range);
+}
 
   private static BoundType toBoundType(boolean isInclusive) {
     return isInclusive ? BoundType.CLOSED : BoundType.OPEN;
@@ -74,20 +104,13 @@ final class ColumnFilter implements CompiledFilter {
     if (filters.size() == 1) {
       return first;
     }
-    long nullCount = filters.stream().filter(filter -> filter.matchesNull).count();
-    ImmutableRangeSet<Value> merged =
-        isConjunction
-            ? filters.stream()
-                .map(filter -> filter.values)
-                .reduce(ImmutableRangeSet::intersection)
-                .orElseThrow()
-            : ImmutableRangeSet.unionOf(
-                Iterables.concat(Lists.transform(filters, filter -> filter.ranges)));
-    return new ColumnFilter(
-        first.column.id(),
-        first.type,
-        merged,
-        isConjunction ? nullCount == filters.size() : nullCount > 0);
+    List<Range<Value>> merged = new ArrayList<>(first.ranges);
+boolean matchesNull = first.matchesNull;
+for (ColumnFilter filter : filters.subList(1, filters.size())) {
+if (isConjunction) { merged = intersectRanges(merged, filter.ranges); matchesNull &= filter.matchesNull; }
+else { merged.addAll(filter.ranges); matchesNull |= filter.matchesNull; }
+}
+return new ColumnFilter(first.column.id(), first.type, isConjunction ? merged : uniteRanges(merged), matchesNull);
   }
 
   int getColumnId() {
