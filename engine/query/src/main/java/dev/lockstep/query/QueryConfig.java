@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  * @param decodedFileBytes heap for small files and for everything decoded from files
  * @param executorMemoryBytes heap for the running statements of the Java executor; 0 leaves all
  *     statements to DuckDB
+ * @param rowsPerWorker the fewest rows for which an aggregation starts a further thread
  * @param pruningEnabled false reads every file; only for checking that pruning changes no result
  */
 public record QueryConfig(
@@ -24,6 +25,7 @@ public record QueryConfig(
     long diskCacheBytes,
     long decodedFileBytes,
     long executorMemoryBytes,
+    int rowsPerWorker,
     Duration defaultTimeout,
     boolean pruningEnabled) {
 
@@ -44,6 +46,7 @@ public record QueryConfig(
         8L << 30,
         Runtime.getRuntime().maxMemory() / 3,
         Runtime.getRuntime().maxMemory() / 6,
+        65_536,
         Duration.ofMinutes(5),
         true);
   }
@@ -68,6 +71,10 @@ public record QueryConfig(
     return copyWith(draft -> draft.executorMemoryBytes = bytes);
   }
 
+  public QueryConfig withRowsPerWorker(int rowCount) {
+    return copyWith(draft -> draft.rowsPerWorker = rowCount);
+  }
+
   public QueryConfig withPruningEnabled(boolean enabled) {
     return copyWith(draft -> draft.pruningEnabled = enabled);
   }
@@ -82,6 +89,7 @@ public record QueryConfig(
         draft.diskCacheBytes,
         draft.decodedFileBytes,
         draft.executorMemoryBytes,
+        draft.rowsPerWorker,
         defaultTimeout,
         draft.pruningEnabled);
   }
@@ -93,6 +101,7 @@ public record QueryConfig(
     long diskCacheBytes = diskCacheBytes();
     long decodedFileBytes = decodedFileBytes();
     long executorMemoryBytes = executorMemoryBytes();
+    int rowsPerWorker = rowsPerWorker();
     boolean pruningEnabled = pruningEnabled();
   }
 }

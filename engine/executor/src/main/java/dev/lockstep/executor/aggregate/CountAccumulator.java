@@ -16,9 +16,10 @@ final class CountAccumulator implements Accumulator {
   @Override
   public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
     long[] groupCounts = counts;
-if (!inputs.isEmpty() && inputs.getFirst().mayHaveNulls()) {
+    if (!inputs.isEmpty() && inputs.getFirst().mayHaveNulls()) {
       boolean[] nulls = inputs.getFirst().getNulls();
-for (int i = start; i < end; i++) { groupCounts[groups[i]] += nulls[i] ? 0 : 1;
+      for (int i = start; i < end; i++) {
+        groupCounts[groups[i]] += nulls[i] ? 0 : 1;
       }
     } else if (counts.length == 1) {
       counts[0] += end - start;

@@ -13,15 +13,16 @@ import org.jspecify.annotations.Nullable;
 final class DistinctCountAccumulator implements Accumulator {
   private static final int MAX_SLOT_COUNT = 1 << 15;
   private static final int MIN_SLOTS_PER_VALUE = 4;
-private static final int RECENT_PAIR_COUNT = 256;
-private static final int GROUP_STRIDE = 37;
+  private static final int RECENT_PAIR_COUNT = 256;
+  private static final int GROUP_STRIDE = 37;
 
   private final MemoryAccount memory;
   private final List<LongSet> sets = new ArrayList<>();
 
-// A direct-mapped cache of pairs that were added. Groups are inverted, so that 0 marks a free slot.
-private final long[] recentValues = new long[RECENT_PAIR_COUNT];
-private final int[] recentGroups = new int[RECENT_PAIR_COUNT];
+  // A direct-mapped cache of pairs that were added. Groups are inverted, so that 0 marks a free
+  // slot.
+  private final long[] recentValues = new long[RECENT_PAIR_COUNT];
+  private final int[] recentGroups = new int[RECENT_PAIR_COUNT];
 
   /** A sparse hash table in which 0 marks a free slot, until it outgrows the cache. */
   private final class LongSet {
@@ -98,15 +99,17 @@ private final int[] recentGroups = new int[RECENT_PAIR_COUNT];
     Vector input = inputs.getFirst();
     long[] values = input.getLongs();
     boolean[] nulls = input.mayHaveNulls() ? input.getNulls() : null;
-long[] lastValues = recentValues;
-int[] lastGroups = recentGroups;
-for (int i = start; i < end; i++) {
-int slot = ((int) values[i] + GROUP_STRIDE * groups[i]) & (RECENT_PAIR_COUNT - 1);
-if ((lastValues[slot] != values[i] || lastGroups[slot] != ~groups[i]) && (nulls == null || !nulls[i])) {
-lastValues[slot] = values[i];
-lastGroups[slot] = ~groups[i];
-sets.get(groups[i]).addValue(values[i]);
-} }
+    long[] lastValues = recentValues;
+    int[] lastGroups = recentGroups;
+    for (int i = start; i < end; i++) {
+      int slot = ((int) values[i] + GROUP_STRIDE * groups[i]) & (RECENT_PAIR_COUNT - 1);
+      if ((lastValues[slot] != values[i] || lastGroups[slot] != ~groups[i])
+          && (nulls == null || !nulls[i])) {
+        lastValues[slot] = values[i];
+        lastGroups[slot] = ~groups[i];
+        sets.get(groups[i]).addValue(values[i]);
+      }
+    }
   }
 
   @Override

@@ -26,9 +26,12 @@ final class DoubleSumAccumulator implements Accumulator {
     Vector input = inputs.getFirst();
     double[] values = input.getDoubles();
     boolean[] nulls = input.mayHaveNulls() ? input.getNulls() : null;
-double[] groupSums = sums;
-long[] groupCounts = counts;
-for (int i = start; i < end; i++) { if (nulls == null || !nulls[i]) { groupSums[groups[i]] += values[i]; groupCounts[groups[i]]++;
+    double[] groupSums = sums;
+    long[] groupCounts = counts;
+    for (int i = start; i < end; i++) {
+      if (nulls == null || !nulls[i]) {
+        groupSums[groups[i]] += values[i];
+        groupCounts[groups[i]]++;
       }
     }
   }

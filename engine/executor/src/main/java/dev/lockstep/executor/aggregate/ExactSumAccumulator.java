@@ -53,29 +53,34 @@ final class ExactSumAccumulator implements Accumulator {
       addToOnlyGroup(values, start, end);
       return;
     }
-    for (int row = addUntilOverflow(input, groups, start, end); row < end; row = addUntilOverflow(input, groups, row + 1, end)) {
-addValue(groups[row], values[row]);
-counts[groups[row]]++;
-} }
+    for (int row = addUntilOverflow(input, groups, start, end);
+        row < end;
+        row = addUntilOverflow(input, groups, row + 1, end)) {
+      addValue(groups[row], values[row]);
+      counts[groups[row]]++;
+    }
+  }
 
-/** Returns the first row that would overflow its group's sum, or else {@code end}. */
-private int addUntilOverflow(Vector input, int[] groups, int start, int end) {
-long[] values = input.getLongs();
-boolean[] nulls = input.mayHaveNulls() ? input.getNulls() : null;
-long[] groupSums = sums;
-long[] groupCounts = counts;
-for (int row = start; row < end; row++) {
-long weight = nulls == null ? 1 : nulls[row] ? 0 : 1;
-long value = values[row] & -weight;
-int group = groups[row];
-long previous = groupSums[group];
-long sum = previous + value;
-if (((previous ^ sum) & (value ^ sum)) < 0) { return row; }
-groupSums[group] = sum;
-groupCounts[group] += weight;
-}
-return end;
-}
+  /** Returns the first row that would overflow its group's sum, or else {@code end}. */
+  private int addUntilOverflow(Vector input, int[] groups, int start, int end) {
+    long[] values = input.getLongs();
+    boolean[] nulls = input.mayHaveNulls() ? input.getNulls() : null;
+    long[] groupSums = sums;
+    long[] groupCounts = counts;
+    for (int row = start; row < end; row++) {
+      long weight = nulls == null ? 1 : nulls[row] ? 0 : 1;
+      long value = values[row] & -weight;
+      int group = groups[row];
+      long previous = groupSums[group];
+      long sum = previous + value;
+      if (((previous ^ sum) & (value ^ sum)) < 0) {
+        return row;
+      }
+      groupSums[group] = sum;
+      groupCounts[group] += weight;
+    }
+    return end;
+  }
 
   /** Sums the halves of the values apart, which cannot overflow and so needs no branch. */
   private void addToOnlyGroup(long[] values, int start, int end) {

@@ -20,11 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class AggregateOperator extends BlockingOperator {
   private static final int ASSUMED_ROWS_PER_GROUP = 16;
 
-  /** The rows after which workers start, and the fewest remaining rows that justify each. */
-  private static final int SERIAL_ROW_COUNT = 32_768;
-
-  private static final int MIN_ROWS_PER_WORKER = 100_000;
-
   /** With fewer rows per group, merging the workers' tables costs what they save. */
   private static final int MIN_ROWS_PER_GROUP = 4;
 
@@ -96,7 +91,7 @@ final class AggregateOperator extends BlockingOperator {
 
   private void aggregateInput() {
     long rowCount = 0;
-    long nextAttemptRowCount = SERIAL_ROW_COUNT;
+    long nextAttemptRowCount = context.getRowsPerWorker() / 2;
     try {
       for (Batch batch = input.readBatch();
           batch != null && !isAborted;
@@ -107,7 +102,8 @@ final class AggregateOperator extends BlockingOperator {
             && rowCount >= (long) MIN_ROWS_PER_GROUP * table.countGroups()) {
           nextAttemptRowCount = 4 * rowCount;
           startWorkers(
-              (input.estimateRowCount() - rowCount * (workers.size() + 1)) / MIN_ROWS_PER_WORKER
+              (input.estimateRowCount() - rowCount * (workers.size() + 1))
+                      / context.getRowsPerWorker()
                   - 1);
         }
       }

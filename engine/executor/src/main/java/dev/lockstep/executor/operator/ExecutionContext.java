@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 public interface ExecutionContext extends EvaluationContext {
   Scan openScan(ScanRequest request);
 
+  /** Returns the fewest rows that justify a worker. */
+  int getRowsPerWorker();
+
   /** Runs {@code task} on another thread, or returns empty if no core is idle. */
   Optional<CompletableFuture<Void>> startWorker(Runnable task);
 }

@@ -109,6 +109,11 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   }
 
   @Override
+  public int getRowsPerWorker() {
+    return components.config().rowsPerWorker();
+  }
+
+  @Override
   public Optional<CompletableFuture<Void>> startWorker(Runnable task) {
     if (resources.threadCount.incrementAndGet() > resources.coreCount) {
       resources.threadCount.decrementAndGet();

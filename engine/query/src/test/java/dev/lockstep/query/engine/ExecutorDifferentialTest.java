@@ -94,9 +94,10 @@ final class ExecutorDifferentialTest {
         Path.of(System.getProperty("executor.references", directory.toString()))
             .resolve(seed + "-" + GeneratedTables.LARGE_KEY_COUNT);
     TestWarehouse warehouse = new TestWarehouse();
+    QueryConfig config = QueryConfig.createDefault(directory).withThreadCount(3);
     try (var openedEngine =
             new DuckDbQueryEngine(
-                QueryConfig.createDefault(directory).withThreadCount(3), warehouse.store);
+                seed % 4 == 1 ? config.withRowsPerWorker(500) : config, warehouse.store);
         var openedReference = new ReferenceResults(fingerprintFile)) {
       engine = openedEngine;
       reference = openedReference;

@@ -1,13 +1,8 @@
 package dev.lockstep.scan.filter;
 
-import java.util.function.IntFunction;
-import com.google.common.collect.TreeRangeSet;
-import java.util.ArrayList;
 import com.google.common.collect.BoundType;
-import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.collect.TreeRangeSet;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
@@ -21,25 +16,26 @@ import dev.lockstep.scan.file.BoundsSource;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.vector.Layout;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The values that one column may have. */
 final class ColumnFilter implements CompiledFilter {
   private final ColumnRef column;
   private final ColumnType type;
-  
-/** Not empty, disjoint and ascending. */
-private final List<Range<Value>> ranges;
+
+  /** Not empty, disjoint and ascending. */
+  private final List<Range<Value>> ranges;
 
   private final boolean matchesNull;
 
   /** The codes of {@code ranges} in a column that has no dictionary. */
   private final CodeRanges plainCodes;
 
-  ColumnFilter(
-      int columnId, ColumnType type, List<Range<Value>> ranges, boolean matchesNull) {
+  ColumnFilter(int columnId, ColumnType type, List<Range<Value>> ranges, boolean matchesNull) {
     this.column = new ColumnRef(columnId, type.scale());
     this.type = type;
     this.ranges = ranges;
@@ -53,46 +49,60 @@ private final List<Range<Value>> ranges;
   }
 
   /** Returns the union of {@code ranges}, which are all of one column. */
-static ColumnFilter ofRanges(List<Filter.Range> ranges, IntFunction<ColumnType> types) {
-List<Range<Value>> converted = new ArrayList<>(ranges.size());
-for (Filter.Range range : ranges) {
-Value lower = range.lower();
-Value upper = range.upper();
-addIntersection(lower == null ? Range.all() : Range.downTo(lower, toBoundType(range.lowerInclusive())),
- upper == null ? Range.all() : Range.upTo(upper, toBoundType(range.upperInclusive())), converted);
-}
-int columnId = ranges.getFirst().columnId();
-return new ColumnFilter(columnId, types.apply(columnId), uniteRanges(converted), false);
-}
+  static ColumnFilter ofRanges(List<Filter.Range> ranges, IntFunction<ColumnType> types) {
+    List<Range<Value>> converted = new ArrayList<>(ranges.size());
+    for (Filter.Range range : ranges) {
+      Value lower = range.lower();
+      Value upper = range.upper();
+      addIntersection(
+          lower == null ? Range.all() : Range.downTo(lower, toBoundType(range.lowerInclusive())),
+          upper == null ? Range.all() : Range.upTo(upper, toBoundType(range.upperInclusive())),
+          converted);
+    }
+    int columnId = ranges.getFirst().columnId();
+    return new ColumnFilter(columnId, types.apply(columnId), uniteRanges(converted), false);
+  }
 
-private static void addIntersection(Range<Value> first, Range<Value> second, List<Range<Value>> target) {
-Range<Value> intersection = first.isConnected(second) ? first.intersection(second) : null;
-if (intersection != null && !intersection.isEmpty()) { target.add(intersection); }
-}
+  private static void addIntersection(
+      Range<Value> first, Range<Value> second, List<Range<Value>> target) {
+    Range<Value> intersection = first.isConnected(second) ? first.intersection(second) : null;
+    if (intersection != null && !intersection.isEmpty()) {
+      target.add(intersection);
+    }
+  }
 
-/** Lists of values are mostly sorted already, and a range set costs a microsecond per range. */
-private static List<Range<Value>> uniteRanges(List<Range<Value>> ranges) {
-for (int i = 1; i < ranges.size(); i++) {
-Range<Value> previous = ranges.get(i - 1);
-Range<Value> range = ranges.get(i);
-if (!previous.hasUpperBound() || !range.hasLowerBound() || previous.upperEndpoint().compareTo(range.lowerEndpoint()) >= 0) {
-return new ArrayList<>(TreeRangeSet.create(ranges).asRanges());
-} }
-return ranges;
-}
+  /** Lists of values are mostly sorted already, and a range set costs a microsecond per range. */
+  private static List<Range<Value>> uniteRanges(List<Range<Value>> ranges) {
+    for (int i = 1; i < ranges.size(); i++) {
+      Range<Value> previous = ranges.get(i - 1);
+      Range<Value> range = ranges.get(i);
+      if (!previous.hasUpperBound()
+          || !range.hasLowerBound()
+          || previous.upperEndpoint().compareTo(range.lowerEndpoint()) >= 0) {
+        return new ArrayList<>(TreeRangeSet.create(ranges).asRanges());
+      }
+    }
+    return ranges;
+  }
 
-private static List<Range<Value>> intersectRanges(List<Range<Value>> first, List<Range<Value>> second) {
-List<Range<Value>> intersection = new ArrayList<>();
-for (int i = 0, j = 0; i < first.size() && j < second.size(); ) {
-addIntersection(first.get(i), second.get(j), intersection);
-if (endsNoLater(first.get(i), second.get(j))) { i++; } else { j++; }
-}
-return intersection;
-}
+  private static List<Range<Value>> intersectRanges(
+      List<Range<Value>> first, List<Range<Value>> second) {
+    List<Range<Value>> intersection = new ArrayList<>();
+    for (int i = 0, j = 0; i < first.size() && j < second.size(); ) {
+      addIntersection(first.get(i), second.get(j), intersection);
+      if (endsNoLater(first.get(i), second.get(j))) {
+        i++;
+      } else {
+        j++;
+      }
+    }
+    return intersection;
+  }
 
-private static boolean endsNoLater(Range<Value> range, Range<Value> other) {
-return !other.hasUpperBound() || Range.upTo(other.upperEndpoint(), other.upperBoundType()).encloses(range);
-}
+  private static boolean endsNoLater(Range<Value> range, Range<Value> other) {
+    return !other.hasUpperBound()
+        || Range.upTo(other.upperEndpoint(), other.upperBoundType()).encloses(range);
+  }
 
   private static BoundType toBoundType(boolean isInclusive) {
     return isInclusive ? BoundType.CLOSED : BoundType.OPEN;
@@ -105,12 +115,18 @@ return !other.hasUpperBound() || Range.upTo(other.upperEndpoint(), other.upperBo
       return first;
     }
     List<Range<Value>> merged = new ArrayList<>(first.ranges);
-boolean matchesNull = first.matchesNull;
-for (ColumnFilter filter : filters.subList(1, filters.size())) {
-if (isConjunction) { merged = intersectRanges(merged, filter.ranges); matchesNull &= filter.matchesNull; }
-else { merged.addAll(filter.ranges); matchesNull |= filter.matchesNull; }
-}
-return new ColumnFilter(first.column.id(), first.type, isConjunction ? merged : uniteRanges(merged), matchesNull);
+    boolean matchesNull = first.matchesNull;
+    for (ColumnFilter filter : filters.subList(1, filters.size())) {
+      if (isConjunction) {
+        merged = intersectRanges(merged, filter.ranges);
+        matchesNull &= filter.matchesNull;
+      } else {
+        merged.addAll(filter.ranges);
+        matchesNull |= filter.matchesNull;
+      }
+    }
+    return new ColumnFilter(
+        first.column.id(), first.type, isConjunction ? merged : uniteRanges(merged), matchesNull);
   }
 
   int getColumnId() {

@@ -1,8 +1,6 @@
 package dev.lockstep.scan.filter;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
@@ -25,8 +23,9 @@ public sealed interface CompiledFilter permits ColumnFilter, Junction {
     return switch (filter) {
       case Filter.And(var operands) ->
           Junction.combine(true, Lists.transform(operands, operand -> compile(operand, types)));
-      case Filter.Or(var operands) when areRangesOfOneColumn(operands) -> ColumnFilter.ofRanges(Lists.transform(operands, Filter.Range.class::cast), types);
-case Filter.Or(var operands) ->
+      case Filter.Or(var operands) when areRangesOfOneColumn(operands) ->
+          ColumnFilter.ofRanges(Lists.transform(operands, Filter.Range.class::cast), types);
+      case Filter.Or(var operands) ->
           Junction.combine(false, Lists.transform(operands, operand -> compile(operand, types)));
       case Filter.Range range -> ColumnFilter.ofRanges(List.of(range), types);
       case Filter.IsNull(int columnId) ->
@@ -35,10 +34,14 @@ case Filter.Or(var operands) ->
   }
 
   private static boolean areRangesOfOneColumn(List<Filter> filters) {
-return !filters.isEmpty() && filters.getFirst() instanceof Filter.Range first && Iterables.all(filters, filter -> filter instanceof Filter.Range range && range.columnId() == first.columnId());
-}
+    return !filters.isEmpty()
+        && filters.getFirst() instanceof Filter.Range first
+        && Iterables.all(
+            filters,
+            filter -> filter instanceof Filter.Range range && range.columnId() == first.columnId());
+  }
 
-default CompiledFilter intersect(CompiledFilter other) {
+  default CompiledFilter intersect(CompiledFilter other) {
     return Junction.combine(true, List.of(this, other));
   }
 
