@@ -1,5 +1,6 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.simulation.cluster.Node;
 import static dev.lockstep.simulation.ProtocolBug.isCalledFrom;
 
 import com.google.protobuf.ByteString;
@@ -201,6 +202,14 @@ enum WitnessBug implements NodeAdapter {
           catalog,
           RootEntry.class,
           value -> replacePointer(lostRoot, RootPointer.fromBytes(value).toBytes()));
+    }
+  },
+
+  /** Caches a pushed dataset by its name, as if it belonged to the node's current root. */
+  CACHES_FEED_BY_NAME(Promise.SNAPSHOT_READ) {
+    @Override
+    public RootPointer adaptFeedPointer(RootPointer pointer, Node node) {
+      return node.commits().getHeadTracker().findCachedHead().orElseThrow().pointer();
     }
   },
 

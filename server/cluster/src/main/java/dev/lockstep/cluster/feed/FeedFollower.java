@@ -8,6 +8,7 @@ import dev.lockstep.cluster.proto.HeadMessage;
 import dev.lockstep.cluster.proto.ReadHeadRequest;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcServer;
+import dev.lockstep.commit.FeedReceiver;
 import dev.lockstep.commit.HeadTracker;
 import dev.lockstep.commit.witness.ConfirmedRoot;
 import dev.lockstep.common.MonotonicClock;
@@ -38,27 +39,20 @@ import java.util.function.Supplier;
  * <p>An owner hears only of the versions that change its datasets, so it cannot tell from a root
  * pointer alone whether it is up to date. The witnesses therefore add each dataset's reference.
  * Without witnesses the sequencer does, behind one catalog barrier for all concurrent callers. That
- * read is linearizable even on a deposed sequencer, and references are facts about an immutable
- * root, so lost, late or reordered messages only cause cache misses.
+ * read is linearizable even on a deposed sequencer.
  */
 public final class FeedFollower {
   /** After this long, the node also sends its own barrier, so a stalled sequencer costs little. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(20);
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
-  private static final int MAX_HINTS = 8192;
-
-  private record HintKey(NodeRef root, String dataset) {}
-
-  private record Publication(RootPointer pointer, List<TableName> changedTables) {}
 
   private final HeadTracker heads;
   private final NodeCache nodeCache;
   private final RpcClient rpcClient;
   private final Supplier<Optional<String>> sequencerAddress;
   private final MonotonicClock clock;
-  private final Cache<HintKey, Dataset> hints =
-      CacheBuilder.newBuilder().maximumSize(MAX_HINTS).build();
+  private final FeedReceiver receiver;
   private final LongAdder directBarrierCount = new LongAdder();
 
   /** Creates a follower. {@code sequencerAddress} must not block. */
@@ -73,6 +67,7 @@ public final class FeedFollower {
     this.rpcClient = rpcClient;
     this.sequencerAddress = sequencerAddress;
     this.clock = clock;
+ this.receiver = new FeedReceiver(heads, nodeCache);
   }
 
   /** Starts to serve the feed's calls. {@code prefetcher} hears of each pushed change. */
@@ -81,17 +76,16 @@ public final class FeedFollower {
     rpcServer.registerMethod(
         FeedMethods.PUSH_NODES,
         message -> {
-          var _ = applyUpdates(message);
+          receiver.applyUpdates(parsePointer(message), parseUpdates(message));
           return Empty.getDefaultInstance();
         });
     rpcServer.registerMethod(
         FeedMethods.PUSH_HEAD,
         message -> {
-          Publication publication = applyUpdates(message);
-          heads.offer(publication.pointer());
-          prefetcher.accept(
-              addHints(Snapshot.open(nodeCache, publication.pointer())),
-              publication.changedTables());
+          RootPointer pointer = parsePointer(message);
+          List<DatasetUpdate> updates = parseUpdates(message);
+          receiver.applyPublication(pointer, updates);
+          prefetcher.accept(addHints(Snapshot.open(nodeCache, pointer)), updates.stream().flatMap(update -> update.changedTables().stream()).toList());
           return Empty.getDefaultInstance();
         });
   }
@@ -101,10 +95,7 @@ public final class FeedFollower {
     if (!heads.hasWitnesses()) {
       return readBehindBarrier(datasets);
     }
-    ConfirmedRoot root = heads.readLatest(datasets);
-    root.datasets()
-        .forEach((key, dataset) -> hints.put(new HintKey(root.pointer().root(), key), dataset));
-    return root.pointer();
+    return receiver.readLatest(datasets);
   }
 
   private RootPointer readBehindBarrier(List<String> datasets) {
@@ -124,8 +115,7 @@ public final class FeedFollower {
 
   /** Lets {@code snapshot} skip the root manifest for the datasets that the feed has described. */
   public Snapshot addHints(Snapshot snapshot) {
-    NodeRef root = snapshot.getRootRef();
-    return snapshot.withDatasetHints(dataset -> hints.getIfPresent(new HintKey(root, dataset)));
+    return receiver.addHints(snapshot);
   }
 
   /** Returns how often this node read the catalog itself instead of through the sequencer. */
@@ -151,7 +141,8 @@ public final class FeedFollower {
 
   /** Returns empty if this node should read the catalog, to learn of the witnesses. */
   private Optional<RootPointer> applyHeadResponse(HeadMessage message) {
-    RootPointer pointer = applyUpdates(message).pointer();
+    RootPointer pointer = parsePointer(message);
+ receiver.applyUpdates(pointer, parseUpdates(message));
     return message.getHasWitnesses() ? Optional.empty() : Optional.of(pointer);
   }
 
@@ -174,17 +165,11 @@ public final class FeedFollower {
     return message.build();
   }
 
-  private Publication applyUpdates(HeadMessage message) {
-    RootPointer pointer = RootPointer.fromBytes(message.getRootPointer());
-    List<TableName> changedTables = new ArrayList<>();
-    for (ByteString bytes : message.getDatasetUpdatesList()) {
-      DatasetUpdate update = DatasetUpdate.fromBytes(bytes);
-      nodeCache.add(update.nodes());
-      changedTables.addAll(update.changedTables());
-      if (update.dataset() != null) {
-        hints.put(new HintKey(pointer.root(), update.key()), update.dataset());
-      }
-    }
-    return new Publication(pointer, changedTables);
+  private static RootPointer parsePointer(HeadMessage message) {
+    return RootPointer.fromBytes(message.getRootPointer());
+  }
+
+  private static List<DatasetUpdate> parseUpdates(HeadMessage message) {
+    return message.getDatasetUpdatesList().stream().map(DatasetUpdate::fromBytes).toList();
   }
 }

@@ -60,7 +60,10 @@ public final class CatalogObserver {
     return openAttemptIds;
   }
 
-  Catalog getCatalog() {
+  /** Returns a reader that takes no simulated time, and still has the nodes of expired versions. */
+ public NodeReader getNodeReader() { return reader; }
+
+ Catalog getCatalog() {
     return catalog.getState();
   }
 
@@ -113,7 +116,8 @@ public final class CatalogObserver {
         !history.getFreshness().isMajorityBelow(endpoints.get(endpoints.size() - 2)),
         "the generation %s lacks the version of a majority of the witnesses",
         endpoints);
-    retainedVersions = next;
+    store.checkRetained(next);
+ retainedVersions = next;
   }
 
   private void checkBaseVersion(Intent intent) {
@@ -164,7 +168,8 @@ public final class CatalogObserver {
                     previousAttemptIds.contains(attemptId) && !openAttemptIds.contains(attemptId),
                     "attempt=%s did not commit together with the deletion of its intent",
                     attemptId));
-    store.addVersion(snapshot.getVersion(), objects);
+    history.recordDatasets(snapshot.getVersion(), snapshot.listDatasets());
+ store.addVersion(snapshot.getVersion(), objects);
   }
 
   private Set<String> listObjects(NodeRef ref) {

@@ -1,5 +1,7 @@
 package dev.lockstep.simulation.check;
 
+import java.util.TreeMap;
+import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.simulation.cluster.Node;
 import dev.lockstep.simulation.runtime.EventLoop;
@@ -21,7 +23,8 @@ public final class GuardedStore extends ForwardingObjectStore {
   private final Map<Long, Set<String>> objectsByVersion = new HashMap<>();
   private final Map<String, Long> neededUntilNanos = new HashMap<>();
 
-  private Set<String> headObjects = Set.of();
+  private final Map<Long, Long> readableUntilNanos = new TreeMap<>();
+ private Set<String> headObjects = Set.of();
   private Set<String> openAttemptIds = Set.of();
   private long deletionCount;
 
@@ -38,6 +41,7 @@ public final class GuardedStore extends ForwardingObjectStore {
   public void protectVersion(long version, long startNanos) {
     long endNanos = startNanos + Node.RETENTION.period().toNanos();
     if (endNanos > loop.getNanos()) {
+ readableUntilNanos.merge(version, endNanos, Math::max);
       for (String key : objectsByVersion.getOrDefault(version, Set.of())) {
         checkStored(Promise.RETENTION, key);
         neededUntilNanos.merge(key, endNanos, Math::max);
@@ -75,6 +79,14 @@ public final class GuardedStore extends ForwardingObjectStore {
     objects.addAll(objectsByVersion.getOrDefault(version, Set.of()));
     objects.forEach(key -> checkStored(Promise.DURABILITY, key));
     headObjects = objects;
+  }
+
+  /** Finds an early expiry even if cleanup does not get to delete the version's objects. */
+  void checkRetained(VersionSet retainedVersions) {
+    readableUntilNanos.values().removeIf(endNanos -> endNanos <= loop.getNanos());
+    for (long version : readableUntilNanos.keySet()) {
+      Promise.RETENTION.checkKept(retainedVersions.contains(version), "the recent or pinned version=%s expired", version);
+    }
   }
 
   void setOpenAttempts(Set<String> attemptIds) {

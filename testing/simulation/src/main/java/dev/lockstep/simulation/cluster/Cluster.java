@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.cluster;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Catalog;
@@ -236,17 +237,18 @@ public final class Cluster {
 
     @Override
     public void onSealed(SealedPack pack) {
-      pushMessage(
-          node ->
-              pack.listDatasetUpdates()
-                  .forEach(
-                      update ->
-                          node.cache().add(DatasetUpdate.fromBytes(update.toBytes()).nodes())));
+      List<DatasetUpdate> updates = transmitUpdates(pack);
+      pushMessage(node -> node.feed().applyUpdates(adapter.adaptFeedPointer(pack.getPointer(), node), updates));
     }
 
     @Override
     public void onPublished(SealedPack pack) {
-      pushMessage(node -> node.commits().getHeadTracker().offer(pack.getPointer()));
+      List<DatasetUpdate> updates = transmitUpdates(pack);
+      pushMessage(node -> node.feed().applyPublication(pack.getPointer(), updates));
+    }
+
+    private static List<DatasetUpdate> transmitUpdates(SealedPack pack) {
+      return pack.listDatasetUpdates().stream().map(update -> DatasetUpdate.fromBytes(update.toBytes())).toList();
     }
 
     private void pushMessage(Consumer<Node> handler) {

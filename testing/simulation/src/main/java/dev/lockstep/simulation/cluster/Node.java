@@ -5,6 +5,7 @@ import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.CommitConfig;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.Committer;
+import dev.lockstep.commit.FeedReceiver;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
@@ -26,8 +27,7 @@ public record Node(
     ObjectStore store,
     NodeCache cache,
     ConflictChecker checker,
-    CommitService commits,
-    Retention retention,
+    CommitService commits, FeedReceiver feed, Retention retention,
     SnapshotResolver snapshots) {
   /** Shorter than pauses and intent leases, so that cleanup overtakes both. */
   public static final RetentionPolicy RETENTION = new RetentionPolicy(Duration.ofSeconds(5));
@@ -48,7 +48,8 @@ public record Node(
     Retention retention =
         Retention.open(catalog, store, commits.getHeadTracker(), RETENTION, scheduler);
     SnapshotResolver snapshots = SnapshotResolver.start(retention, commits, cache, scheduler);
-    return new Node(scheduler, catalog, store, cache, checker, commits, retention, snapshots);
+    FeedReceiver feed = new FeedReceiver(commits.getHeadTracker(), cache);
+ return new Node(scheduler, catalog, store, cache, checker, commits, feed, retention, snapshots);
   }
 
   public Committer getCommitter() {

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.cluster;
 
+import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -40,6 +41,11 @@ public interface NodeAdapter {
   default PublicationListener adaptFeed(
       PublicationListener feed, Catalog catalog, Scheduler scheduler) {
     return feed;
+  }
+
+  /** Adapts the root under which {@code node} caches the updates of a sealed pack. */
+  default RootPointer adaptFeedPointer(RootPointer pointer, Node node) {
+    return pointer;
   }
 
   default ObjectStore adaptStore(ObjectStore store, Scheduler scheduler) {

@@ -1,5 +1,7 @@
 package dev.lockstep.simulation.workload;
 
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.witness.ConfirmedRoot;
@@ -21,16 +23,19 @@ import java.util.random.RandomGenerator;
 /** A client that reads the latest version, and pins and reads old ones, often as they expire. */
 public final class Reader {
   private static final int MAX_SCAN_MILLIS = 500;
+  private static final List<String> DATASET_NAMES = List.of("d0", "d1", "absent");
 
   private final Cluster cluster;
   private final History history;
   private final GuardedStore store;
   private final EventLoop loop;
+  private final NodeReader publishedNodes;
   private final SimulatedProcess process;
 
   private long pinnedVersion = Cluster.SCHEMA_VERSION;
 
-  public Reader(Cluster cluster, History history, GuardedStore store, EventLoop loop) {
+  public Reader(Cluster cluster, History history, GuardedStore store, EventLoop loop, NodeReader publishedNodes) {
+ this.publishedNodes = publishedNodes;
     this.cluster = cluster;
     this.history = history;
     this.store = store;
@@ -62,27 +67,24 @@ public final class Reader {
   /** Confirms the latest version as a replica does, and checks the datasets that come with it. */
   public void readLatestDatasets() {
     long minVersion = history.getFreshness().getRevealedVersion();
-    ConfirmedRoot root =
-        cluster.sendRequest(
-            process,
-            cluster.chooseNode(),
-            node -> node.commits().getHeadTracker().readLatest(List.of("d0", "d1", "absent")));
-    long version = root.pointer().version();
+    long version = cluster.sendRequest(process, cluster.chooseNode(), node -> readDatasets(node, node.feed().readLatest(DATASET_NAMES)));
     Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
     history.getFreshness().recordRevealed(version);
-    history.checkDatasets(version, root.datasets().values());
   }
 
   /** Asks for any version, which a node answers from the last pointer that the feed sent it. */
   public void readCachedVersion() {
-    long version =
-        cluster.sendRequest(
-            process,
-            cluster.chooseNode(),
-            node -> node.commits().getHeadTracker().readAtLeast(Cluster.SCHEMA_VERSION).version());
-    Promise.DURABILITY.checkKept(
-        version <= history.getLatestVersion(), "read the unpublished version=%s", version);
+    long version = cluster.sendRequest(process, cluster.chooseNode(), node -> readDatasets(node, node.commits().getHeadTracker().readAtLeast(Cluster.SCHEMA_VERSION)));
     history.getFreshness().recordRevealed(version);
+  }
+
+  /** Checks the references that the witnesses and the feed gave {@code node}. Returns the version. */
+  private long readDatasets(Node node, RootPointer pointer) {
+    long version = pointer.version();
+    Promise.DURABILITY.checkKept(version <= history.getLatestVersion(), "read the unpublished version=%s", version);
+    Snapshot snapshot = node.feed().addHints(Snapshot.open(publishedNodes, pointer));
+    history.checkDatasets(version, DATASET_NAMES.stream().flatMap(name -> snapshot.findDataset(name).stream()).toList());
+    return version;
   }
 
   /** Pins the first version of the retained history, the next one to expire, or a later one. */
@@ -102,7 +104,7 @@ public final class Reader {
   private long readTables(Node node, VersionSelector selector, long minVersion) {
     long startNanos = loop.getNanos();
     try (SnapshotLease lease = node.snapshots().openSnapshot(selector)) {
-      Snapshot snapshot = lease.getSnapshot();
+      Snapshot snapshot = node.feed().addHints(lease.getSnapshot());
       long version = snapshot.getVersion();
       Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
       history.getFreshness().recordRevealed(version);
