@@ -1,15 +1,15 @@
 package dev.lockstep.commit;
 
-import dev.lockstep.format.edit.DatasetUpdate;
-import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.pack.NodeCache;
-import dev.lockstep.format.root.RootPointer;
-import dev.lockstep.commit.witness.ConfirmedRoot;
-import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.lockstep.commit.witness.ConfirmedRoot;
+import dev.lockstep.format.edit.DatasetUpdate;
+import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
+import java.util.List;
 
 /**
  * Applies the feed's messages, whatever their transport. It keeps only facts about immutable roots,
@@ -22,7 +22,8 @@ public final class FeedReceiver {
 
   private final HeadTracker heads;
   private final NodeCache nodeCache;
-  private final Cache<HintKey, Dataset> hints = CacheBuilder.newBuilder().maximumSize(MAX_HINTS).build();
+  private final Cache<HintKey, Dataset> hints =
+      CacheBuilder.newBuilder().maximumSize(MAX_HINTS).build();
 
   public FeedReceiver(HeadTracker heads, NodeCache nodeCache) {
     this.heads = heads;
@@ -45,10 +46,13 @@ public final class FeedReceiver {
     heads.offer(pointer);
   }
 
-  /** Like {@link HeadTracker#readLatest}, and caches what the witnesses know of {@code datasets}. */
+  /**
+   * Like {@link HeadTracker#readLatest}, and caches what the witnesses know of {@code datasets}.
+   */
   public RootPointer readLatest(List<String> datasets) {
     ConfirmedRoot root = heads.readLatest(datasets);
-    root.datasets().forEach((key, dataset) -> hints.put(new HintKey(root.pointer().root(), key), dataset));
+    root.datasets()
+        .forEach((key, dataset) -> hints.put(new HintKey(root.pointer().root(), key), dataset));
     return root.pointer();
   }
 

@@ -43,7 +43,13 @@ public final class Simulation {
     this.adapter = adapter;
     this.controller = world.controller();
     this.writer = new Writer(world.cluster(), world.history(), controller);
-    this.reader = new Reader(world.cluster(), world.history(), world.store(), world.loop(), world.observer().getNodeReader());
+    this.reader =
+        new Reader(
+            world.cluster(),
+            world.history(),
+            world.store(),
+            world.loop(),
+            world.observer().getNodeReader());
   }
 
   /**

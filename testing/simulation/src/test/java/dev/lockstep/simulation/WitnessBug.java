@@ -1,6 +1,5 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.simulation.cluster.Node;
 import static dev.lockstep.simulation.ProtocolBug.isCalledFrom;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +26,7 @@ import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.simulation.check.Promise;
+import dev.lockstep.simulation.cluster.Node;
 import dev.lockstep.simulation.cluster.NodeAdapter;
 import dev.lockstep.simulation.workload.Requests;
 import java.time.Duration;

@@ -40,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.LoggerFactory;
 
 /** The scanner of one node, with its memory and disk caches. Thread-safe. */
 public final class ScanService implements TableScanner, AutoCloseable {
@@ -78,7 +79,16 @@ public final class ScanService implements TableScanner, AutoCloseable {
     this.index = new IndexCache(store);
     disk.recoverFiles(Instant.now().minus(MAX_UNUSED_TIME));
     long seconds = SWEEP_INTERVAL.toSeconds();
-    var _ = sweeper.scheduleAtFixedRate(this::evictIdleState, seconds, seconds, TimeUnit.SECONDS);
+    var _ = sweeper.scheduleAtFixedRate(this::runSweep, seconds, seconds, TimeUnit.SECONDS);
+  }
+
+  private void runSweep() {
+    try {
+      evictIdleState();
+    } catch (RuntimeException e) {
+      // The executor would cancel all later sweeps.
+      LoggerFactory.getLogger(ScanService.class).error("evicting idle data failed", e);
+    }
   }
 
   private void evictIdleState() {

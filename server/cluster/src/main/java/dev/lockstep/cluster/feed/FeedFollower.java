@@ -1,8 +1,5 @@
 package dev.lockstep.cluster.feed;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lockstep.cluster.proto.HeadMessage;
 import dev.lockstep.cluster.proto.ReadHeadRequest;
@@ -10,19 +7,15 @@ import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.FeedReceiver;
 import dev.lockstep.commit.HeadTracker;
-import dev.lockstep.commit.witness.ConfirmedRoot;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.pack.NodeBatch;
 import dev.lockstep.format.pack.NodeCache;
-import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,7 +60,7 @@ public final class FeedFollower {
     this.rpcClient = rpcClient;
     this.sequencerAddress = sequencerAddress;
     this.clock = clock;
- this.receiver = new FeedReceiver(heads, nodeCache);
+    this.receiver = new FeedReceiver(heads, nodeCache);
   }
 
   /** Starts to serve the feed's calls. {@code prefetcher} hears of each pushed change. */
@@ -85,7 +78,9 @@ public final class FeedFollower {
           RootPointer pointer = parsePointer(message);
           List<DatasetUpdate> updates = parseUpdates(message);
           receiver.applyPublication(pointer, updates);
-          prefetcher.accept(addHints(Snapshot.open(nodeCache, pointer)), updates.stream().flatMap(update -> update.changedTables().stream()).toList());
+          prefetcher.accept(
+              addHints(Snapshot.open(nodeCache, pointer)),
+              updates.stream().flatMap(update -> update.changedTables().stream()).toList());
           return Empty.getDefaultInstance();
         });
   }
@@ -142,7 +137,7 @@ public final class FeedFollower {
   /** Returns empty if this node should read the catalog, to learn of the witnesses. */
   private Optional<RootPointer> applyHeadResponse(HeadMessage message) {
     RootPointer pointer = parsePointer(message);
- receiver.applyUpdates(pointer, parseUpdates(message));
+    receiver.applyUpdates(pointer, parseUpdates(message));
     return message.getHasWitnesses() ? Optional.empty() : Optional.of(pointer);
   }
 

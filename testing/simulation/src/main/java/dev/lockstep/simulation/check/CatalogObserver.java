@@ -61,9 +61,11 @@ public final class CatalogObserver {
   }
 
   /** Returns a reader that takes no simulated time, and still has the nodes of expired versions. */
- public NodeReader getNodeReader() { return reader; }
+  public NodeReader getNodeReader() {
+    return reader;
+  }
 
- Catalog getCatalog() {
+  Catalog getCatalog() {
     return catalog.getState();
   }
 
@@ -117,7 +119,7 @@ public final class CatalogObserver {
         "the generation %s lacks the version of a majority of the witnesses",
         endpoints);
     store.checkRetained(next);
- retainedVersions = next;
+    retainedVersions = next;
   }
 
   private void checkBaseVersion(Intent intent) {
@@ -169,7 +171,7 @@ public final class CatalogObserver {
                     "attempt=%s did not commit together with the deletion of its intent",
                     attemptId));
     history.recordDatasets(snapshot.getVersion(), snapshot.listDatasets());
- store.addVersion(snapshot.getVersion(), objects);
+    store.addVersion(snapshot.getVersion(), objects);
   }
 
   private Set<String> listObjects(NodeRef ref) {

@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.check;
 
-import java.util.TreeMap;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.simulation.cluster.Node;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** The true object store. It checks every deletion against what is needed at that moment. */
 public final class GuardedStore extends ForwardingObjectStore {
@@ -24,7 +24,7 @@ public final class GuardedStore extends ForwardingObjectStore {
   private final Map<String, Long> neededUntilNanos = new HashMap<>();
 
   private final Map<Long, Long> readableUntilNanos = new TreeMap<>();
- private Set<String> headObjects = Set.of();
+  private Set<String> headObjects = Set.of();
   private Set<String> openAttemptIds = Set.of();
   private long deletionCount;
 
@@ -41,7 +41,7 @@ public final class GuardedStore extends ForwardingObjectStore {
   public void protectVersion(long version, long startNanos) {
     long endNanos = startNanos + Node.RETENTION.period().toNanos();
     if (endNanos > loop.getNanos()) {
- readableUntilNanos.merge(version, endNanos, Math::max);
+      readableUntilNanos.merge(version, endNanos, Math::max);
       for (String key : objectsByVersion.getOrDefault(version, Set.of())) {
         checkStored(Promise.RETENTION, key);
         neededUntilNanos.merge(key, endNanos, Math::max);
@@ -85,7 +85,8 @@ public final class GuardedStore extends ForwardingObjectStore {
   void checkRetained(VersionSet retainedVersions) {
     readableUntilNanos.values().removeIf(endNanos -> endNanos <= loop.getNanos());
     for (long version : readableUntilNanos.keySet()) {
-      Promise.RETENTION.checkKept(retainedVersions.contains(version), "the recent or pinned version=%s expired", version);
+      Promise.RETENTION.checkKept(
+          retainedVersions.contains(version), "the recent or pinned version=%s expired", version);
     }
   }
 

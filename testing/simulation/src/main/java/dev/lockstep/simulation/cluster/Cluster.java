@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.cluster;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Catalog;
@@ -28,6 +27,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -238,7 +238,9 @@ public final class Cluster {
     @Override
     public void onSealed(SealedPack pack) {
       List<DatasetUpdate> updates = transmitUpdates(pack);
-      pushMessage(node -> node.feed().applyUpdates(adapter.adaptFeedPointer(pack.getPointer(), node), updates));
+      pushMessage(
+          node ->
+              node.feed().applyUpdates(adapter.adaptFeedPointer(pack.getPointer(), node), updates));
     }
 
     @Override
@@ -248,7 +250,9 @@ public final class Cluster {
     }
 
     private static List<DatasetUpdate> transmitUpdates(SealedPack pack) {
-      return pack.listDatasetUpdates().stream().map(update -> DatasetUpdate.fromBytes(update.toBytes())).toList();
+      return pack.listDatasetUpdates().stream()
+          .map(update -> DatasetUpdate.fromBytes(update.toBytes()))
+          .toList();
     }
 
     private void pushMessage(Consumer<Node> handler) {

@@ -27,7 +27,9 @@ public record Node(
     ObjectStore store,
     NodeCache cache,
     ConflictChecker checker,
-    CommitService commits, FeedReceiver feed, Retention retention,
+    CommitService commits,
+    FeedReceiver feed,
+    Retention retention,
     SnapshotResolver snapshots) {
   /** Shorter than pauses and intent leases, so that cleanup overtakes both. */
   public static final RetentionPolicy RETENTION = new RetentionPolicy(Duration.ofSeconds(5));
@@ -49,7 +51,7 @@ public record Node(
         Retention.open(catalog, store, commits.getHeadTracker(), RETENTION, scheduler);
     SnapshotResolver snapshots = SnapshotResolver.start(retention, commits, cache, scheduler);
     FeedReceiver feed = new FeedReceiver(commits.getHeadTracker(), cache);
- return new Node(scheduler, catalog, store, cache, checker, commits, feed, retention, snapshots);
+    return new Node(scheduler, catalog, store, cache, checker, commits, feed, retention, snapshots);
   }
 
   public Committer getCommitter() {

@@ -1,11 +1,11 @@
 package dev.lockstep.simulation.cluster;
 
-import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.witness.WitnessTransport;
+import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.ObjectStore;
 
 /**

@@ -1,11 +1,10 @@
 package dev.lockstep.simulation.workload;
 
-import dev.lockstep.format.pack.NodeReader;
-import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.commit.witness.ConfirmedRoot;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.simulation.check.GuardedStore;
@@ -34,8 +33,13 @@ public final class Reader {
 
   private long pinnedVersion = Cluster.SCHEMA_VERSION;
 
-  public Reader(Cluster cluster, History history, GuardedStore store, EventLoop loop, NodeReader publishedNodes) {
- this.publishedNodes = publishedNodes;
+  public Reader(
+      Cluster cluster,
+      History history,
+      GuardedStore store,
+      EventLoop loop,
+      NodeReader publishedNodes) {
+    this.publishedNodes = publishedNodes;
     this.cluster = cluster;
     this.history = history;
     this.store = store;
@@ -67,23 +71,38 @@ public final class Reader {
   /** Confirms the latest version as a replica does, and checks the datasets that come with it. */
   public void readLatestDatasets() {
     long minVersion = history.getFreshness().getRevealedVersion();
-    long version = cluster.sendRequest(process, cluster.chooseNode(), node -> readDatasets(node, node.feed().readLatest(DATASET_NAMES)));
+    long version =
+        cluster.sendRequest(
+            process,
+            cluster.chooseNode(),
+            node -> readDatasets(node, node.feed().readLatest(DATASET_NAMES)));
     Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
     history.getFreshness().recordRevealed(version);
   }
 
   /** Asks for any version, which a node answers from the last pointer that the feed sent it. */
   public void readCachedVersion() {
-    long version = cluster.sendRequest(process, cluster.chooseNode(), node -> readDatasets(node, node.commits().getHeadTracker().readAtLeast(Cluster.SCHEMA_VERSION)));
+    long version =
+        cluster.sendRequest(
+            process,
+            cluster.chooseNode(),
+            node ->
+                readDatasets(
+                    node, node.commits().getHeadTracker().readAtLeast(Cluster.SCHEMA_VERSION)));
     history.getFreshness().recordRevealed(version);
   }
 
-  /** Checks the references that the witnesses and the feed gave {@code node}. Returns the version. */
+  /**
+   * Checks the references that the witnesses and the feed gave {@code node}. Returns the version.
+   */
   private long readDatasets(Node node, RootPointer pointer) {
     long version = pointer.version();
-    Promise.DURABILITY.checkKept(version <= history.getLatestVersion(), "read the unpublished version=%s", version);
+    Promise.DURABILITY.checkKept(
+        version <= history.getLatestVersion(), "read the unpublished version=%s", version);
     Snapshot snapshot = node.feed().addHints(Snapshot.open(publishedNodes, pointer));
-    history.checkDatasets(version, DATASET_NAMES.stream().flatMap(name -> snapshot.findDataset(name).stream()).toList());
+    history.checkDatasets(
+        version,
+        DATASET_NAMES.stream().flatMap(name -> snapshot.findDataset(name).stream()).toList());
     return version;
   }
 
