@@ -48,6 +48,7 @@ final class CommitExecution {
 
   private final Dependencies dependencies;
   private final SchemaCache schemaCache;
+  private final SchemaLoader schemaLoader;
   private final RetryQueues retryQueues;
   private final CommitRequest request;
   private final ClientConnection connection;
@@ -63,14 +64,15 @@ final class CommitExecution {
 
   CommitExecution(
       Dependencies dependencies,
-      SchemaCache schemaCache,
+      SchemaCache schemaCache, SchemaLoader schemaLoader,
       RetryQueues retryQueues,
       CommitRequest request,
       ClientConnection connection,
       Cancellation cancellation) {
     this.dependencies = dependencies;
     this.schemaCache = schemaCache;
-    this.retryQueues = retryQueues;
+    this.schemaLoader = schemaLoader;
+this.retryQueues = retryQueues;
     this.request = request;
     this.connection = connection;
     this.cancellation = cancellation;
@@ -270,11 +272,14 @@ final class CommitExecution {
                         && !(operation instanceof Operation.Import))) {
       return tables;
     }
-    for (TableName name : listTableNames()) {
+    List<TableName> names = listTableNames();
+for (TableName name : names) {
       schemaCache
           .findTable(name, baseVersion.orElse(Long.MAX_VALUE))
           .filter(table -> request.clientAttemptId() == null || isConfirmedByClient(table))
-          .ifPresent(table -> tables.put(name, table));
+          .ifPresent(table -> tables.put(name, table)); }
+    if (tables.size() < names.size()) {
+      schemaLoader.recordMiss();
     }
     return tables;
   }

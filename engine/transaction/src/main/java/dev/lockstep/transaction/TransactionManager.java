@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry point for writes on a node. Blocking and thread-safe. */
 public final class TransactionManager {
-  private static final Duration SCHEMA_LOAD_TIMEOUT = Duration.ofSeconds(5);
-  private static final int DATASETS_PER_ROUND = 8;
+  
 
   private final Dependencies dependencies;
   private final SchemaCache schemaCache = new SchemaCache();
+  private final SchemaLoader schemaLoader;
   private final RetryQueues retryQueues;
 
   public TransactionManager(
@@ -37,7 +37,8 @@ public final class TransactionManager {
       QueryEngine engine,
       ObjectStore store) {
     this.dependencies = new Dependencies(config, committer, resolver, engine, store);
-    this.retryQueues = new RetryQueues();
+    this.schemaLoader = new SchemaLoader(resolver, config.scheduler(), schemaCache);
+this.retryQueues = new RetryQueues();
   }
 
   /**
@@ -45,30 +46,7 @@ public final class TransactionManager {
    * of a returning node would resolve its tables at its own base version, through the store.
    */
   public void loadSchemas() {
-    Scheduler scheduler = dependencies.config().scheduler();
-    Deadline deadline = Deadline.createAfter(scheduler, SCHEMA_LOAD_TIMEOUT);
-    // A failure only leaves the cache cold.
-    scheduler.waitFor(
-        CompletableFuture.runAsync(() -> loadSchemas(scheduler, deadline), scheduler),
-        SCHEMA_LOAD_TIMEOUT);
-  }
-
-  private void loadSchemas(Scheduler scheduler, Deadline deadline) {
-    try (SnapshotLease lease = dependencies.resolver().openSnapshot(new VersionSelector.Latest())) {
-      Snapshot snapshot = lease.getSnapshot();
-      int tableCount = 0;
-      for (List<Dataset> datasets : Lists.partition(snapshot.listDatasets(), DATASETS_PER_ROUND)) {
-        if (deadline.hasPassed() || tableCount >= SchemaCache.MAX_TABLE_COUNT) {
-          return;
-        }
-        for (List<Table> tables : scheduler.mapConcurrently(datasets, snapshot::listTables)) {
-          tables.forEach(
-              table -> schemaCache.addTable(BoundTable.of(table), snapshot.getVersion()));
-          tableCount += tables.size();
-        }
-      }
-    }
-  }
+    schemaLoader.loadSchemas(); }
 
   /**
    * Commits {@code request}, or replays the outcome that its key already has.
@@ -87,7 +65,7 @@ public final class TransactionManager {
   public CommitResult commit(
       CommitRequest request, ClientConnection connection, Cancellation cancellation) {
     return new CommitExecution(
-            dependencies, schemaCache, retryQueues, request, connection, cancellation)
+            dependencies, schemaCache, schemaLoader, retryQueues, request, connection, cancellation)
         .run();
   }
 

@@ -80,6 +80,11 @@ public final class Table {
     return manifest.backlog();
   }
 
+  /** Fetches the schemas of {@code tables} together, into the cache behind {@code reader}. */
+  public static void prefetchSchemas(NodeReader reader, List<Table> tables) {
+    reader.readNodes(tables.stream().map(table -> table.manifest.schema()).toList());
+  }
+
   public TableSchema getSchema() {
     return reader.read(manifest.schema(), TableManifest.SCHEMA_CODEC);
   }
