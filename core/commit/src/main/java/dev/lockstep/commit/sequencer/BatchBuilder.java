@@ -33,7 +33,9 @@ final class BatchBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(BatchBuilder.class);
   private static final int MAX_WORKER_COUNT = 5;
   private static final int MAX_BATCH_INTENTS = 256;
-  private static final int MAX_BATCH_BYTES = 4 << 20;
+  
+  /** Later packs wait for a slow PUT and grow meanwhile, so large packs would stay large. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final SequencerContext context;
   private final long epoch;

@@ -86,8 +86,8 @@ final class Publisher {
     return sealedPointer;
   }
 
-  synchronized boolean isIdle() {
-    return pipeline.isEmpty();
+  synchronized int countBatches() {
+ return pipeline.size();
   }
 
   synchronized boolean hasCapacity() {

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import com.google.common.collect.Comparators;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -25,6 +26,7 @@ final class SerialSection {
   private static final int MAX_QUEUE_LENGTH = 2 * Backlog.MAX_SIZE;
 
   private static final Duration MIN_SEAL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration SEAL_INTERVAL_PER_BATCH = Duration.ofMillis(2);
   private static final Duration DEFERRAL_POLL_INTERVAL = Duration.ofMillis(10);
 
   /** Per attempt. Bounds the delay from a series of reservations, whose holders may be dead. */
@@ -169,14 +171,19 @@ final class SerialSection {
   private boolean canSeal() {
     return !builder.isEmpty()
         && publisher.hasCapacity()
-        && (publisher.isIdle()
+        && (publisher.countBatches() == 0
             || builder.isFull()
-            || scheduler.hasElapsed(sealedAtNanos, MIN_SEAL_INTERVAL));
+            || scheduler.hasElapsed(sealedAtNanos, getSealInterval()));
+  }
+
+  /** A slow store gets fewer packs, so the pipeline seldom fills and stalls. */
+  private Duration getSealInterval() {
+    return Comparators.max(MIN_SEAL_INTERVAL, SEAL_INTERVAL_PER_BATCH.multipliedBy(publisher.countBatches()));
   }
 
   private Duration getWaitTimeout() {
     if (!builder.isEmpty() && publisher.hasCapacity()) {
-      return MIN_SEAL_INTERVAL.minus(scheduler.getElapsedSince(sealedAtNanos));
+      return getSealInterval().minus(scheduler.getElapsedSince(sealedAtNanos));
     }
     return deferred.isEmpty() ? IDLE_TIMEOUT : DEFERRAL_POLL_INTERVAL;
   }
