@@ -243,7 +243,7 @@ final class NodeAssembly {
     ComponentMetrics.registerStore(metrics, countingStore, feedPublisher);
     RecentPacks recentPacks =
         new RecentPacks(
-            countingStore, RECENT_PACKS_BYTES, getViewFor(Optimization.CHANGE_FEED), pusher);
+            countingStore, RECENT_PACKS_BYTES);
     recentPacks.register(rpcServer);
     return recentPacks;
   }

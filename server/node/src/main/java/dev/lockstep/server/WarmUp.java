@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.commit.runtime.Deadline;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -33,6 +34,7 @@ final class WarmUp implements AutoCloseable {
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
   private static final int MAX_SYNTHETIC_ROUNDS = 200;
+  private static final int MAX_SYNTHETIC_TERMS = 32;
 
   /** Applies once the cluster answers queries. One core needs minutes for all rounds. */
   private static final Duration MAX_SYNTHETIC_TIME = Duration.ofSeconds(25);
@@ -63,6 +65,7 @@ final class WarmUp implements AutoCloseable {
   private void run() {
     try {
       int roundCount = runSyntheticLoad();
+      runSyntheticTerms();
       if (stopSignal.getCount() > 0) {
         services.queries().warmReplicas();
       }
@@ -75,6 +78,16 @@ final class WarmUp implements AutoCloseable {
       LOG.warn("the warm-up failed, so the first requests will be slower", e);
     } finally {
       services.membership().endStandby();
+    }
+  }
+
+  /** A node that answers queries has a smaller cluster to sequence, and other work for its cores. */
+  private void runSyntheticTerms() {
+    if (config.duties().contains(Duty.SEQUENCER) && !config.duties().contains(Duty.QUERY)) {
+      Deadline deadline = Deadline.createAfter(CLOCK, MAX_SYNTHETIC_TIME);
+      for (int count = 0; count < MAX_SYNTHETIC_TERMS && !deadline.hasPassed() && stopSignal.getCount() > 0; count++) {
+        var _ = SyntheticSequencerLoad.runTerm();
+      }
     }
   }
 

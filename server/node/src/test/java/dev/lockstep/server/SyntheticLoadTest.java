@@ -33,4 +33,9 @@ class SyntheticLoadTest {
       assertThatNoException().isThrownBy(load::sendReads);
     }
   }
+
+  @Test
+  void commitsMostBatchesOfSyntheticTerm() {
+    assertThat(SyntheticSequencerLoad.runTerm()).isGreaterThan(400);
+  }
 }

@@ -26,7 +26,7 @@ public final class NodeCache implements NodeReader {
   private static final int MAX_PREFETCH_BYTES = 1 << 20;
 
   /** Seconds of commits, for conflict checks and long queries. */
-  private static final int MAX_RING_BYTES = 64 << 20;
+  private static final int MAX_RING_BYTES = 256 << 20;
 
   /** A pack supersedes nodes before it is published, so readers still need their decoded form. */
   private static final int MAX_DECODED_SUPERSEDED_COUNT = 2048;

@@ -1,5 +1,7 @@
 package dev.lockstep.cli.role;
 
+import dev.lockstep.server.SyntheticSequencerLoad;
+import dev.lockstep.server.SyntheticDataset;
 import com.google.common.collect.Maps;
 import com.google.common.math.Quantiles;
 import dev.lockstep.catalog.Catalog;
@@ -142,7 +144,7 @@ final class SequencerLoad {
                 Duration.ofNanos(SCHEDULER.getRandom().nextLong(COMMIT_INTERVAL.toNanos())));
             var _ = commitChanges(_ -> dataset.createSchema());
             SCHEDULER.execute(() -> runCompactions(dataset));
-            IntStream.range(0, dataset.writerCount)
+            IntStream.range(0, dataset.getWriterCount())
                 .forEach(writer -> SCHEDULER.execute(() -> runWriter(dataset, writer)));
           });
     }
@@ -181,23 +183,10 @@ final class SequencerLoad {
   }
 
   private OptionalLong commitChanges(Function<DataPack, ChangeSet> changes) {
-    Committer committer = commits.getCommitter();
-    try (Attempt attempt =
-        ((OpenResult.Opened)
-                committer.openAttempt(UUID.randomUUID().toString(), new Fingerprint(1)))
-            .attempt()) {
-      DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
-      ChangeSet changeSet = changes.apply(pack);
-      if (committer.uploadAndSubmit(
-              attempt,
-              changeSet,
-              pack.finish(changeSet.toBytes()),
-              ConflictChecker.CONSERVATIVE,
-              ConflictRecording.ALL)
-          instanceof Outcome.Committed(long version)) {
-        return OptionalLong.of(version);
-      }
-      refusalCount.increment();
+    try {
+      OptionalLong version = SyntheticSequencerLoad.commitChanges(commits.getCommitter(), changes);
+      refusalCount.add(version.isEmpty() ? 1 : 0);
+      return version;
     } catch (LockstepException _) {
       failureCount.increment();
       SCHEDULER.sleep(Duration.ofSeconds(1));

@@ -4,7 +4,6 @@ import com.google.protobuf.Empty;
 import dev.lockstep.cluster.proto.HeadMessage;
 import dev.lockstep.cluster.proto.PreloadFilesRequest;
 import dev.lockstep.cluster.proto.PushFilesRequest;
-import dev.lockstep.cluster.proto.PushPackRequest;
 import dev.lockstep.cluster.proto.ReadHeadRequest;
 import dev.lockstep.cluster.proto.ReadRangeRequest;
 import dev.lockstep.cluster.proto.RelayRequest;
@@ -46,7 +45,5 @@ final class FeedMethods {
   static final RpcMethod<RelayRequest, Empty> RELAY =
       new RpcMethod<>("Relay", Codec.forBulkMessage(RelayRequest.parser()), Codec.EMPTY);
 
-  /** From the sequencer to its dedicated standbys. */
-  static final RpcMethod<PushPackRequest, Empty> PUSH_PACK =
-      new RpcMethod<>("PushPack", Codec.forBulkMessage(PushPackRequest.parser()), Codec.EMPTY);
+  
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.feed;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lockstep.cluster.membership.ClusterView;
@@ -21,7 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
- * On the sequencer, sends each dataset's new metadata to its followers and to no other node. A pack
+ * On the sequencer, sends each dataset's new metadata to its followers and to dedicated standbys. A pack
  * costs at most two messages per follower, however many commits it holds. If it has many followers,
  * one relay sends those, so the sequencer's work does not grow with the cluster. Thread-safe.
  */
@@ -114,7 +116,11 @@ public final class FeedPublisher implements PublicationListener {
     ClusterView currentView = view.get();
     Map<Member, List<ByteString>> updates = new HashMap<>();
     for (DatasetFeed dataset : request.getDatasetsList()) {
-      for (Member follower : currentView.getFollowers(dataset.getKey())) {
+      Set<Member> followers = new HashSet<>(currentView.getFollowers(dataset.getKey()));
+      if (!request.getIsPublished()) {
+        followers.addAll(currentView.getDedicatedSequencers());
+      }
+      for (Member follower : followers) {
         updates.computeIfAbsent(follower, _ -> new ArrayList<>()).add(dataset.getUpdate());
       }
     }

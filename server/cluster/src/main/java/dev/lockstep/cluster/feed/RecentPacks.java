@@ -2,12 +2,6 @@ package dev.lockstep.cluster.feed;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Iterables;
-import com.google.protobuf.Empty;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.lockstep.cluster.membership.ClusterView;
-import dev.lockstep.cluster.membership.Member;
-import dev.lockstep.cluster.proto.PushPackRequest;
 import dev.lockstep.cluster.proto.ReadRangeRequest;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.format.pack.PackId;
@@ -16,29 +10,20 @@ import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /**
  * Keeps the metadata packs that this node has just written as the sequencer, and serves ranges of
  * them. A node that does not follow a dataset, or missed a push, then walks new metadata at the
- * latency of an RPC instead of a GET. Dedicated standbys get copies, so they take over with the
- * recent history in memory. Thread-safe.
+ * latency of an RPC instead of a GET. Thread-safe.
  */
 public final class RecentPacks extends ForwardingObjectStore {
   private static final byte[] MISS = new byte[0];
   private static final Duration MAX_AGE = Duration.ofMinutes(5);
 
-  private static final int MAX_STANDBY_COPIES = 3;
-
-  private final Supplier<ClusterView> view;
-  private final Pusher pusher;
   private final Cache<String, byte[]> packsByKey;
 
-  public RecentPacks(
-      ObjectStore delegate, long maxBytes, Supplier<ClusterView> view, Pusher pusher) {
+  public RecentPacks(ObjectStore delegate, long maxBytes) {
     super(delegate);
-    this.view = view;
-    this.pusher = pusher;
     // Least recently used first: a policy based on frequency would reject each new pack.
     packsByKey =
         CacheBuilder.newBuilder()
@@ -51,12 +36,6 @@ public final class RecentPacks extends ForwardingObjectStore {
 
   public void register(RpcServer rpcServer) {
     rpcServer.registerMethod(FeedMethods.READ_RANGE, this::readRange);
-    rpcServer.registerMethod(
-        FeedMethods.PUSH_PACK,
-        pack -> {
-          packsByKey.put(pack.getObjectKey(), pack.getContent().toByteArray());
-          return Empty.getDefaultInstance();
-        });
   }
 
   @Override
@@ -64,15 +43,6 @@ public final class RecentPacks extends ForwardingObjectStore {
     super.putIfAbsent(key, content);
     if (key.startsWith(PackId.ROOT)) {
       packsByKey.put(key, content);
-      PushPackRequest pack =
-          PushPackRequest.newBuilder()
-              .setObjectKey(key)
-              .setContent(UnsafeByteOperations.unsafeWrap(content))
-              .build();
-      for (Member standby :
-          Iterables.limit(view.get().getDedicatedSequencers(), MAX_STANDBY_COPIES)) {
-        Thread.startVirtualThread(() -> pusher.pushMessage(standby, FeedMethods.PUSH_PACK, pack));
-      }
     }
   }
 

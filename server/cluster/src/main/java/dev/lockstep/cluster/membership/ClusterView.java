@@ -50,6 +50,7 @@ public final class ClusterView {
   /** The number of a dataset's substitutes, if the cluster has that many query nodes. */
   public static final int RANKING_LENGTH = 4;
 
+  private static final int MAX_DEDICATED_SEQUENCERS = 3;
   private static final int MAX_CACHED_RANKINGS = 10_000;
 
   private final List<Member> members;
@@ -97,7 +98,7 @@ public final class ClusterView {
     this.relays = nonQueryMembers.isEmpty() ? others : nonQueryMembers;
     this.dedicatedSequencers =
         nonQueryMembers.stream()
-            .filter(member -> member.duties().contains(Duty.SEQUENCER))
+            .filter(member -> member.duties().contains(Duty.SEQUENCER)).limit(MAX_DEDICATED_SEQUENCERS)
             .toList();
     this.maintainers = new Rendezvous(members.stream().filter(ClusterView::isMaintainer).toList());
     Rendezvous rendezvous = new Rendezvous(queryMembers);
@@ -152,7 +153,7 @@ public final class ClusterView {
     return relays;
   }
 
-  /** Returns the nodes that can replace the sequencer and answer no queries. */
+  /** Returns a few nodes that can replace the sequencer and answer no queries. */
   public List<Member> getDedicatedSequencers() {
     return dedicatedSequencers;
   }

@@ -60,12 +60,7 @@ class FanOutTest {
       int followerCount, boolean hasRelay, boolean expectsRelay) throws InterruptedException {
     ClusterView view = createView(followerCount);
     AtomicBoolean wasRelayed = new AtomicBoolean();
-    followers.registerMethod(
-        FeedMethods.PUSH_NODES,
-        _ -> {
-          receivedMessages.release();
-          return Empty.getDefaultInstance();
-        });
+    countMessages(followers);
     if (hasRelay) {
       Supplier<ClusterView> relayView =
           () -> {
@@ -82,21 +77,20 @@ class FanOutTest {
   }
 
   @Test
-  @Timeout(60)
-  void copiesStoredPacksToDedicatedStandby() throws InterruptedException {
+  void sendsEveryDatasetToDedicatedStandby() throws InterruptedException {
     ClusterView view = createView(1);
-    ObjectStore store = new InMemoryObjectStore();
-    RecentPacks standbyPacks = new RecentPacks(store, 1000, () -> view, standbyPusher);
-    standbyPacks.register(standby);
-    String key = createPack().getPackId().getObjectKey();
+    countMessages(standby);
 
-    new RecentPacks(store, 1000, () -> view, sequencerPusher)
-        .putIfAbsent(key, new byte[] {1, 2, 3});
+    createPublisher(() -> view, sequencerPusher).onSealed(createPack());
 
-    while (standbyPacks.findRange(key, 1, 2).isEmpty()) {
-      Thread.sleep(10);
-    }
-    assertThat(standbyPacks.findRange(key, 1, 2).orElseThrow()).containsExactly(2, 3);
+    assertThat(receivedMessages.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+  }
+
+  private void countMessages(RpcServer server) {
+    server.registerMethod(FeedMethods.PUSH_NODES, _ -> {
+          receivedMessages.release();
+          return Empty.getDefaultInstance();
+        });
   }
 
   private ClusterView createView(int followerCount) {

@@ -1,5 +1,6 @@
-package dev.lockstep.cli.role;
+package dev.lockstep.server;
 
+import dev.lockstep.format.filter.KeyHashes;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -34,10 +35,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Builds one dataset's change sets for {@link SequencerLoad}. Thread-safe. */
-final class SyntheticDataset {
-  /** Overwrites {@code tenants} in the odd tables, and appends to the even ones. */
-  record Batch(List<Integer> tableIndexes, List<Value> tenants) {}
+/** Builds one dataset's change sets, whose files have bounds but no rows. Thread-safe. */
+public final class SyntheticDataset {
+  /** Overwrites {@code tenants} in the odd tables, and appends or upserts in the even ones. */
+  public record Batch(List<Integer> tableIndexes, List<Value> tenants) {}
 
   private static final int TABLE_COUNT = 34;
   private static final int TENANTS_PER_WRITER = 10;
@@ -48,31 +49,36 @@ final class SyntheticDataset {
   private static final TableSchema SCHEMA =
       TableSchema.create(
           IntStream.rangeClosed(1, 8)
-              .mapToObj(id -> new Column(id, "c" + id, ColumnType.of(TypeKind.BIGINT), true))
+              .mapToObj(id -> new Column(id, "c" + id, ColumnType.of(TypeKind.BIGINT), id > TIME_COLUMN_ID))
               .toList(),
           List.of(),
           List.of());
 
-  final int writerCount;
+  private final int writerCount;
   private final int rank;
   private ListMultimap<Integer, FileEntry.Key> backlog = ArrayListMultimap.create();
   private long latestVersion;
 
-  SyntheticDataset(int rank, int writerCount) {
+  public SyntheticDataset(int rank, int writerCount) {
     this.rank = rank;
     this.writerCount = writerCount;
   }
 
-  ChangeSet createSchema() {
+  public int getWriterCount() {
+return writerCount;
+}
+
+public ChangeSet createSchema() {
     List<Change> changes = new ArrayList<>(List.of(new Change.CreateDataset("dataset_" + rank)));
-    IntStream.range(0, TABLE_COUNT)
-        .mapToObj(this::getTarget)
-        .forEach(
-            target -> changes.add(new Change.CreateTable(target.name(), target.tableId(), SCHEMA)));
+    for (int index = 0; index < TABLE_COUNT; index++) {
+      TableTarget target = getTarget(index);
+      List<Integer> primaryKey = hasPrimaryKey(index) ? List.of(TENANT_COLUMN_ID, TIME_COLUMN_ID) : List.of();
+      changes.add(new Change.CreateTable(target.name(), target.tableId(), TableSchema.create(SCHEMA.columns(), primaryKey, List.of())));
+    }
     return new ChangeSet(changes, ReadSet.EMPTY, "");
   }
 
-  Batch drawBatch(int writer) {
+  public Batch drawBatch(int writer) {
     RandomGenerator random = ThreadLocalRandom.current();
     long[] tenants =
         random.longs(4, 0, TENANTS_PER_WRITER).map(index -> index * writerCount + writer).toArray();
@@ -89,7 +95,7 @@ final class SyntheticDataset {
         LongStream.of(tenants).mapToObj(Value::ofLong).toList());
   }
 
-  ChangeSet createChanges(Batch batch, long baseVersion, DataPack pack) {
+  public ChangeSet createChanges(Batch batch, long baseVersion, DataPack pack) {
     Filter tenants =
         Filter.or(
             batch.tenants().stream()
@@ -110,12 +116,17 @@ final class SyntheticDataset {
         reads.add(new TableRead(getTarget(index), List.of(predicate), false));
       }
       contents.add(createRows(pack, batch.tenants()));
-      changes.add(new Change.WriteRows(getTarget(index), contents, null));
+      KeyHashes hashes = null;
+      if (hasPrimaryKey(index)) {
+        reads.add(new TableRead(getTarget(index), List.of(), true));
+        hashes = KeyHashes.of(batch.tenants().stream().mapToInt(tenant -> KeyHashes.hashKey(List.of(tenant)))).orElseThrow();
+      }
+      changes.add(new Change.WriteRows(getTarget(index), contents, hashes));
     }
     return new ChangeSet(changes, new ReadSet(baseVersion, reads), "");
   }
 
-  synchronized void recordCommit(Batch batch, long version) {
+  public synchronized void recordCommit(Batch batch, long version) {
     latestVersion = Math.max(latestVersion, version);
     for (int tableIndex : batch.tableIndexes()) {
       for (int entryIndex = 0; entryIndex <= tableIndex % 2; entryIndex++) {
@@ -125,7 +136,7 @@ final class SyntheticDataset {
     }
   }
 
-  synchronized Optional<Function<DataPack, ChangeSet>> planCompaction() {
+  public synchronized Optional<Function<DataPack, ChangeSet>> planCompaction() {
     Map<Integer, List<FileEntry.Key>> inputs = Multimaps.asMap(backlog);
     if (inputs.values().stream().allMatch(keys -> keys.size() < COMPACTION_BACKLOG)) {
       return Optional.empty();
@@ -147,7 +158,11 @@ final class SyntheticDataset {
         });
   }
 
-  private TableTarget getTarget(int tableIndex) {
+  private static boolean hasPrimaryKey(int tableIndex) {
+return tableIndex % 8 == 0;
+}
+
+private TableTarget getTarget(int tableIndex) {
     return new TableTarget(
         new TableName("dataset_" + rank, "table_" + tableIndex),
         (long) rank * TABLE_COUNT + tableIndex,

@@ -1,0 +1,87 @@
+package dev.lockstep.server;
+
+import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
+import java.util.function.Function;
+import java.util.OptionalLong;
+import java.util.UUID;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.commit.CommitService;
+import dev.lockstep.format.edit.DatasetUpdate;
+import dev.lockstep.maintenance.BacklogThrottle;
+import dev.lockstep.commit.sequencer.SequencerHooks;
+import dev.lockstep.commit.CommitConfig;
+import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.commit.request.ConflictRecording;
+import dev.lockstep.commit.request.ConflictChecker;
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.OpenResult;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.data.DataPack;
+import dev.lockstep.commit.Committer;
+/**
+ * Runs a sequencer on a warehouse in memory, so that a standby's code is compiled before it takes
+ * over. Uncompiled, it handles half of the commits. See journal/sequencer-load.md.
+ */
+public final class SyntheticSequencerLoad {
+  private static final int DATASET_COUNT = 6;
+  private static final int WRITERS_PER_DATASET = 8;
+  private static final int COMMITS_PER_WRITER = 10;
+  private static final long CACHE_BYTES = 128 << 20;
+
+  private SyntheticSequencerLoad() {}
+
+  /** Commits {@code changes} under a new key, and returns their version unless they conflict. */
+  public static OptionalLong commitChanges(Committer committer, Function<DataPack, ChangeSet> changes) {
+    OpenResult opened = committer.openAttempt(UUID.randomUUID().toString(), new Fingerprint(1));
+    try (Attempt attempt = ((OpenResult.Opened) opened).attempt()) {
+      DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
+      ChangeSet changeSet = changes.apply(pack);
+      Outcome outcome = committer.uploadAndSubmit(attempt, changeSet, pack.finish(changeSet.toBytes()), ConflictChecker.CONSERVATIVE, ConflictRecording.ALL);
+      return outcome instanceof Outcome.Committed(long version) ? OptionalLong.of(version) : OptionalLong.empty();
+    }
+  }
+
+  /** Runs one term of about 500 commits, and returns its last version. */
+  static long runTerm() {
+    ObjectStore store = new InMemoryObjectStore();
+    CommitConfig config = CommitConfig.forSingleNode().withHooks(SequencerHooks.DEFAULT.withThrottle(new BacklogThrottle())
+        .withListener(pack -> pack.listDatasetUpdates().forEach(DatasetUpdate::toBytes)));
+    try (CommitService commits =
+        CommitService.start(config, new InMemoryCatalog(), store, new NodeCache(store::getRange, CACHE_BYTES))) {
+      runConcurrently(
+          DATASET_COUNT,
+          index -> {
+            SyntheticDataset dataset = new SyntheticDataset(index + 1, WRITERS_PER_DATASET);
+            var _ = commitChanges(commits.getCommitter(), _ -> dataset.createSchema());
+            runConcurrently(WRITERS_PER_DATASET, writer -> runWriter(commits, dataset, writer));
+          });
+      return commits.getHeadTracker().readLatest().version();
+    }
+  }
+
+  private static void runWriter(CommitService commits, SyntheticDataset dataset, int writer) {
+    for (int count = 0; count < COMMITS_PER_WRITER; count++) {
+      SyntheticDataset.Batch batch = dataset.drawBatch(writer);
+      long baseVersion = commits.getHeadTracker().readLatest().version();
+      commitChanges(commits.getCommitter(), pack -> dataset.createChanges(batch, baseVersion, pack))
+          .ifPresent(version -> dataset.recordCommit(batch, version));
+      var _ = dataset.planCompaction().map(compaction -> commitChanges(commits.getCommitter(), compaction));
+    }
+  }
+
+  private static void runConcurrently(int count, IntConsumer task) {
+    var _ =
+        SystemScheduler.INSTANCE.mapConcurrently(
+            IntStream.range(0, count).boxed().toList(),
+            index -> {
+              task.accept(index);
+              return true;
+            });
+  }
+}
