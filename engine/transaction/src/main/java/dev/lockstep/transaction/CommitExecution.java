@@ -64,7 +64,8 @@ final class CommitExecution {
 
   CommitExecution(
       Dependencies dependencies,
-      SchemaCache schemaCache, SchemaLoader schemaLoader,
+      SchemaCache schemaCache,
+      SchemaLoader schemaLoader,
       RetryQueues retryQueues,
       CommitRequest request,
       ClientConnection connection,
@@ -72,7 +73,7 @@ final class CommitExecution {
     this.dependencies = dependencies;
     this.schemaCache = schemaCache;
     this.schemaLoader = schemaLoader;
-this.retryQueues = retryQueues;
+    this.retryQueues = retryQueues;
     this.request = request;
     this.connection = connection;
     this.cancellation = cancellation;
@@ -273,11 +274,12 @@ this.retryQueues = retryQueues;
       return tables;
     }
     List<TableName> names = listTableNames();
-for (TableName name : names) {
+    for (TableName name : names) {
       schemaCache
           .findTable(name, baseVersion.orElse(Long.MAX_VALUE))
           .filter(table -> request.clientAttemptId() == null || isConfirmedByClient(table))
-          .ifPresent(table -> tables.put(name, table)); }
+          .ifPresent(table -> tables.put(name, table));
+    }
     if (tables.size() < names.size()) {
       schemaLoader.recordMiss();
     }

@@ -1,25 +1,26 @@
 package dev.lockstep.transaction;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
-import dev.lockstep.transaction.workspace.BoundTable;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.format.root.Dataset;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.retention.SnapshotLease;
+import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.transaction.workspace.BoundTable;
 import java.time.Duration;
-import com.google.common.collect.Iterables;
-import org.slf4j.LoggerFactory;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Fills the {@link SchemaCache} by whole datasets. With many ingest nodes, each seldom sees a quiet
  * dataset, so it would take minutes of slow commits to learn its tables from them. Thread-safe.
@@ -81,12 +82,17 @@ final class SchemaLoader {
 
   private void loadNewDatasets(Snapshot snapshot) {
     List<Dataset> newDatasets =
-        snapshot.listDatasets().stream().filter(dataset -> !loadedDatasets.contains(dataset.name())).toList();
+        snapshot.listDatasets().stream()
+            .filter(dataset -> !loadedDatasets.contains(dataset.name()))
+            .toList();
     for (List<Dataset> datasets : Lists.partition(newDatasets, DATASETS_PER_ROUND)) {
       if (loadedTableCount >= SchemaCache.MAX_TABLE_COUNT) {
         return;
       }
-      for (Table table : Iterables.concat(scheduler.mapConcurrently(datasets, dataset -> listTablesWithSchemas(snapshot, dataset)))) {
+      for (Table table :
+          Iterables.concat(
+              scheduler.mapConcurrently(
+                  datasets, dataset -> listTablesWithSchemas(snapshot, dataset)))) {
         cache.addTable(BoundTable.of(table), snapshot.getVersion());
         loadedDatasets.add(table.getName().dataset());
         loadedTableCount++;

@@ -1,29 +1,17 @@
 package dev.lockstep.transaction;
 
-import com.google.common.collect.Lists;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.Committer;
-import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
-import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.commit.runtime.Deadline;
-import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.table.Table;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.storage.ObjectStore;
-import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.DatasetRights;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point for writes on a node. Blocking and thread-safe. */
 public final class TransactionManager {
-  
 
   private final Dependencies dependencies;
   private final SchemaCache schemaCache = new SchemaCache();
@@ -38,7 +26,7 @@ public final class TransactionManager {
       ObjectStore store) {
     this.dependencies = new Dependencies(config, committer, resolver, engine, store);
     this.schemaLoader = new SchemaLoader(resolver, config.scheduler(), schemaCache);
-this.retryQueues = new RetryQueues();
+    this.retryQueues = new RetryQueues();
   }
 
   /**
@@ -46,7 +34,8 @@ this.retryQueues = new RetryQueues();
    * of a returning node would resolve its tables at its own base version, through the store.
    */
   public void loadSchemas() {
-    schemaLoader.loadSchemas(); }
+    schemaLoader.loadSchemas();
+  }
 
   /**
    * Commits {@code request}, or replays the outcome that its key already has.

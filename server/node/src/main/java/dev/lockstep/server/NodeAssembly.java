@@ -241,9 +241,7 @@ final class NodeAssembly {
   private RecentPacks createRecentPacks() {
     CountingObjectStore countingStore = new CountingObjectStore(backends.store());
     ComponentMetrics.registerStore(metrics, countingStore, feedPublisher);
-    RecentPacks recentPacks =
-        new RecentPacks(
-            countingStore, RECENT_PACKS_BYTES);
+    RecentPacks recentPacks = new RecentPacks(countingStore, RECENT_PACKS_BYTES);
     recentPacks.register(rpcServer);
     return recentPacks;
   }

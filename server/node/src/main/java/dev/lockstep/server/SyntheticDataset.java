@@ -1,6 +1,5 @@
 package dev.lockstep.server;
 
-import dev.lockstep.format.filter.KeyHashes;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -14,6 +13,7 @@ import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
@@ -49,7 +49,9 @@ public final class SyntheticDataset {
   private static final TableSchema SCHEMA =
       TableSchema.create(
           IntStream.rangeClosed(1, 8)
-              .mapToObj(id -> new Column(id, "c" + id, ColumnType.of(TypeKind.BIGINT), id > TIME_COLUMN_ID))
+              .mapToObj(
+                  id ->
+                      new Column(id, "c" + id, ColumnType.of(TypeKind.BIGINT), id > TIME_COLUMN_ID))
               .toList(),
           List.of(),
           List.of());
@@ -65,15 +67,20 @@ public final class SyntheticDataset {
   }
 
   public int getWriterCount() {
-return writerCount;
-}
+    return writerCount;
+  }
 
-public ChangeSet createSchema() {
+  public ChangeSet createSchema() {
     List<Change> changes = new ArrayList<>(List.of(new Change.CreateDataset("dataset_" + rank)));
     for (int index = 0; index < TABLE_COUNT; index++) {
       TableTarget target = getTarget(index);
-      List<Integer> primaryKey = hasPrimaryKey(index) ? List.of(TENANT_COLUMN_ID, TIME_COLUMN_ID) : List.of();
-      changes.add(new Change.CreateTable(target.name(), target.tableId(), TableSchema.create(SCHEMA.columns(), primaryKey, List.of())));
+      List<Integer> primaryKey =
+          hasPrimaryKey(index) ? List.of(TENANT_COLUMN_ID, TIME_COLUMN_ID) : List.of();
+      changes.add(
+          new Change.CreateTable(
+              target.name(),
+              target.tableId(),
+              TableSchema.create(SCHEMA.columns(), primaryKey, List.of())));
     }
     return new ChangeSet(changes, ReadSet.EMPTY, "");
   }
@@ -119,7 +126,10 @@ public ChangeSet createSchema() {
       KeyHashes hashes = null;
       if (hasPrimaryKey(index)) {
         reads.add(new TableRead(getTarget(index), List.of(), true));
-        hashes = KeyHashes.of(batch.tenants().stream().mapToInt(tenant -> KeyHashes.hashKey(List.of(tenant)))).orElseThrow();
+        hashes =
+            KeyHashes.of(
+                    batch.tenants().stream().mapToInt(tenant -> KeyHashes.hashKey(List.of(tenant))))
+                .orElseThrow();
       }
       changes.add(new Change.WriteRows(getTarget(index), contents, hashes));
     }
@@ -159,10 +169,10 @@ public ChangeSet createSchema() {
   }
 
   private static boolean hasPrimaryKey(int tableIndex) {
-return tableIndex % 8 == 0;
-}
+    return tableIndex % 8 == 0;
+  }
 
-private TableTarget getTarget(int tableIndex) {
+  private TableTarget getTarget(int tableIndex) {
     return new TableTarget(
         new TableName("dataset_" + rank, "table_" + tableIndex),
         (long) rank * TABLE_COUNT + tableIndex,

@@ -1,29 +1,30 @@
 package dev.lockstep.server;
 
-import java.util.stream.IntStream;
-import java.util.function.IntConsumer;
-import java.util.function.Function;
-import java.util.OptionalLong;
-import java.util.UUID;
-import dev.lockstep.commit.runtime.SystemScheduler;
-import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.catalog.InMemoryCatalog;
-import dev.lockstep.commit.CommitService;
-import dev.lockstep.format.edit.DatasetUpdate;
-import dev.lockstep.maintenance.BacklogThrottle;
-import dev.lockstep.commit.sequencer.SequencerHooks;
-import dev.lockstep.commit.CommitConfig;
-import dev.lockstep.storage.InMemoryObjectStore;
-import dev.lockstep.storage.ObjectStore;
-import dev.lockstep.commit.request.ConflictRecording;
-import dev.lockstep.commit.request.ConflictChecker;
-import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.Attempt;
-import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.CommitConfig;
+import dev.lockstep.commit.CommitService;
+import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.OpenResult;
+import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.request.ConflictChecker;
+import dev.lockstep.commit.request.ConflictRecording;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
-import dev.lockstep.commit.Committer;
+import dev.lockstep.format.edit.DatasetUpdate;
+import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.maintenance.BacklogThrottle;
+import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
 /**
  * Runs a sequencer on a warehouse in memory, so that a standby's code is compiled before it takes
  * over. Uncompiled, it handles half of the commits. See journal/sequencer-load.md.
@@ -37,23 +38,38 @@ public final class SyntheticSequencerLoad {
   private SyntheticSequencerLoad() {}
 
   /** Commits {@code changes} under a new key, and returns their version unless they conflict. */
-  public static OptionalLong commitChanges(Committer committer, Function<DataPack, ChangeSet> changes) {
+  public static OptionalLong commitChanges(
+      Committer committer, Function<DataPack, ChangeSet> changes) {
     OpenResult opened = committer.openAttempt(UUID.randomUUID().toString(), new Fingerprint(1));
     try (Attempt attempt = ((OpenResult.Opened) opened).attempt()) {
       DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
       ChangeSet changeSet = changes.apply(pack);
-      Outcome outcome = committer.uploadAndSubmit(attempt, changeSet, pack.finish(changeSet.toBytes()), ConflictChecker.CONSERVATIVE, ConflictRecording.ALL);
-      return outcome instanceof Outcome.Committed(long version) ? OptionalLong.of(version) : OptionalLong.empty();
+      Outcome outcome =
+          committer.uploadAndSubmit(
+              attempt,
+              changeSet,
+              pack.finish(changeSet.toBytes()),
+              ConflictChecker.CONSERVATIVE,
+              ConflictRecording.ALL);
+      return outcome instanceof Outcome.Committed(long version)
+          ? OptionalLong.of(version)
+          : OptionalLong.empty();
     }
   }
 
   /** Runs one term of about 500 commits, and returns its last version. */
   static long runTerm() {
     ObjectStore store = new InMemoryObjectStore();
-    CommitConfig config = CommitConfig.forSingleNode().withHooks(SequencerHooks.DEFAULT.withThrottle(new BacklogThrottle())
-        .withListener(pack -> pack.listDatasetUpdates().forEach(DatasetUpdate::toBytes)));
+    CommitConfig config =
+        CommitConfig.forSingleNode()
+            .withHooks(
+                SequencerHooks.DEFAULT
+                    .withThrottle(new BacklogThrottle())
+                    .withListener(
+                        pack -> pack.listDatasetUpdates().forEach(DatasetUpdate::toBytes)));
     try (CommitService commits =
-        CommitService.start(config, new InMemoryCatalog(), store, new NodeCache(store::getRange, CACHE_BYTES))) {
+        CommitService.start(
+            config, new InMemoryCatalog(), store, new NodeCache(store::getRange, CACHE_BYTES))) {
       runConcurrently(
           DATASET_COUNT,
           index -> {
@@ -71,7 +87,10 @@ public final class SyntheticSequencerLoad {
       long baseVersion = commits.getHeadTracker().readLatest().version();
       commitChanges(commits.getCommitter(), pack -> dataset.createChanges(batch, baseVersion, pack))
           .ifPresent(version -> dataset.recordCommit(batch, version));
-      var _ = dataset.planCompaction().map(compaction -> commitChanges(commits.getCommitter(), compaction));
+      var _ =
+          dataset
+              .planCompaction()
+              .map(compaction -> commitChanges(commits.getCommitter(), compaction));
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.lockstep.server;
 
-import dev.lockstep.commit.runtime.Deadline;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.InMemoryObjectStore;
 import java.io.IOException;
@@ -81,11 +81,15 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  /** A node that answers queries has a smaller cluster to sequence, and other work for its cores. */
+  /**
+   * A node that answers queries has a smaller cluster to sequence, and other work for its cores.
+   */
   private void runSyntheticTerms() {
     if (config.duties().contains(Duty.SEQUENCER) && !config.duties().contains(Duty.QUERY)) {
       Deadline deadline = Deadline.createAfter(CLOCK, MAX_SYNTHETIC_TIME);
-      for (int count = 0; count < MAX_SYNTHETIC_TERMS && !deadline.hasPassed() && stopSignal.getCount() > 0; count++) {
+      for (int count = 0;
+          count < MAX_SYNTHETIC_TERMS && !deadline.hasPassed() && stopSignal.getCount() > 0;
+          count++) {
         var _ = SyntheticSequencerLoad.runTerm();
       }
     }

@@ -10,6 +10,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * it runs all tasks itself.
  */
 public record CallerRunsPool(Scheduler scheduler, int maxWorkerCount) {
+  /** About a millisecond. */
+  private static final int MAX_SPIN_COUNT = 40_000;
+
   /** Returns after all {@code tasks} have ended, and then rethrows the failure of one. */
   public void runAll(List<Runnable> tasks) {
     List<CompletableFuture<Boolean>> results =
@@ -32,12 +35,16 @@ public record CallerRunsPool(Scheduler scheduler, int maxWorkerCount) {
                         Runnable::run);
           }
         };
-    // With fewer than two tasks per thread, waking a worker costs more than it gains.
-    for (int count = Math.min(maxWorkerCount, (tasks.size() - 1) / 2); count > 0; count--) {
+    for (int count = Math.min(maxWorkerCount, tasks.size() - 2); count > 0; count--) {
       scheduler.execute(worker);
     }
     worker.run();
-    scheduler.getResult(
-        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> true));
+    CompletableFuture<Boolean> completion =
+        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> true);
+    // The last tasks end sooner than a virtual machine wakes a parked thread.
+    for (int count = 0; count < MAX_SPIN_COUNT && !completion.isDone(); count++) {
+      Thread.onSpinWait();
+    }
+    scheduler.getResult(completion);
   }
 }

@@ -33,7 +33,7 @@ final class BatchBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(BatchBuilder.class);
   private static final int MAX_WORKER_COUNT = 5;
   private static final int MAX_BATCH_INTENTS = 256;
-  
+
   /** Later packs wait for a slow PUT and grow meanwhile, so large packs would stay large. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
 

@@ -87,7 +87,7 @@ final class Publisher {
   }
 
   synchronized int countBatches() {
- return pipeline.size();
+    return pipeline.size();
   }
 
   synchronized boolean hasCapacity() {

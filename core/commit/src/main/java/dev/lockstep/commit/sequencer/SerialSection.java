@@ -34,8 +34,11 @@ final class SerialSection {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Bounds the search for commits to different datasets, and so the size of a group. */
-  private static final int MAX_GROUP_SEARCH_LENGTH = 64;
+  /**
+   * Bounds the search for commits to different datasets, and so the size of a group. The busiest
+   * dataset has one commit in each, so long groups would starve it.
+   */
+  private static final int MAX_GROUP_SEARCH_LENGTH = 24;
 
   private final TermFence fence;
   private final BatchBuilder builder;
@@ -178,7 +181,8 @@ final class SerialSection {
 
   /** A slow store gets fewer packs, so the pipeline seldom fills and stalls. */
   private Duration getSealInterval() {
-    return Comparators.max(MIN_SEAL_INTERVAL, SEAL_INTERVAL_PER_BATCH.multipliedBy(publisher.countBatches()));
+    return Comparators.max(
+        MIN_SEAL_INTERVAL, SEAL_INTERVAL_PER_BATCH.multipliedBy(publisher.countBatches()));
   }
 
   private Duration getWaitTimeout() {

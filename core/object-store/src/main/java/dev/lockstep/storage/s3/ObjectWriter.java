@@ -36,6 +36,10 @@ import software.amazon.awssdk.utils.Md5Utils;
 /** The conditional PUTs and multipart uploads of {@link S3ObjectStore}. */
 final class ObjectWriter {
   private static final int MAX_HEDGED_BYTES = 2 << 20;
+
+  /** Packs reach this size when the sequencer is behind, and copies would add to its load. */
+  private static final int MAX_DUPLICATED_BYTES = 1 << 20;
+
   private static final long MIN_PART_BYTES = 16 << 20;
   private static final int MAX_PART_COUNT = 10_000;
   private static final int MAX_CONCURRENT_PARTS = 4;
@@ -158,7 +162,9 @@ final class ObjectWriter {
         };
     return size <= MAX_HEDGED_BYTES
         ? runner.runHedgedRequest(
-            isSentTwice.test(key) ? eagerHedger : hedger, "PUT " + key, attempt)
+            size < MAX_DUPLICATED_BYTES && isSentTwice.test(key) ? eagerHedger : hedger,
+            "PUT " + key,
+            attempt)
         : runner.runRequest("PUT " + key, attempt);
   }
 

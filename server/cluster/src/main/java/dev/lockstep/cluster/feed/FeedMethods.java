@@ -44,6 +44,4 @@ final class FeedMethods {
   /** From the sequencer to the node that sends one pack's pushes in its place. */
   static final RpcMethod<RelayRequest, Empty> RELAY =
       new RpcMethod<>("Relay", Codec.forBulkMessage(RelayRequest.parser()), Codec.EMPTY);
-
-  
 }

@@ -98,7 +98,8 @@ public final class ClusterView {
     this.relays = nonQueryMembers.isEmpty() ? others : nonQueryMembers;
     this.dedicatedSequencers =
         nonQueryMembers.stream()
-            .filter(member -> member.duties().contains(Duty.SEQUENCER)).limit(MAX_DEDICATED_SEQUENCERS)
+            .filter(member -> member.duties().contains(Duty.SEQUENCER))
+            .limit(MAX_DEDICATED_SEQUENCERS)
             .toList();
     this.maintainers = new Rendezvous(members.stream().filter(ClusterView::isMaintainer).toList());
     Rendezvous rendezvous = new Rendezvous(queryMembers);

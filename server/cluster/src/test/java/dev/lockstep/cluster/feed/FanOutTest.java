@@ -14,8 +14,6 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.SealedPack;
-import dev.lockstep.storage.InMemoryObjectStore;
-import dev.lockstep.storage.ObjectStore;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -32,7 +30,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -87,7 +84,9 @@ class FanOutTest {
   }
 
   private void countMessages(RpcServer server) {
-    server.registerMethod(FeedMethods.PUSH_NODES, _ -> {
+    server.registerMethod(
+        FeedMethods.PUSH_NODES,
+        _ -> {
           receivedMessages.release();
           return Empty.getDefaultInstance();
         });
