@@ -128,7 +128,9 @@ class CommitFollowerTest extends ScanTestBase {
     assertThat(scanRows(selectIds(1, 2), 2)).hasSize(1);
     assertThat(scanner.getTotals().get(Counter.DECODED_VALUES)).isEqualTo(decodedCount);
     assertThat(scanRows(selectIds(499, 500), 2)).hasSize(2);
-    assertThat(scanRows(Filter.all(), 2)).hasSize(59_998);
+    for (int i = 0; i < 4; i++) {
+      assertThat(scanRows(Filter.all(), 2)).hasSize(59_998);
+    }
 
     history.writeEntries(history.stageRows(createRows(600, 10), 10));
     followCommits();

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -188,9 +189,12 @@ final class CommitFollower {
       deferred =
           new TablePreparer(context, store, update.watch(), view)
               .prepareOrDeferEntries(update.newEntries());
-      if (Iterables.any(
-          update.newEntries(), entry -> entry.getEntry().id() != entry.getEntry().sequence())) {
-        DELAYED_EVICTION.execute(update.watch().getPrepared().view().prepareEviction(view));
+      TableView base = update.watch().getPrepared().view();
+      if (!Objects.equals(
+              base.getTable().getManifest().index(), view.getTable().getManifest().index())
+          || Iterables.any(
+              update.newEntries(), entry -> entry.getEntry().id() != entry.getEntry().sequence())) {
+        DELAYED_EVICTION.execute(base.prepareEviction(view));
       }
     } catch (RuntimeException e) {
       LOG.debug("Preparing {} at version {} failed", update.name(), update.version(), e);

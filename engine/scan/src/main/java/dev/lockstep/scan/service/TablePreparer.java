@@ -1,5 +1,6 @@
 package dev.lockstep.scan.service;
 
+import dev.lockstep.common.Futures;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.file.ColumnRef;
@@ -13,6 +14,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** Does the work that the next scan of a watched table would otherwise do. Not thread-safe. */
 final class TablePreparer {
@@ -22,9 +26,13 @@ final class TablePreparer {
   private static final int SMALL_TABLE_DIVISOR = 8;
   private static final int TYPICAL_VALUE_BYTES = 4;
 
+  /** Compaction replaces most small files sooner, so they need not reach the disk. */
+  private static final Executor DELAYED_PERSISTENCE =
+      CompletableFuture.delayedExecutor(15, TimeUnit.SECONDS, Futures.VIRTUAL_THREADS);
+
   // Costs are in decoded values, of which 50,000 take a millisecond. See journal/following.md.
   private static final int COST_PER_ENTRY = 1_000;
-  private static final int MAX_DEFERRED_COST = 100_000;
+  private static final int MAX_DEFERRED_COST = 2_000_000;
   private static final int MAX_EXPECTED_SCAN_COST = 6_000;
   private static final double MAX_DEFERRED_SELECTIVITY = 0.25;
 
@@ -93,13 +101,20 @@ final class TablePreparer {
     if (!files.isEmpty()) {
       decodeFiles(files);
     }
-    // Compaction replaces a commit's files before they leave memory, so they need not reach the
-    // disk.
     for (ScanEntry entry : newEntries) {
       if (entry.hasFile() && !entry.getEntry().isBacklog()) {
-        store.persistFile(entry.getHandle().getFile().location());
+        persistUnlessReplaced(store, entry.getHandle());
       }
     }
+  }
+
+  private static void persistUnlessReplaced(FileStore store, FileHandle file) {
+    DELAYED_PERSISTENCE.execute(
+        () -> {
+          if (file.peekSegments() != null) {
+            store.persistFile(file.getFile().location());
+          }
+        });
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What a node remembers about a recently queried table. Thread-safe. */
@@ -32,8 +33,8 @@ final class TableWatch {
 
   private static final int MAX_SUBSTITUTED_COMMITS = 256;
 
-  /** The weight of one scan in {@link #getSelectivity}. */
-  private static final double SELECTIVITY_WEIGHT = 0.25;
+  /** {@link #getSelectivity} averages over about this many sampled files. */
+  private static final int MAX_SAMPLE_COUNT = 256;
 
   private static final int SAMPLED_FILE_COUNT = 4;
 
@@ -59,6 +60,7 @@ final class TableWatch {
   private final MonotonicClock clock;
   private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
   private volatile long lastUseNanos;
+  private final AtomicInteger sampleCount = new AtomicInteger(2);
   private volatile double selectivity = 0.5;
   private volatile TableView latest;
   private volatile Prepared prepared;
@@ -89,13 +91,10 @@ final class TableWatch {
     if (columnUses.size() > columnCount) {
       hasNewColumns.set(true);
     }
-    List<DataFile> sample = latest.listNewestFiles(SAMPLED_FILE_COUNT);
     double estimate = selectivity;
-    for (DataFile file : sample) {
-      estimate +=
-          ((request.filter().mayMatch(file.bounds()) ? 1 : 0) - estimate)
-              * SELECTIVITY_WEIGHT
-              / sample.size();
+    for (DataFile file : latest.listNewestFiles(SAMPLED_FILE_COUNT)) {
+      int count = sampleCount.updateAndGet(previous -> Math.min(previous + 1, MAX_SAMPLE_COUNT));
+      estimate += ((request.filter().mayMatch(file.bounds()) ? 1 : 0) - estimate) / count;
     }
     selectivity = estimate;
   }

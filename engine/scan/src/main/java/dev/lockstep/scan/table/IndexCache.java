@@ -116,7 +116,7 @@ public final class IndexCache {
     return node;
   }
 
-  private CacheSlot<IndexNode> getSlot(NodeRef ref) {
+  CacheSlot<IndexNode> getSlot(NodeRef ref) {
     return ref.pack().epoch() == PackId.PROVISIONAL_EPOCH
         ? new CacheSlot<>(store.getMemoryBudget())
         : nodes.getSlot(ref);

@@ -2,21 +2,22 @@ package dev.lockstep.scan.table;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -178,26 +179,40 @@ public final class TableView {
 
   /** Returns a task that evicts the files and index nodes of this view that {@code newer} lacks. */
   public Runnable prepareEviction(TableView newer) {
-    Map<Object, Runnable> evictions = new HashMap<>();
-    visitCachedState(evictions::put);
-    newer.visitCachedState((key, _) -> evictions.remove(key));
-    List<Runnable> tasks = List.copyOf(evictions.values());
-    return () -> tasks.forEach(Runnable::run);
-  }
-
-  private void visitCachedState(BiConsumer<Object, Runnable> visitor) {
-    visitEntries(
+    NodeRef indexRef = table.getManifest().index();
+    Set<@Nullable Object> retained = new HashSet<>();
+    retained.add(newer.table.getManifest().index());
+    // Subtrees in older packs are shared, so the work does not grow with the table.
+    newer.visitEntries(
         subtree -> {
-          visitor.accept(subtree.ref(), subtree.slot()::clear);
-          return subtree.slot().peek() != null;
+          retained.add(subtree.ref());
+          return subtree.slot().peek() != null
+              && (subtree.ref().pack().sequence() > getPackSequence()
+                  || subtree.ref().equals(indexRef));
         },
+        entry -> retained.add(entry.hasFile() ? entry.getFile().location() : null));
+    List<CacheSlot<IndexNode>> nodes = new ArrayList<>();
+    List<DataFile> files = new ArrayList<>();
+    if (indexRef != null && !retained.contains(indexRef)) {
+      nodes.add(index.getSlot(indexRef));
+    }
+    visitEntries(
+        subtree ->
+            !retained.contains(subtree.ref())
+                && subtree.slot().peek() != null
+                && nodes.add(subtree.slot()),
         entry -> {
-          if (entry.hasFile()) {
-            visitor.accept(
-                entry.getFile().location(),
-                () -> getStore().releaseFile(table.getId(), entry.getFile()));
+          if (entry.hasFile() && !retained.contains(entry.getFile().location())) {
+            files.add(entry.getFile());
           }
         });
+    // The task must not keep this view reachable.
+    FileStore store = getStore();
+    long tableId = table.getId();
+    return () -> {
+      nodes.forEach(CacheSlot::clear);
+      files.forEach(file -> store.releaseFile(tableId, file));
+    };
   }
 
   /**
