@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb;
 
+import dev.lockstep.common.MemoryBudget;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -30,9 +31,7 @@ public final class Database implements AutoCloseable {
   /** Leaves room for short queries beside this many long ones. */
   private static final int EXTRA_CONCURRENT_QUERIES = 16;
 
-  private static final long MAX_RESERVED_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
-
-  private final AtomicLong reservedHeapBytes = new AtomicLong();
+  private final MemoryBudget memoryBudget = MemoryBudget.createForHeap();
   private final Semaphore queryPermits;
   private final Supervisor supervisor = Supervisor.getInstance();
   private final Set<Execution> executions = ConcurrentHashMap.newKeySet();
@@ -90,8 +89,9 @@ public final class Database implements AutoCloseable {
     return idleConnections;
   }
 
-  HeapReservation createHeapReservation() {
-    return new HeapReservation(reservedHeapBytes, MAX_RESERVED_HEAP_BYTES);
+  /** Returns the heap budget of the node that owns this database. */
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   Semaphore getQueryPermits() {

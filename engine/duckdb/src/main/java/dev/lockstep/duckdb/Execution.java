@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb;
 
+import dev.lockstep.common.MemoryBudget;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -53,7 +54,9 @@ public final class Execution implements AutoCloseable {
   private final Database database;
   private final long id;
   private final Duration timeout;
-  private final HeapReservation heap;
+  
+  /** Syntax trees, decoded columns and messages. */
+  private final MemoryBudget.Lease heap;
 
   /** Never completes normally. */
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -75,7 +78,7 @@ public final class Execution implements AutoCloseable {
     this.database = database;
     this.id = id;
     this.timeout = timeout;
-    this.heap = database.createHeapReservation();
+    this.heap = database.getMemoryBudget().openUnlimitedLease();
     cleanups.push(heap::close);
   }
 
@@ -233,7 +236,7 @@ public final class Execution implements AutoCloseable {
   public void reserveHeap(long byteCount) {
     if (isHeapLimited || workload != Workload.WRITES) {
       try {
-        heap.addBytes(byteCount);
+        heap.reserveBytes(byteCount);
       } catch (LockstepException e) {
         abort(e);
         throw e;

@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import dev.lockstep.common.MemoryBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
  * @param threadCount the cores that statements may use
  * @param memoryLimitBytes DuckDB's memory; larger operators spill
  * @param decodedFileBytes heap for small files and for everything decoded from files
- * @param executorMemoryBytes heap for the running statements of the Java executor; 0 leaves all
+ * @param executorMemoryBytes the most heap for one statement of the Java executor; 0 leaves all
  *     statements to DuckDB
  * @param rowsPerWorker the fewest rows for which an aggregation starts a further thread
  * @param pruningEnabled false reads every file; only for checking that pruning changes no result
@@ -44,8 +45,8 @@ public record QueryConfig(
         Runtime.getRuntime().availableProcessors(),
         2L << 30,
         8L << 30,
-        Runtime.getRuntime().maxMemory() / 3,
-        Runtime.getRuntime().maxMemory() / 6,
+MemoryBudget.SEGMENT_CACHE_BYTES,
+        Runtime.getRuntime().maxMemory() / 12,
         65_536,
         Duration.ofMinutes(5),
         true);

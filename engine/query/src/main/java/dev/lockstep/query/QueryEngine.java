@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
@@ -98,6 +99,9 @@ public interface QueryEngine extends AutoCloseable {
   void prefetch(Snapshot snapshot, String dataset);
 
   QueryMetrics getMetrics();
+
+  /** Returns the heap budget of statements and caches, which the requests of the node share. */
+  MemoryBudget getMemoryBudget();
 
   @Override
   void close();

@@ -103,6 +103,21 @@ class ScanCacheTest extends ScanTestBase {
   }
 
   @Test
+  void evictsWhileRequestsBorrowItsMemory() {
+    CacheBudget budget = new CacheBudget(100);
+    Runnable filler = () -> Collections.nCopies(20, "value").forEach(value -> new CacheSlot<String>(budget).set(value, 10));
+    filler.run();
+
+    budget.setBorrowedBytes(40);
+    assertThat(budget.getUsedBytes()).isEqualTo(60);
+    filler.run();
+    assertThat(budget.getUsedBytes()).isEqualTo(60);
+    budget.setBorrowedBytes(0);
+    filler.run();
+    assertThat(budget.getUsedBytes()).isEqualTo(100);
+  }
+
+  @Test
   void usesOfferedFileOnlyIfChecksumMatches() {
     createFile(1);
     history.smallFiles.forEach(scanner::offerFile);

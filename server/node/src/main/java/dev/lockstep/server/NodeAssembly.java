@@ -52,7 +52,7 @@ import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.service.Admission;
-import dev.lockstep.server.service.MemoryBudget;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -83,10 +83,7 @@ final class NodeAssembly {
   private static final Scheduler SCHEDULER = SystemScheduler.INSTANCE;
   private static final Duration SELF_CHECK_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long NODE_CACHE_BYTES = HEAP_BYTES / 4;
-  private static final long RECENT_PACKS_BYTES = HEAP_BYTES / 16;
-  private static final long REQUEST_MEMORY_BYTES = HEAP_BYTES * 2 / 5;
+  
 
   private final NodeConfig config;
   private final Backends backends;
@@ -135,7 +132,7 @@ final class NodeAssembly {
         new SequencerRangeReader(recentPacks, rpcClient, this::findFeedSource);
     metrics.addCounter(
         "metadata_reads", "Metadata ranges that were not cached", rangeReader::getReadCount);
-    nodeCache = new NodeCache(new ConcurrentRangeReader(rangeReader, SCHEDULER), NODE_CACHE_BYTES);
+    nodeCache = new NodeCache(new ConcurrentRangeReader(rangeReader, SCHEDULER), MemoryBudget.METADATA_CACHE_BYTES);
     QueryConfig queryConfig = createQueryConfig();
     engine =
         shutdown.add(
@@ -187,7 +184,7 @@ final class NodeAssembly {
                 engine,
                 createEmptyDirectory("compaction"),
                 new ClusterDuties(membership, filePusher)));
-    Admission admission = new Admission(new MemoryBudget(REQUEST_MEMORY_BYTES));
+    Admission admission = new Admission(engine.getMemoryBudget());
 
     TokenStore tokens =
         shutdown.add(
@@ -199,6 +196,7 @@ final class NodeAssembly {
     ComponentMetrics.registerEngine(metrics, engine);
     ComponentMetrics.registerCommits(metrics, commits);
     ComponentMetrics.registerMaintenance(metrics, maintenance.getMetrics());
+    metrics.addGauge("request_memory.bytes", "Heap that requests have reserved", engine.getMemoryBudget()::getUsedBytes);
     metrics.addGauge("active_requests", "Requests in progress", admission::getActiveRequestCount);
     metrics.addGauge(
         "members", "Nodes in the view", () -> membership.getView().getMembers().size());
@@ -226,7 +224,7 @@ final class NodeAssembly {
       SnapshotSource snapshots, StatementRegistry statements, Admission admission) {
     LocalExecutor executor =
         new LocalExecutor(
-            engine, snapshots, scheduler, membership, slowQueryLog, admission.getMemoryBudget());
+            engine, snapshots, scheduler, membership, slowQueryLog);
     ReplicaWarmer warmer = new ReplicaWarmer(executor, membership, rpcClient);
     warmer.register(rpcServer);
     new ForwardedQueryHandler(executor, warmer, admission).register(rpcServer);
@@ -241,7 +239,7 @@ final class NodeAssembly {
   private RecentPacks createRecentPacks() {
     CountingObjectStore countingStore = new CountingObjectStore(backends.store());
     ComponentMetrics.registerStore(metrics, countingStore, feedPublisher);
-    RecentPacks recentPacks = new RecentPacks(countingStore, RECENT_PACKS_BYTES);
+RecentPacks recentPacks = new RecentPacks(countingStore, MemoryBudget.SEQUENCER_CACHE_BYTES);
     recentPacks.register(rpcServer);
     return recentPacks;
   }

@@ -206,8 +206,7 @@ class ForwardingTest extends SingleNodeTest {
             services.snapshots(),
             services.scheduler(),
             services.membership(),
-            new SlowQueryLog(Duration.ofMinutes(1)),
-            services.admission().getMemoryBudget());
+            new SlowQueryLog(Duration.ofMinutes(1)));
     return new QueryService(
         executor,
         new ReplicaWarmer(executor, services.membership(), rpcClient),

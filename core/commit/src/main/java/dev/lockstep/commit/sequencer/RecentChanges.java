@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.common.MemoryBudget;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -32,7 +33,7 @@ final class RecentChanges {
   private static final Duration TRIM_INTERVAL = Duration.ofSeconds(3);
 
   private static final int HEAP_BYTES_PER_ENTRY = 1500;
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAX_HEAP_BYTES = MemoryBudget.SEQUENCER_CACHE_BYTES;
 
   /** A change, and its signature for the column of the last read. Guarded by its history. */
   private static final class SignedChange {

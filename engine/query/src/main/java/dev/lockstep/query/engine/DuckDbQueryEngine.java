@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.common.MemoryBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
@@ -73,6 +74,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
     Path directory = prepareDirectory(config.directory());
     this.executorResources = new ExecutorResources(config);
     this.components = Components.create(config, directory, store, clock, wallClock);
+    getMemoryBudget().setCacheListener(components.scanner()::setBorrowedBytes);
   }
 
   /** Nothing vouches for the files of an earlier run, so they are deleted. */
@@ -289,6 +291,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
         totals.get(ScanCounters.Counter.FETCHED_BYTES),
         components.scanner().getMemoryCacheBytes(),
         components.scanner().getDiskCacheBytes());
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return components.database().getMemoryBudget();
   }
 
   @Override

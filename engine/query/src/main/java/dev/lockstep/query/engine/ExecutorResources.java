@@ -6,20 +6,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * The memory and cores that the Java executor's statements share, and its counters. Thread-safe.
+ * The cores that the Java executor's statements share, and its counters. Thread-safe.
  */
 final class ExecutorResources {
   final LongAdder statementCount = new LongAdder();
   final LongAdder fallbackCount = new LongAdder();
-  final long capacityBytes;
-  final AtomicLong usedBytes = new AtomicLong();
+  final long maxStatementBytes;
   final int coreCount;
 
   /** The running statements and their workers. */
   final AtomicInteger threadCount = new AtomicInteger();
 
   ExecutorResources(QueryConfig config) {
-    this.capacityBytes = config.executorMemoryBytes();
+    this.maxStatementBytes = config.executorMemoryBytes();
     this.coreCount = config.threadCount();
   }
 }

@@ -127,7 +127,7 @@ final class JavaRun {
 
   private PlannedStatement planStatement() {
     checkSupported(
-        resources.capacityBytes > 0 && components.config().pruningEnabled(),
+        resources.maxStatementBytes > 0 && components.config().pruningEnabled(),
         "Java executor disabled");
     long startNanos = System.nanoTime();
     context.cancellation().checkActive();

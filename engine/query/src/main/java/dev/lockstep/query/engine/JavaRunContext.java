@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.common.MemoryBudget;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.common.Futures;
@@ -32,6 +33,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   private final ExecutorResources resources;
   private final LazyExecution execution;
   private final QueryContext context;
+  private final MemoryBudget.Lease memory;
   private final ScanCounters counters = new ScanCounters();
   private final Thread owner = Thread.currentThread();
   private final AtomicLong workerNanos = new AtomicLong();
@@ -48,6 +50,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
       LazyExecution execution,
       QueryContext context) {
     this.components = components;
+    this.memory = components.database().getMemoryBudget().openLease();
     this.resources = resources;
     this.execution = execution;
     this.context = context;
@@ -133,24 +136,20 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
             Futures.VIRTUAL_THREADS));
   }
 
-  /** One statement may have half of the budget. DuckDB, which can spill, runs a larger one. */
+  /** DuckDB, which can spill, runs a statement that gets no memory here. */
   @Override
   public synchronized void reserveBytes(long byteCount) {
     usedBytes += byteCount;
     if (usedBytes > reservedBytes + RESERVATION_BYTES) {
-      long totalBytes = resources.usedBytes.addAndGet(usedBytes - reservedBytes);
-      reservedBytes = usedBytes;
       checkSupported(
-          totalBytes <= resources.capacityBytes && usedBytes <= resources.capacityBytes / 2,
+          usedBytes <= resources.maxStatementBytes && memory.tryReserveBytes(usedBytes - reservedBytes),
           "memory limit");
+      reservedBytes = usedBytes;
     }
   }
 
-  synchronized void releaseMemory() {
-    if (reservedBytes > 0) {
-      resources.usedBytes.addAndGet(-reservedBytes);
-      reservedBytes = 0;
-    }
+  void releaseMemory() {
+    memory.close();
   }
 
   /**

@@ -278,7 +278,7 @@ final class JavaExecutorTest extends EngineTestBase {
 
   @Test
   void fallsBackBeyondItsMemoryAndReleasesIt() {
-    engine = openEngine(config -> config.withExecutorMemoryBytes(8 << 20));
+    engine = openEngine(config -> config.withExecutorMemoryBytes(4 << 20));
     String sql = "SELECT count(*) FROM (SELECT DISTINCT range FROM range($1))";
     for (int i = 0; i < 4; i++) {
       QueryResult result = execute(sql, 300_000L);
@@ -290,7 +290,7 @@ final class JavaExecutorTest extends EngineTestBase {
 
   @Test
   void chargesTheBuffersOfExpressions() {
-    engine = openEngine(config -> config.withExecutorMemoryBytes(8 << 20));
+    engine = openEngine(config -> config.withExecutorMemoryBytes(4 << 20));
     String padded =
         IntStream.range(0, 8)
             .mapToObj(i -> "length(lpad(range::VARCHAR, %d, 'x'))".formatted(1000 + i))

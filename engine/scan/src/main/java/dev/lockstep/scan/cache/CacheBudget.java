@@ -30,6 +30,7 @@ public final class CacheBudget {
 
   private long probationBytes;
   private long usedBytes;
+  private long borrowedBytes;
 
   /** The bytes admitted so far, which measure the distance between two uses. */
   private long clock;
@@ -70,17 +71,31 @@ public final class CacheBudget {
       if (byteCount > capacityBytes) {
         evict(slot, evicted);
       }
-      while (usedBytes > capacityBytes || probation.size() + main.size() > maxValueCount) {
-        examineOldestSlot(evicted);
-      }
+      evictExcess(evicted);
     }
     evicted.forEach(evictionListener);
+  }
+
+  /** Keeps {@code byteCount} of the capacity free, but at most three quarters. */
+  public void setBorrowedBytes(long byteCount) {
+    List<Object> evicted = new ArrayList<>();
+    synchronized (this) {
+      borrowedBytes = Math.min(byteCount, capacityBytes / 4 * 3);
+      evictExcess(evicted);
+    }
+    evicted.forEach(evictionListener);
+  }
+
+  private void evictExcess(List<Object> evicted) {
+    while (usedBytes > capacityBytes - borrowedBytes || probation.size() + main.size() > maxValueCount) {
+      examineOldestSlot(evicted);
+    }
   }
 
   private void examineOldestSlot(List<Object> evicted) {
     boolean isProbation =
         main.isEmpty()
-            || probationBytes > capacityBytes / PROBATION_DIVISOR
+            || probationBytes > (capacityBytes - borrowedBytes) / PROBATION_DIVISOR
             || probation.size() > maxValueCount / PROBATION_DIVISOR;
     CacheSlot<?> slot = (isProbation ? probation : main).getFirst();
     if (slot.useCount > 0) {

@@ -256,6 +256,12 @@ public final class ScanService implements TableScanner, AutoCloseable {
     return store.getTotals();
   }
 
+  /** Lowers the capacity of the memory cache by {@code byteCount}, which requests need. */
+  public void setBorrowedBytes(long byteCount) {
+    smallFileMemory.setBorrowedBytes(byteCount / 4);
+    memory.setBorrowedBytes(byteCount - byteCount / 4);
+  }
+
   public long getMemoryCacheBytes() {
     return memory.getUsedBytes() + smallFileMemory.getUsedBytes();
   }

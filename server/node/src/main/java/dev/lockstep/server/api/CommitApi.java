@@ -1,5 +1,6 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.server.service.SqlCost;
 import com.google.common.base.Ascii;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.KeyState;
@@ -67,7 +68,7 @@ final class CommitApi {
           () -> services.transactions().commit(request, caller.connection(), cancellation);
       List<String> statements = listStatements(request);
       long sqlLength = statements.stream().mapToLong(String::length).sum();
-      try (var _ = services.admission().getMemoryBudget().openSqlLease(sqlLength)) {
+      try (var _ = SqlCost.openLease(services.admission().getMemoryBudget(), sqlLength)) {
         result =
             statements.isEmpty()
                 ? commit.get()

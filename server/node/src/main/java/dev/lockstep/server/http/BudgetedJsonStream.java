@@ -1,6 +1,6 @@
 package dev.lockstep.server.http;
 
-import dev.lockstep.server.service.MemoryBudget;
+import dev.lockstep.common.MemoryBudget;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

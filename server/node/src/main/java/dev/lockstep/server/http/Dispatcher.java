@@ -10,7 +10,7 @@ import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.service.Admission;
-import dev.lockstep.server.service.MemoryBudget;
+import dev.lockstep.common.MemoryBudget;
 import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.HeaderValues;

@@ -13,7 +13,7 @@ import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.service.Limits;
-import dev.lockstep.server.service.MemoryBudget;
+import dev.lockstep.common.MemoryBudget;
 import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;

@@ -1,5 +1,7 @@
 package dev.lockstep.server.query;
 
+import com.google.common.collect.Comparators;
+import dev.lockstep.server.service.SqlCost;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cluster.membership.Membership;
@@ -14,7 +16,7 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.server.json.JsonResultWriter;
 import dev.lockstep.server.proto.ResultFormat;
-import dev.lockstep.server.service.MemoryBudget;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.transaction.Transaction;
@@ -37,7 +39,7 @@ public final class LocalExecutor {
   private final SlotScheduler scheduler;
   private final Membership membership;
   private final SlowQueryLog slowQueryLog;
-  private final MemoryBudget memoryBudget;
+  
   private final WorkingSets workingSets = new WorkingSets();
   private final ShapeHistory slotTimes = new ShapeHistory();
   private final ShapeHistory successes = new ShapeHistory();
@@ -48,9 +50,7 @@ public final class LocalExecutor {
       SnapshotSource snapshots,
       SlotScheduler scheduler,
       Membership membership,
-      SlowQueryLog slowQueryLog,
-      MemoryBudget memoryBudget) {
-    this.memoryBudget = memoryBudget;
+      SlowQueryLog slowQueryLog) {
     this.engine = engine;
     this.snapshots = snapshots;
     this.scheduler = scheduler;
@@ -84,13 +84,13 @@ public final class LocalExecutor {
 
     caller.cancellation().checkActive();
     long shape = ShapeHistory.computeShape(request.listSqlTexts());
-    Duration expectedTime = slotTimes.findLatency(shape).orElse(Duration.ZERO);
+    Duration expectedTime = Comparators.max(slotTimes.findLatency(shape).orElse(Duration.ZERO), SqlCost.estimateTime(request.getSqlLength()));
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     AccessPolicy policy = caller.principal().grants()::canRead;
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
       scheduler.checkAdmissible(expectedTime);
-      page.cleanups.push(memoryBudget.openSqlLease(request.getSqlLength())::close);
+      page.cleanups.push(SqlCost.openLease(engine.getMemoryBudget(), request.getSqlLength())::close);
       QueryContext context =
           switch (request.source()) {
             case ReadSource.Selected(VersionSelector selector) -> {

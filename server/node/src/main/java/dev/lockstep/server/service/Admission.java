@@ -1,5 +1,6 @@
 package dev.lockstep.server.service;
 
+import dev.lockstep.common.MemoryBudget;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;

@@ -2,7 +2,7 @@ package dev.lockstep.postgres.session;
 
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
-import dev.lockstep.server.service.MemoryBudget;
+import dev.lockstep.common.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

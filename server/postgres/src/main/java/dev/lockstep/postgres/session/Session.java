@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.server.service.SqlCost;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.ConnectionFailure;
@@ -129,7 +130,7 @@ public final class Session implements AutoCloseable {
   }
 
   private void handleSql(Message message, Consumer<Message> handler) {
-    try (var _ = services.admission().getMemoryBudget().openSqlLease(message.getLength())) {
+    try (var _ = SqlCost.openLease(services.admission().getMemoryBudget(), message.getLength())) {
       handler.accept(message);
     }
   }

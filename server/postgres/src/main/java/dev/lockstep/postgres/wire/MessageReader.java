@@ -3,7 +3,7 @@ package dev.lockstep.postgres.wire;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.server.service.MemoryBudget;
+import dev.lockstep.common.MemoryBudget;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;

@@ -1,0 +1,57 @@
+package dev.lockstep.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  private static final long MIB = 1 << 20;
+
+  private final MemoryBudget budget = new MemoryBudget(1200 * MIB);
+
+  @Test
+  void refusesTheLargeRequestThatExceedsTheBudgetAndFreesItsBytes() {
+    MemoryBudget.Lease first = openLeaseOfNewRequest();
+    MemoryBudget.Lease second = openLeaseOfNewRequest();
+    first.reserveBytes(200 * MIB);
+    second.reserveBytes(100 * MIB);
+
+    assertThatThrownBy(() -> second.reserveBytes(1)).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    first.reserveBytes(280 * MIB);
+    assertThatThrownBy(() -> first.reserveBytes(1)).hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void admitsSmallRequestsBesideALargeOneThatHasSeveralLeases() {
+    budget.openLease().reserveBytes(400 * MIB);
+    budget.openUnlimitedLease().reserveBytes(500 * MIB);
+
+    assertThat(openLeaseOfNewRequest().tryReserveBytes(10 * MIB)).isFalse();
+    assertThat(Stream.generate(budget::openLease).limit(1000).filter(lease -> lease.tryReserveBytes(MIB))).hasSize(300);
+    assertThat(budget.openLease().tryReserveBytes(MemoryBudget.MAX_FREE_BYTES)).isTrue();
+  }
+
+  @Test
+  void shrinksTheCacheWhileRequestsNeedItsMemory() {
+    AtomicLong borrowedBytes = new AtomicLong();
+    budget.setCacheListener(borrowedBytes::set);
+    MemoryBudget.Lease lease = budget.openLease();
+
+    lease.reserveBytes(200 * MIB);
+    assertThat(borrowedBytes).hasValue(0);
+    lease.reserveBytes(150 * MIB);
+    assertThat(borrowedBytes).hasValue(150 * MIB);
+    lease.close();
+    lease.reserveBytes(300 * MIB);
+    assertThat(borrowedBytes).hasValue(0);
+  }
+
+  private MemoryBudget.Lease openLeaseOfNewRequest() {
+    return CompletableFuture.supplyAsync(budget::openLease, Futures.VIRTUAL_THREADS).join();
+  }
+}
