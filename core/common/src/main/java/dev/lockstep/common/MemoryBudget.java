@@ -2,13 +2,12 @@ package dev.lockstep.common;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
- * Divides the heap of a node. Metadata has fixed shares, which sum to 7/24. Requests and the segment
- * cache share one half, and the cache shrinks while requests need its part. The rest is for the
- * collector and for maintenance. See journal/memory-budget.md. Thread-safe.
+ * Divides the heap of a node. Metadata has fixed shares, which sum to 7/24. Requests and the
+ * segment cache share one half, and the cache shrinks while requests need its part. The rest is for
+ * the collector and for maintenance. See journal/memory-budget.md. Thread-safe.
  */
 public final class MemoryBudget {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -24,7 +23,6 @@ public final class MemoryBudget {
   static final long MAX_FREE_BYTES = 64 << 10;
 
   private final long heapBytes;
-  
 
   // Guarded by this.
   private final Map<Thread, Long> largeBytesByOwner = new HashMap<>();
@@ -40,8 +38,6 @@ public final class MemoryBudget {
     return new MemoryBudget(HEAP_BYTES);
   }
 
-  
-
   /** Returns the bytes that requests can lease before the segment cache shrinks. */
   public long getRequestBytes() {
     return heapBytes / 6;
@@ -51,7 +47,9 @@ public final class MemoryBudget {
     return usedBytes;
   }
 
-  /** {@code listener} must shrink the segment cache by the given bytes, counted from its full size. */
+  /**
+   * {@code listener} must shrink the segment cache by the given bytes, counted from its full size.
+   */
   public synchronized void setCacheListener(LongConsumer listener) {
     cacheListener = listener;
   }
@@ -67,8 +65,9 @@ public final class MemoryBudget {
   }
 
   /**
-   * Accounts for the new size of a lease if it fits. Large and small leases have a
-   * quarter of the heap each, so that large requests never cause the refusal of an ordinary one. The only large request may exceed its quarter.
+   * Accounts for the new size of a lease if it fits. Large and small leases have a quarter of the
+   * heap each, so that large requests never cause the refusal of an ordinary one. The only large
+   * request may exceed its quarter.
    */
   private synchronized boolean tryResizeLease(Thread owner, long oldBytes, long newBytes) {
     long largeIncrease = countIfLarge(newBytes) - countIfLarge(oldBytes);
@@ -76,7 +75,8 @@ public final class MemoryBudget {
     long newUsedBytes = usedBytes + newBytes - oldBytes;
     boolean fits =
         countIfLarge(newBytes) > 0
-            ? newLargeBytes <= heapBytes / 4 || largeBytesByOwner.getOrDefault(owner, 0L) == largeBytes
+            ? newLargeBytes <= heapBytes / 4
+                || largeBytesByOwner.getOrDefault(owner, 0L) == largeBytes
             : newBytes <= MAX_FREE_BYTES || newUsedBytes - newLargeBytes <= heapBytes / 4;
     if (!fits) {
       return false;

@@ -20,9 +20,11 @@ class MemoryBudgetTest {
     first.reserveBytes(200 * MIB);
     second.reserveBytes(100 * MIB);
 
-    assertThatThrownBy(() -> second.reserveBytes(1)).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThatThrownBy(() -> second.reserveBytes(1))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
     first.reserveBytes(280 * MIB);
-    assertThatThrownBy(() -> first.reserveBytes(1)).hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    assertThatThrownBy(() -> first.reserveBytes(1))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
     assertThat(budget.getUsedBytes()).isZero();
   }
 
@@ -32,7 +34,11 @@ class MemoryBudgetTest {
     budget.openUnlimitedLease().reserveBytes(500 * MIB);
 
     assertThat(openLeaseOfNewRequest().tryReserveBytes(10 * MIB)).isFalse();
-    assertThat(Stream.generate(budget::openLease).limit(1000).filter(lease -> lease.tryReserveBytes(MIB))).hasSize(300);
+    assertThat(
+            Stream.generate(budget::openLease)
+                .limit(1000)
+                .filter(lease -> lease.tryReserveBytes(MIB)))
+        .hasSize(300);
     assertThat(budget.openLease().tryReserveBytes(MemoryBudget.MAX_FREE_BYTES)).isTrue();
   }
 

@@ -1,9 +1,9 @@
 package dev.lockstep.duckdb;
 
-import dev.lockstep.common.MemoryBudget;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.duckdb.protocol.InstanceSettings;
 import java.nio.file.Path;

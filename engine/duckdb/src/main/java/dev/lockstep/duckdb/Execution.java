@@ -1,10 +1,10 @@
 package dev.lockstep.duckdb;
 
-import dev.lockstep.common.MemoryBudget;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.protocol.Message;
 import dev.lockstep.duckdb.protocol.MessageType;
@@ -54,7 +54,7 @@ public final class Execution implements AutoCloseable {
   private final Database database;
   private final long id;
   private final Duration timeout;
-  
+
   /** Syntax trees, decoded columns and messages. */
   private final MemoryBudget.Lease heap;
 

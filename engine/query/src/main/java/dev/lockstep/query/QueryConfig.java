@@ -1,8 +1,8 @@
 package dev.lockstep.query;
 
-import dev.lockstep.common.MemoryBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.common.MemoryBudget;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -45,7 +45,7 @@ public record QueryConfig(
         Runtime.getRuntime().availableProcessors(),
         2L << 30,
         8L << 30,
-MemoryBudget.SEGMENT_CACHE_BYTES,
+        MemoryBudget.SEGMENT_CACHE_BYTES,
         Runtime.getRuntime().maxMemory() / 12,
         65_536,
         Duration.ofMinutes(5),

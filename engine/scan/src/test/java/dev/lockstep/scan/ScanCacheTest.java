@@ -105,7 +105,10 @@ class ScanCacheTest extends ScanTestBase {
   @Test
   void evictsWhileRequestsBorrowItsMemory() {
     CacheBudget budget = new CacheBudget(100);
-    Runnable filler = () -> Collections.nCopies(20, "value").forEach(value -> new CacheSlot<String>(budget).set(value, 10));
+    Runnable filler =
+        () ->
+            Collections.nCopies(20, "value")
+                .forEach(value -> new CacheSlot<String>(budget).set(value, 10));
     filler.run();
 
     budget.setBorrowedBytes(40);

@@ -32,6 +32,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.maintenance.BacklogThrottle;
@@ -48,11 +49,11 @@ import dev.lockstep.server.query.ForwardedQueryHandler;
 import dev.lockstep.server.query.LocalExecutor;
 import dev.lockstep.server.query.QueryService;
 import dev.lockstep.server.query.ReplicaWarmer;
+import dev.lockstep.server.query.ShapeGossip;
 import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.service.Admission;
-import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -82,8 +83,6 @@ final class NodeAssembly {
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
   private static final Scheduler SCHEDULER = SystemScheduler.INSTANCE;
   private static final Duration SELF_CHECK_TIMEOUT = Duration.ofSeconds(5);
-
-  
 
   private final NodeConfig config;
   private final Backends backends;
@@ -132,7 +131,9 @@ final class NodeAssembly {
         new SequencerRangeReader(recentPacks, rpcClient, this::findFeedSource);
     metrics.addCounter(
         "metadata_reads", "Metadata ranges that were not cached", rangeReader::getReadCount);
-    nodeCache = new NodeCache(new ConcurrentRangeReader(rangeReader, SCHEDULER), MemoryBudget.METADATA_CACHE_BYTES);
+    nodeCache =
+        new NodeCache(
+            new ConcurrentRangeReader(rangeReader, SCHEDULER), MemoryBudget.METADATA_CACHE_BYTES);
     QueryConfig queryConfig = createQueryConfig();
     engine =
         shutdown.add(
@@ -196,7 +197,10 @@ final class NodeAssembly {
     ComponentMetrics.registerEngine(metrics, engine);
     ComponentMetrics.registerCommits(metrics, commits);
     ComponentMetrics.registerMaintenance(metrics, maintenance.getMetrics());
-    metrics.addGauge("request_memory.bytes", "Heap that requests have reserved", engine.getMemoryBudget()::getUsedBytes);
+    metrics.addGauge(
+        "request_memory.bytes",
+        "Heap that requests have reserved",
+        engine.getMemoryBudget()::getUsedBytes);
     metrics.addGauge("active_requests", "Requests in progress", admission::getActiveRequestCount);
     metrics.addGauge(
         "members", "Nodes in the view", () -> membership.getView().getMembers().size());
@@ -223,10 +227,12 @@ final class NodeAssembly {
   private QueryService startQueryService(
       SnapshotSource snapshots, StatementRegistry statements, Admission admission) {
     LocalExecutor executor =
-        new LocalExecutor(
-            engine, snapshots, scheduler, membership, slowQueryLog);
+        new LocalExecutor(engine, snapshots, scheduler, membership, slowQueryLog);
     ReplicaWarmer warmer = new ReplicaWarmer(executor, membership, rpcClient);
     warmer.register(rpcServer);
+    if (isEnabled(Optimization.WARM_UP)) {
+      shutdown.add(new ShapeGossip(executor, warmer, membership, rpcClient)).start(rpcServer);
+    }
     new ForwardedQueryHandler(executor, warmer, admission).register(rpcServer);
     QueryService queries =
         new QueryService(executor, warmer, statements, createRouter(), rpcClient);
@@ -239,7 +245,7 @@ final class NodeAssembly {
   private RecentPacks createRecentPacks() {
     CountingObjectStore countingStore = new CountingObjectStore(backends.store());
     ComponentMetrics.registerStore(metrics, countingStore, feedPublisher);
-RecentPacks recentPacks = new RecentPacks(countingStore, MemoryBudget.SEQUENCER_CACHE_BYTES);
+    RecentPacks recentPacks = new RecentPacks(countingStore, MemoryBudget.SEQUENCER_CACHE_BYTES);
     recentPacks.register(rpcServer);
     return recentPacks;
   }

@@ -64,6 +64,35 @@ class WarmUpTest {
     }
   }
 
+  @Test
+  void aReplicaPlansAShapeThatIsCommonOnAnotherDataset(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      cluster.setTuning(new NodeConfig.Tuning(Set.of(Optimization.ROUTING), Duration.ofMinutes(1)));
+      TestClient first = cluster.startNode();
+      TestClient second = cluster.startNode(Duty.QUERY);
+      first
+          .commitSql(
+              "CREATE SCHEMA a",
+              "CREATE SCHEMA b",
+              "CREATE TABLE a.trips AS SELECT 7 AS id",
+              "CREATE TABLE b.rides AS SELECT 8 AS id")
+          .expectOk();
+      // A node with a working set of its own does not load that of its peer.
+      second.query("SELECT id FROM a.trips").expectOk();
+      second.query("SELECT id FROM b.rides").expectOk();
+      var engine = cluster.getNode(1).getServices().engine();
+      long expectedPlanCount = engine.getMetrics().planCount() + 1;
+
+      first.query("SELECT max(id) FROM a.trips").expectOk();
+      first.query("SELECT sum(id) FROM a.trips WHERE id > 1").expectOk();
+      first.query("SELECT sum(id) FROM a.trips WHERE id > 2").expectOk();
+
+      TestCluster.waitUntil(() -> engine.getMetrics().planCount() >= expectedPlanCount);
+      second.query("SELECT sum(id) FROM b.rides WHERE id > 3").expectOk();
+      assertThat(engine.getMetrics().planCount()).isEqualTo(expectedPlanCount);
+    }
+  }
+
   private static List<String> listAnsweringNodes(TestClient client) {
     return DATASETS.stream()
         .map(dataset -> client.query("FROM " + dataset + ".t").expectOk().path("node").asText())

@@ -1,10 +1,10 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.common.MemoryBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.ArrowRowWriter;
 import dev.lockstep.duckdb.Execution;

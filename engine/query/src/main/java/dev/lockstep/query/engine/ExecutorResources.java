@@ -2,12 +2,9 @@ package dev.lockstep.query.engine;
 
 import dev.lockstep.query.QueryConfig;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
-/**
- * The cores that the Java executor's statements share, and its counters. Thread-safe.
- */
+/** The cores that the Java executor's statements share, and its counters. Thread-safe. */
 final class ExecutorResources {
   final LongAdder statementCount = new LongAdder();
   final LongAdder fallbackCount = new LongAdder();

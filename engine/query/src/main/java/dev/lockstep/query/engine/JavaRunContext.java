@@ -1,9 +1,9 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.common.MemoryBudget;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.duckdb.LegacyPredicates;
 import dev.lockstep.executor.operator.ExecutionContext;
 import dev.lockstep.format.filter.RowPredicate;
@@ -142,7 +142,8 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
     usedBytes += byteCount;
     if (usedBytes > reservedBytes + RESERVATION_BYTES) {
       checkSupported(
-          usedBytes <= resources.maxStatementBytes && memory.tryReserveBytes(usedBytes - reservedBytes),
+          usedBytes <= resources.maxStatementBytes
+              && memory.tryReserveBytes(usedBytes - reservedBytes),
           "memory limit");
       reservedBytes = usedBytes;
     }

@@ -87,7 +87,8 @@ public final class CacheBudget {
   }
 
   private void evictExcess(List<Object> evicted) {
-    while (usedBytes > capacityBytes - borrowedBytes || probation.size() + main.size() > maxValueCount) {
+    while (usedBytes > capacityBytes - borrowedBytes
+        || probation.size() + main.size() > maxValueCount) {
       examineOldestSlot(evicted);
     }
   }

@@ -191,6 +191,11 @@ public final class ClusterView {
     return Set.copyOf(Maps.filterValues(routes, owners -> owners.contains(member)).keySet());
   }
 
+  /** Returns the owners of the recently queried datasets, each once for every dataset. */
+  public List<Member> listRoutedMembers() {
+    return routes.values().stream().flatMap(List::stream).toList();
+  }
+
   /** Returns whether the cluster has answered queries recently. */
   public boolean hasRoutes() {
     return !routes.isEmpty();

@@ -1,6 +1,5 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.server.service.SqlCost;
 import com.google.common.base.Ascii;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.KeyState;
@@ -18,6 +17,7 @@ import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.query.Caller;
 import dev.lockstep.server.service.Limits;
+import dev.lockstep.server.service.SqlCost;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
 import dev.lockstep.transaction.Operation;

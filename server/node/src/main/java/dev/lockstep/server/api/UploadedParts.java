@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.InputFormat;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.server.http.MultipartReader;
 import dev.lockstep.server.service.Limits;
-import dev.lockstep.server.service.MemoryBudget;
 import dev.lockstep.staging.RowSource;
 import java.io.BufferedOutputStream;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.lockstep.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.server.query.Page;
 import dev.lockstep.server.service.Limits;
-import dev.lockstep.common.MemoryBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 

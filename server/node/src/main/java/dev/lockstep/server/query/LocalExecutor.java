@@ -1,9 +1,8 @@
 package dev.lockstep.server.query;
 
-import com.google.common.collect.Comparators;
-import dev.lockstep.server.service.SqlCost;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
@@ -14,16 +13,18 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
+import dev.lockstep.query.TableScan;
 import dev.lockstep.server.json.JsonResultWriter;
 import dev.lockstep.server.proto.ResultFormat;
-import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.server.service.SlotScheduler;
+import dev.lockstep.server.service.SqlCost;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.transaction.Transaction;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -39,10 +40,11 @@ public final class LocalExecutor {
   private final SlotScheduler scheduler;
   private final Membership membership;
   private final SlowQueryLog slowQueryLog;
-  
+
   private final WorkingSets workingSets = new WorkingSets();
   private final ShapeHistory slotTimes = new ShapeHistory();
   private final ShapeHistory successes = new ShapeHistory();
+  private final PortableQueries portableQueries = new PortableQueries();
   private final LongAdder openPageCount = new LongAdder();
 
   public LocalExecutor(
@@ -66,6 +68,10 @@ public final class LocalExecutor {
     return workingSets;
   }
 
+  PortableQueries getPortableQueries() {
+    return portableQueries;
+  }
+
   boolean isBusy() {
     return scheduler.hasWaiters();
   }
@@ -84,13 +90,17 @@ public final class LocalExecutor {
 
     caller.cancellation().checkActive();
     long shape = ShapeHistory.computeShape(request.listSqlTexts());
-    Duration expectedTime = Comparators.max(slotTimes.findLatency(shape).orElse(Duration.ZERO), SqlCost.estimateTime(request.getSqlLength()));
+    Duration expectedTime =
+        Comparators.max(
+            slotTimes.findLatency(shape).orElse(Duration.ZERO),
+            SqlCost.estimateTime(request.getSqlLength()));
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     AccessPolicy policy = caller.principal().grants()::canRead;
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
       scheduler.checkAdmissible(expectedTime);
-      page.cleanups.push(SqlCost.openLease(engine.getMemoryBudget(), request.getSqlLength())::close);
+      page.cleanups.push(
+          SqlCost.openLease(engine.getMemoryBudget(), request.getSqlLength())::close);
       QueryContext context =
           switch (request.source()) {
             case ReadSource.Selected(VersionSelector selector) -> {
@@ -121,6 +131,7 @@ public final class LocalExecutor {
     private final List<String> datasets;
     private final Deque<Runnable> cleanups = new ArrayDeque<>(4);
     private final long shape;
+    private final List<TableScan> scans = new ArrayList<>();
     private Duration duckDbCpuTime = Duration.ZERO;
     private Duration snapshotTime = Duration.ZERO;
     private @Nullable QueryContext context;
@@ -220,6 +231,7 @@ public final class LocalExecutor {
       if (request.source() instanceof ReadSource.Uncommitted(Transaction transaction)) {
         transaction.recordScans(result.getScans());
       }
+      scans.addAll(result.getScans());
       return result.getColumns();
     }
 
@@ -262,6 +274,9 @@ public final class LocalExecutor {
         if (statementIndex == request.statements().size()
             && stats.timings().executeCpu().compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
           workingSets.recordQuery(datasets.getFirst(), caller.principal(), request);
+          if (duckDbCpuTime.isZero()) {
+            portableQueries.recordQuery(shape, caller.principal(), request, scans);
+          }
         }
       }
     }

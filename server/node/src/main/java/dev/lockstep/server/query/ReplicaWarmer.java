@@ -112,11 +112,7 @@ public final class ReplicaWarmer {
       if (MonotonicClock.SYSTEM.hasElapsed(startNanos, TIMEOUT)) {
         return;
       }
-      try {
-        runQuery(query);
-      } catch (IOException | RuntimeException e) {
-        LOG.debug("a query that warms dataset={} failed with {}", dataset, e.getClass());
-      }
+      var _ = runQuery(query);
     }
   }
 
@@ -140,7 +136,8 @@ public final class ReplicaWarmer {
     return List.of();
   }
 
-  private void runQuery(ForwardedQuery query) throws IOException {
+  /** Runs {@code query} at the latest version, and returns whether it succeeded. */
+  boolean runQuery(ForwardedQuery query) {
     QueryRequest original = ForwardedQueries.decodeRequest(query);
     QueryRequest request =
         new QueryRequest(
@@ -157,6 +154,11 @@ public final class ReplicaWarmer {
             new Cancellation());
     try (PageSource page = executor.openPage(caller, request, request.guessDatasets())) {
       page.writeResults(OutputStream.nullOutputStream());
+      return true;
+    } catch (IOException | RuntimeException e) {
+      LOG.debug(
+          "a query that warms datasets={} failed with {}", request.guessDatasets(), e.getClass());
+      return false;
     }
   }
 }

@@ -1,9 +1,9 @@
 package dev.lockstep.server.service;
 
-import dev.lockstep.common.MemoryBudget;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 

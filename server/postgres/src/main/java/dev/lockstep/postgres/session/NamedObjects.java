@@ -1,8 +1,8 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
-import dev.lockstep.common.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

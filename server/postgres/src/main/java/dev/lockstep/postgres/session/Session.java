@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.server.service.SqlCost;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.ConnectionFailure;
@@ -13,6 +12,7 @@ import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.service.Admission;
+import dev.lockstep.server.service.SqlCost;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Map;
