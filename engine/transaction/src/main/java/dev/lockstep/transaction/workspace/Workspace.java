@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.workspace;
 
+import java.io.UncheckedIOException;
 import com.google.common.base.Suppliers;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -213,6 +214,10 @@ public final class Workspace {
     statementSettings = settings;
     try {
       return statement.get();
+    } catch (UncheckedIOException e) {
+      // A cancellation deletes the temporary files that the statement may be staging.
+      cancellation.checkActive();
+      throw e;
     } finally {
       statementSettings = UnaryOperator.identity();
     }
