@@ -59,6 +59,7 @@ public final class CompactionScheduler {
   private static final class DatasetState {
     final AtomicBoolean running = new AtomicBoolean();
     volatile long backlog;
+ volatile List<Long> tableIds = List.of();
     long lastRoundNanos;
     long lastFullRoundNanos;
     long lastMajorCheckNanos;
@@ -143,7 +144,8 @@ public final class CompactionScheduler {
       }
     }
     metrics.backlog.set(states.values().stream().mapToLong(state -> state.backlog).sum());
-    metrics.failingTableCount.set(compactor.listFailingTableIds().size());
+    // This node cannot resolve the failures of a table that was dropped or has another compactor.
+    metrics.failingTableCount.set(states.values().stream().flatMap(state -> state.tableIds.stream()).filter(compactor.listFailingTableIds()::contains).count());
   }
 
   /**
@@ -217,6 +219,7 @@ public final class CompactionScheduler {
   private void checkDataset(
       Snapshot snapshot, Dataset dataset, DatasetState state, boolean fullRound) {
     List<Table> tables = snapshot.listTables(dataset);
+ state.tableIds = tables.stream().map(Table::getId).toList();
     long agedVersion = getAgedVersion(tables);
     long startNanos = context.scheduler().getNanos();
     if (fullRound || context.scheduler().hasElapsed(state.lastMajorCheckNanos, listingInterval)) {

@@ -1,5 +1,8 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.storage.ObjectSummary;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.format.filter.Filter;
@@ -72,9 +75,9 @@ class CompactionSchedulerTest {
           new CompactionScheduler(
               warehouse.context, warehouse.compactor, duties, warehouse.metrics);
 
-      waitForBacklog(warehouse, compactions, 8);
+      waitForGauge(warehouse, compactions, warehouse.metrics.backlog, 8);
       mayCommit.complete(true);
-      waitForBacklog(warehouse, compactions, 0);
+      waitForGauge(warehouse, compactions, warehouse.metrics.backlog, 0);
       compactions.close();
 
       assertThat(warehouse.getTable(table).listEntries(Filter.all()))
@@ -83,9 +86,41 @@ class CompactionSchedulerTest {
     }
   }
 
-  private static void waitForBacklog(
-      MaintainedWarehouse warehouse, CompactionScheduler compactions, long expectedBacklog) {
-    while (warehouse.metrics.backlog.get() != expectedBacklog) {
+  @Test
+  @Timeout(60)
+  void stopsReportingAFailingTableThatItNoLongerCompacts(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      TableName table = warehouse.createTable("events", false);
+      for (long id = 0; id < 8; id++) {
+        var row = MaintainedWarehouse.createRow(id, 1L, "payload");
+        warehouse.commit(stager -> List.of(warehouse.stageRows(stager.withoutPacking(), table, List.of(row))));
+      }
+      warehouse.objects.deleteObjects(warehouse.objects.streamObjects("data/").map(ObjectSummary::key).toList());
+      AtomicBoolean isOwner = new AtomicBoolean(true);
+      MaintenanceDuties duties =
+          new MaintenanceDuties() {
+            @Override
+            public boolean isCollector() {
+              return false;
+            }
+
+            @Override
+            public boolean ownsDataset(String dataset) {
+              return isOwner.get();
+            }
+          };
+      CompactionScheduler compactions = new CompactionScheduler(warehouse.context, warehouse.compactor, duties, warehouse.metrics);
+      waitForGauge(warehouse, compactions, warehouse.metrics.failingTableCount, 1);
+
+      isOwner.set(false);
+      compactions.startDueRounds();
+      compactions.close();
+
+      assertThat(warehouse.metrics.failingTableCount).hasValue(0);
+    }
+  }
+
+  private static void waitForGauge(MaintainedWarehouse warehouse, CompactionScheduler compactions, AtomicLong gauge, long expectedValue) { while (gauge.get() != expectedValue) {
       warehouse.scheduler.advance(Duration.ofSeconds(1));
       compactions.startDueRounds();
       warehouse.scheduler.sleep(Duration.ofMillis(10));
