@@ -59,7 +59,7 @@ public final class CompactionScheduler {
   private static final class DatasetState {
     final AtomicBoolean running = new AtomicBoolean();
     volatile long backlog;
- volatile List<Long> tableIds = List.of();
+    volatile List<Long> tableIds = List.of();
     long lastRoundNanos;
     long lastFullRoundNanos;
     long lastMajorCheckNanos;
@@ -145,7 +145,11 @@ public final class CompactionScheduler {
     }
     metrics.backlog.set(states.values().stream().mapToLong(state -> state.backlog).sum());
     // This node cannot resolve the failures of a table that was dropped or has another compactor.
-    metrics.failingTableCount.set(states.values().stream().flatMap(state -> state.tableIds.stream()).filter(compactor.listFailingTableIds()::contains).count());
+    metrics.failingTableCount.set(
+        states.values().stream()
+            .flatMap(state -> state.tableIds.stream())
+            .filter(compactor.listFailingTableIds()::contains)
+            .count());
   }
 
   /**
@@ -219,7 +223,7 @@ public final class CompactionScheduler {
   private void checkDataset(
       Snapshot snapshot, Dataset dataset, DatasetState state, boolean fullRound) {
     List<Table> tables = snapshot.listTables(dataset);
- state.tableIds = tables.stream().map(Table::getId).toList();
+    state.tableIds = tables.stream().map(Table::getId).toList();
     long agedVersion = getAgedVersion(tables);
     long startNanos = context.scheduler().getNanos();
     if (fullRound || context.scheduler().hasElapsed(state.lastMajorCheckNanos, listingInterval)) {

@@ -1,8 +1,5 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.storage.ObjectSummary;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.format.filter.Filter;
@@ -11,11 +8,14 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.MaintenanceDuties;
+import dev.lockstep.storage.ObjectSummary;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,9 +93,11 @@ class CompactionSchedulerTest {
       TableName table = warehouse.createTable("events", false);
       for (long id = 0; id < 8; id++) {
         var row = MaintainedWarehouse.createRow(id, 1L, "payload");
-        warehouse.commit(stager -> List.of(warehouse.stageRows(stager.withoutPacking(), table, List.of(row))));
+        warehouse.commit(
+            stager -> List.of(warehouse.stageRows(stager.withoutPacking(), table, List.of(row))));
       }
-      warehouse.objects.deleteObjects(warehouse.objects.streamObjects("data/").map(ObjectSummary::key).toList());
+      warehouse.objects.deleteObjects(
+          warehouse.objects.streamObjects("data/").map(ObjectSummary::key).toList());
       AtomicBoolean isOwner = new AtomicBoolean(true);
       MaintenanceDuties duties =
           new MaintenanceDuties() {
@@ -109,7 +111,9 @@ class CompactionSchedulerTest {
               return isOwner.get();
             }
           };
-      CompactionScheduler compactions = new CompactionScheduler(warehouse.context, warehouse.compactor, duties, warehouse.metrics);
+      CompactionScheduler compactions =
+          new CompactionScheduler(
+              warehouse.context, warehouse.compactor, duties, warehouse.metrics);
       waitForGauge(warehouse, compactions, warehouse.metrics.failingTableCount, 1);
 
       isOwner.set(false);
@@ -120,7 +124,12 @@ class CompactionSchedulerTest {
     }
   }
 
-  private static void waitForGauge(MaintainedWarehouse warehouse, CompactionScheduler compactions, AtomicLong gauge, long expectedValue) { while (gauge.get() != expectedValue) {
+  private static void waitForGauge(
+      MaintainedWarehouse warehouse,
+      CompactionScheduler compactions,
+      AtomicLong gauge,
+      long expectedValue) {
+    while (gauge.get() != expectedValue) {
       warehouse.scheduler.advance(Duration.ofSeconds(1));
       compactions.startDueRounds();
       warehouse.scheduler.sleep(Duration.ofMillis(10));

@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.workspace;
 
-import java.io.UncheckedIOException;
 import com.google.common.base.Suppliers;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -25,6 +24,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -135,6 +135,14 @@ public final class ReferenceDatabase implements AutoCloseable {
       }
     } catch (SQLException e) {
       executeSql("ROLLBACK");
+      // DuckDB fails if a DELETE matches a row twice that its own transaction has inserted.
+      if (statements.size() > 1
+          && String.valueOf(e.getMessage()).contains("Failed to delete all rows from index")) {
+        Outcome first = runTransaction(statements.subList(0, 1));
+        return first instanceof Outcome.Failure
+            ? first
+            : runTransaction(statements.subList(1, statements.size()));
+      }
       return createFailure(e);
     }
     executeSql("COMMIT");
