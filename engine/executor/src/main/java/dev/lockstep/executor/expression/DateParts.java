@@ -1,5 +1,7 @@
 package dev.lockstep.executor.expression;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.executor.expression.Expression.Call;
@@ -24,7 +26,9 @@ final class DateParts {
     addDatePart(functions, "dayofweek weekday", date -> date.getDayOfWeek().getValue() % 7);
     addDatePart(functions, "isodow", date -> date.getDayOfWeek().getValue());
     addDatePart(functions, "week weekofyear", date -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
-    addDatePart(functions, "isoyear", date -> date.get(IsoFields.WEEK_BASED_YEAR));
+    addDatePart(functions, "yearweek", date -> 100L * date.get(IsoFields.WEEK_BASED_YEAR) + date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
+addDatePart(functions, "last_day", date -> date.withDayOfMonth(date.lengthOfMonth()).toEpochDay());
+addDatePart(functions, "isoyear", date -> date.get(IsoFields.WEEK_BASED_YEAR));
     addTimePart(
         functions,
         "hour",
@@ -43,7 +47,8 @@ final class DateParts {
             call.getArgumentType(0).kind() == Kind.INTERVAL
                 ? Kernel.mapRows(values -> ((Interval) values[0]).toMicros())
                 : Kernel.mapLongs(EpochTimes.getConverter(call, 0)));
-    functions.add("epoch", DateParts::createEpoch);
+    functions.add("normalized_interval", _ -> Kernel.mapRows(values -> ((Interval) values[0]).normalize()));
+functions.add("epoch",  DateParts::createEpoch);
     functions.add("epoch_ms", DateParts::createEpochMillis);
   }
 
@@ -53,8 +58,21 @@ final class DateParts {
   }
 
   private static void addTimePart(Functions functions, String names, LongUnaryOperator part) {
-    functions.add(names, call -> Kernel.mapLongs(EpochTimes.getConverter(call, 0).andThen(part)));
-  }
+    functions.add(names, call -> call.getArgumentType(0).kind() == Kind.INTERVAL ? createIntervalPart(call) : Kernel.mapLongs(EpochTimes.getConverter(call, 0).andThen(part))); }
+
+private static Kernel createIntervalPart(Call call) {
+ToLongFunction<Interval> part = switch (call.name()) {
+case "year" -> interval -> interval.months() / 12;
+case "month" -> interval -> interval.months() % 12;
+case "day" -> Interval::days;
+case "hour" -> interval -> interval.micros() / (60 * MINUTE_MICROS);
+case "minute" -> interval -> interval.micros() / MINUTE_MICROS % 60;
+case "second" -> interval -> interval.micros() % MINUTE_MICROS / EpochTimes.SECOND_MICROS;
+case "microsecond" -> interval -> interval.micros() % MINUTE_MICROS;
+default -> throw new UnsupportedPlanException("function " + call.name() + " of an INTERVAL");
+};
+return Kernel.mapRows(values -> part.applyAsLong((Interval) values[0]));
+}
 
   private static Kernel createEpoch(Call call) {
     if (call.getArgumentType(0).kind() == Kind.INTERVAL) {
@@ -91,9 +109,6 @@ final class DateParts {
     return Kernel.mapLongs(
         EpochTimes.getConverter(call, 0)
             .andThen(
-                micros -> {
-                  checkSupported(micros % 1_000 == 0, "epoch_ms of microseconds");
-                  return micros / 1_000;
-                }));
+                micros -> LongMath.divide(micros, 1_000, RoundingMode.HALF_UP)));
   }
 }

@@ -39,8 +39,8 @@ public final class ExpressionReader {
 
   /** Returns {@code node} with its constants folded, or throws {@link UnsupportedPlanException}. */
   public static Expression read(JsonNode node) {
-    String type = node.path("type").asText();
-    return switch (type) {
+    if (NestedComparisons.hasNestedOperand(node)) { return NestedComparisons.readComparison(node); }
+String type = node.path("type").asText(); return switch (type) {
       case "BOUND_REF" -> new ColumnRef(node.path("index").asInt(), readType(node));
       case "VALUE_CONSTANT" -> readConstant(node.path("value"));
       case "VALUE_PARAMETER" ->
@@ -129,7 +129,9 @@ public final class ExpressionReader {
 
   /** Reads a serialized value. */
   public static Constant readConstant(JsonNode node) {
-    ValueType type = ValueType.fromJson(node.path("type"));
+    return readConstant(node, ValueType.fromJson(node.path("type"))); }
+
+static Constant readConstant(JsonNode node, ValueType type) {
     JsonNode value = node.path("value");
     if (node.path("is_null").asBoolean()) {
       return new Constant(null, type);
@@ -160,7 +162,7 @@ public final class ExpressionReader {
         type);
   }
 
-  private static Expression createCall(String name, List<Expression> arguments, ValueType type) {
+  static Expression createCall(String name, List<Expression> arguments, ValueType type) {
     if (name.endsWith("cast") && arguments.getFirst().type().equals(type)) {
       return arguments.getFirst();
     }

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 public record Interval(int months, int days, long micros) {
   private static final Pattern TERM =
       Pattern.compile(
-          "\\G *(-?\\d{1,9}|-?\\d{1,18}(?= *micro)) *(microsecond|millisecond|second|minute|hour|day|week|month|year)s?(?: |\\z)");
+          "\\G *(-?\\d{1,9}|-?\\d{1,18}(?= *micro)) *([a-z]+)(?: |\\z)");
 
   static Interval of(long count, String unit) {
     return switch (unit) {
@@ -32,14 +32,27 @@ public record Interval(int months, int days, long micros) {
     int end = 0;
     while (term.find()) {
       sum =
-          sum.add(of(Long.parseLong(requireNonNull(term.group(1))), requireNonNull(term.group(2))));
+          sum.add(of(Long.parseLong(requireNonNull(term.group(1))), parseUnit(requireNonNull(term.group(2)))));
       end = term.end();
     }
     checkSupported(end > 0 && end == text.length(), "interval format");
     return sum;
   }
 
-  Interval add(Interval other) {
+  private static String parseUnit(String text) {
+return switch (text) {
+case "ms" -> "millisecond"; case "s", "sec", "secs" -> "second"; case "m", "min", "mins" -> "minute"; case "h", "hr", "hrs" -> "hour";
+case "d" -> "day"; case "w" -> "week"; case "mon", "mons" -> "month"; case "y" -> "year";
+default -> EpochTimes.normalizeUnit(text); };
+}
+
+/** Returns the one representative of all equal intervals. A month equals 30 days. */
+Interval normalize() {
+long dayCount = days + Math.floorDiv(micros, EpochTimes.DAY_MICROS);
+return new Interval(Math.toIntExact(months + Math.floorDiv(dayCount, 30)), Math.floorMod(dayCount, 30), Math.floorMod(micros, EpochTimes.DAY_MICROS));
+}
+
+Interval add(Interval other) {
     return new Interval(
         Math.addExact(months, other.months),
         Math.addExact(days, other.days),

@@ -12,7 +12,7 @@ import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 
 /**
- * Rounding and other numeric functions. Those whose last bit depends on the C library are absent.
+ * Rounding and other numeric functions.
  */
 final class MathFunctions {
   /** The greatest power of ten that a double holds exactly. */
@@ -47,8 +47,11 @@ final class MathFunctions {
         _ -> Kernel.mapRows(values -> (long) Math.signum(((Number) values[0]).doubleValue())));
     functions.add(
         "pow power ** ^",
-        _ -> Kernel.mapRows(values -> raiseExactly((Double) values[0], (Double) values[1])));
-    functions.add("isnan", _ -> Kernel.mapRows(values -> ((Double) values[0]).isNaN() ? 1L : 0L));
+        _ -> Kernel.mapRows(values -> NativeMath.computePower((Double) values[0], (Double) values[1])));
+    functions.add("exp log10 log2", call -> NativeMath.createKernel(call.name()));
+functions.add("ln", _ -> NativeMath.createKernel("log"));
+functions.add("log", call -> { call.checkSignature(call.arguments().size() == 1); return NativeMath.createKernel("log10"); });
+functions.add("isnan", _ -> Kernel.mapRows(values -> ((Double) values[0]).isNaN() ? 1L : 0L));
     functions.add("isinf isfinite", MathFunctions::createInfinityTest);
     functions.add(
         "&",
@@ -126,19 +129,7 @@ final class MathFunctions {
         });
   }
 
-  /** Every C library returns a power exactly if a double can hold it. */
-  private static double raiseExactly(double base, double exponent) {
-    double power = Math.pow(base, exponent);
-    checkSupported(
-        Double.isFinite(base)
-            && Double.isFinite(power)
-            && exponent == (int) exponent
-            && exponent >= 0
-            && exponent <= Long.SIZE
-            && new BigDecimal(base).pow((int) exponent).compareTo(new BigDecimal(power)) == 0,
-        "inexact power");
-    return power;
-  }
+  
 
   private static Kernel createInfinityTest(Call call) {
     ValueType type = call.getArgumentType(0);

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.expression;
 
+import java.util.Comparator;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
@@ -12,7 +13,9 @@ import java.util.UUID;
 
 /** DuckDB's order of values. */
 public final class Ordering {
-  private Ordering() {}
+  private static final Comparator<Interval> INTERVAL_ORDER = Comparator.comparingInt(Interval::months).thenComparingInt(Interval::days).thenComparingLong(Interval::micros);
+
+private Ordering() {}
 
   /** Compares two values of one type, neither of which is NULL. */
   public static int compare(Vector left, int leftIndex, Vector right, int rightIndex) {
@@ -34,7 +37,7 @@ public final class Ordering {
       case ByteString bytes -> Value.compareBytes(bytes, (ByteString) right);
       case BigDecimal number -> number.compareTo((BigDecimal) right);
       case UUID uuid -> compareUuids(uuid, (UUID) right);
-      case Interval interval -> Long.compare(getSortKey(interval), getSortKey((Interval) right));
+      case Interval interval -> INTERVAL_ORDER.compare(interval.normalize(), ((Interval) right).normalize());
       default -> ValueType.toBigInteger(left).compareTo(ValueType.toBigInteger(right));
     };
   }
@@ -62,10 +65,5 @@ public final class Ordering {
         : Long.compareUnsigned(left.getLeastSignificantBits(), right.getLeastSignificantBits());
   }
 
-  private static long getSortKey(Interval interval) {
-    checkSupported(
-        (long) interval.days() * Long.signum(interval.micros()) >= 0,
-        "order of an interval with mixed signs");
-    return interval.toMicros();
-  }
+  
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.expression;
 
+import com.google.common.hash.Hashing;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -95,7 +96,10 @@ final class TextFunctions {
         "rpad",
         3,
         (text, values) -> sliceText(text, 0, getInt(values[1])) + createPadding(text, values));
-    functions.add(SPLIT_ELEMENT, TextFunctions::createSplitElement);
+    addFunction(functions, "md5", 1, (text, _) -> computeMd5(text));
+addFunction(functions, "repeat", 2, (text, values) -> repeatText(text, getInt(values[1])));
+addFunction(functions, "reverse", 1, (text, _) -> reverseText(text));
+functions.add(SPLIT_ELEMENT, TextFunctions::createSplitElement);
     functions.add("printf", TextFunctions::createPrintf);
     functions.add("concat", call -> createConcatenation(call, 0));
     functions.add("concat_ws", call -> createConcatenation(call, 1));
@@ -145,7 +149,21 @@ final class TextFunctions {
     return mapped.toString();
   }
 
-  private static int countCodePoints(String text) {
+  @SuppressWarnings("deprecation") // SQL names this algorithm.
+private static String computeMd5(String text) { return Hashing.md5().hashString(text, UTF_8).toString(); }
+
+private static String repeatText(String text, long count) {
+checkSupported(count * text.length() <= MAX_RESULT_LENGTH, "long string");
+return text.repeat((int) Math.max(0, count));
+}
+
+/** DuckDB reverses other text by grapheme clusters. */
+private static String reverseText(String text) {
+checkSupported(CharMatcher.ascii().matchesAllOf(text), "reverse of text that is not ASCII");
+return new StringBuilder(text).reverse().toString();
+}
+
+private static int countCodePoints(String text) {
     return text.codePointCount(0, text.length());
   }
 

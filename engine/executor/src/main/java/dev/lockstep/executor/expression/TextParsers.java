@@ -26,7 +26,7 @@ final class TextParsers {
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Pattern TEMPORAL =
       Pattern.compile(
-          "(\\d{4})-(\\d\\d)-(\\d\\d)(?:[ T](\\d\\d):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,6}))?(Z|[-+]\\d\\d(?::\\d\\d)?)?)?)?");
+          "(\\d{4})-(\\d\\d)-(\\d\\d)(?:[ T](\\d\\d):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,6}))?(Z| UTC|[-+]\\d\\d(?::\\d\\d)?)?)?)?");
 
   private TextParsers() {}
 
@@ -75,7 +75,7 @@ final class TextParsers {
             getField(fields, 5),
             getField(fields, 6));
     String offset = fields.group(8);
-    int offsetSeconds = offset == null ? 0 : ZoneOffset.of(offset).getTotalSeconds();
+    int offsetSeconds = offset == null || offset.equals(" UTC") ? 0 : ZoneOffset.of(offset).getTotalSeconds();
     checkSupported(
         time.getYear() > 0 && (offsetSeconds == 0 || kind == Kind.TIMESTAMPTZ), "timestamp format");
     long fractionMicros =

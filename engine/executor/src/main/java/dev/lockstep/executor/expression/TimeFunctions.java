@@ -1,5 +1,7 @@
 package dev.lockstep.executor.expression;
 
+import java.util.regex.Pattern;
+import java.util.function.Function;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.executor.expression.Expression.Call;
@@ -42,7 +44,8 @@ final class TimeFunctions {
           return Kernel.mapRows(TimeFunctions::createDate);
         });
     functions.add("strftime", call -> createFormatter(call, call.getConstant(1, String.class)));
-    functions.add("dayname", call -> createFormatter(call, "%A"));
+    functions.add("strptime", TimeFunctions::createParser);
+functions.add("dayname", call -> createFormatter(call, "%A"));
     functions.add("monthname", call -> createFormatter(call, "%B"));
   }
 
@@ -104,19 +107,11 @@ final class TimeFunctions {
   /** Counts the boundaries of a unit between two times. */
   private static Kernel createDifference(Call call) {
     Interval unit = getUnit(call);
-    checkSupported(unit.days() <= 1, "difference in weeks");
-    LongUnaryOperator toIndex =
-        EpochTimes.getConverter(call, 1)
-            .andThen(
-                micros -> {
-                  checkSupported(micros >= 0, "date_diff before 1970");
-                  return unit.months() > 0
-                      ? Math.floorDiv(EpochTimes.toMonthIndex(micros), unit.months())
-                      : micros / unit.toMicros();
-                });
-    return Kernel.combineLongs(
-            (start, end) -> toIndex.applyAsLong(end) - toIndex.applyAsLong(start))
-        .skipInputs(1);
+    // Weeks are the exception: DuckDB counts periods of seven days.
+int divisor = Math.max(1, unit.days());
+LongUnaryOperator toIndex = EpochTimes.getConverter(call, 1).andThen(micros -> unit.months() > 0
+ ? Math.floorDiv(EpochTimes.toMonthIndex(micros), unit.months()) : Math.floorDiv(micros, unit.toMicros() / divisor));
+return Kernel.combineLongs((start, end) -> (toIndex.applyAsLong(end) - toIndex.applyAsLong(start)) / divisor).skipInputs(1);
   }
 
   private static long convertSeconds(double seconds) {
@@ -134,7 +129,18 @@ final class TimeFunctions {
     return EpochTimes.toEpochDay(EpochTimes.toMicros(date.toEpochDay()));
   }
 
-  private static Kernel createFormatter(Call call, String format) {
+  /** Supports the ISO formats, in which BI tools write their time ranges. */
+private static Kernel createParser(Call call) {
+String format = call.getConstant(1, String.class);
+checkSupported(format.matches("%Y-%m-%d([ T]%H:%M(:%S(\\.%f)?)?)?"), "strptime format");
+Pattern pattern = Pattern.compile(format.replace("%Y", "\\d{4}").replace(".%f", "\\.\\d{6}").replaceAll("%.", "[0-9]{2}"));
+Function<String, Object> parser = TextParsers.getParser(call.type());
+return MemoizingKernel.create(call, values -> {
+checkSupported(pattern.matcher((String) values[0]).matches(), "strptime of irregular text");
+return parser.apply((String) values[0]); });
+}
+
+private static Kernel createFormatter(Call call, String format) {
     LongUnaryOperator converter = EpochTimes.getConverter(call, 0);
     var _ = TextFormats.applyFormat(format, 0);
     long stepMicros = TextFormats.findStepMicros(format);
