@@ -51,11 +51,15 @@ final class Casts {
         || (call.arguments().getFirst() instanceof Call inner && inner.name().equals("error"))) {
       return Kernel.mapRows(values -> values[0]);
     }
-    if (source.kind() == Kind.JSON && target.isExact() && target.kind() != Kind.DECIMAL && !target.isWide()) {
-Function<String, Object> parser = TextParsers.getParser(target);
-return MemoizingKernel.create(call, values -> values[0].equals("null") ? null : parser.apply((String) values[0]));
-}
-if (source.kind() == Kind.VARCHAR) {
+    if (source.kind() == Kind.JSON
+        && target.isExact()
+        && target.kind() != Kind.DECIMAL
+        && !target.isWide()) {
+      Function<String, Object> parser = TextParsers.getParser(target);
+      return MemoizingKernel.create(
+          call, values -> values[0].equals("null") ? null : parser.apply((String) values[0]));
+    }
+    if (source.kind() == Kind.VARCHAR) {
       Function<String, Object> parser = TextParsers.getParser(target);
       boolean skipsWords = call.name().equals("try_cast") && target.isExact();
       return MemoizingKernel.create(

@@ -1,11 +1,11 @@
 package dev.lockstep.executor.expression;
 
-import com.google.common.math.LongMath;
-import java.math.RoundingMode;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
+import com.google.common.math.LongMath;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.ValueType.Kind;
+import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.util.function.LongUnaryOperator;
@@ -26,9 +26,15 @@ final class DateParts {
     addDatePart(functions, "dayofweek weekday", date -> date.getDayOfWeek().getValue() % 7);
     addDatePart(functions, "isodow", date -> date.getDayOfWeek().getValue());
     addDatePart(functions, "week weekofyear", date -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
-    addDatePart(functions, "yearweek", date -> 100L * date.get(IsoFields.WEEK_BASED_YEAR) + date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
-addDatePart(functions, "last_day", date -> date.withDayOfMonth(date.lengthOfMonth()).toEpochDay());
-addDatePart(functions, "isoyear", date -> date.get(IsoFields.WEEK_BASED_YEAR));
+    addDatePart(
+        functions,
+        "yearweek",
+        date ->
+            100L * date.get(IsoFields.WEEK_BASED_YEAR)
+                + date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
+    addDatePart(
+        functions, "last_day", date -> date.withDayOfMonth(date.lengthOfMonth()).toEpochDay());
+    addDatePart(functions, "isoyear", date -> date.get(IsoFields.WEEK_BASED_YEAR));
     addTimePart(
         functions,
         "hour",
@@ -47,8 +53,9 @@ addDatePart(functions, "isoyear", date -> date.get(IsoFields.WEEK_BASED_YEAR));
             call.getArgumentType(0).kind() == Kind.INTERVAL
                 ? Kernel.mapRows(values -> ((Interval) values[0]).toMicros())
                 : Kernel.mapLongs(EpochTimes.getConverter(call, 0)));
-    functions.add("normalized_interval", _ -> Kernel.mapRows(values -> ((Interval) values[0]).normalize()));
-functions.add("epoch",  DateParts::createEpoch);
+    functions.add(
+        "normalized_interval", _ -> Kernel.mapRows(values -> ((Interval) values[0]).normalize()));
+    functions.add("epoch", DateParts::createEpoch);
     functions.add("epoch_ms", DateParts::createEpochMillis);
   }
 
@@ -58,21 +65,29 @@ functions.add("epoch",  DateParts::createEpoch);
   }
 
   private static void addTimePart(Functions functions, String names, LongUnaryOperator part) {
-    functions.add(names, call -> call.getArgumentType(0).kind() == Kind.INTERVAL ? createIntervalPart(call) : Kernel.mapLongs(EpochTimes.getConverter(call, 0).andThen(part))); }
+    functions.add(
+        names,
+        call ->
+            call.getArgumentType(0).kind() == Kind.INTERVAL
+                ? createIntervalPart(call)
+                : Kernel.mapLongs(EpochTimes.getConverter(call, 0).andThen(part)));
+  }
 
-private static Kernel createIntervalPart(Call call) {
-ToLongFunction<Interval> part = switch (call.name()) {
-case "year" -> interval -> interval.months() / 12;
-case "month" -> interval -> interval.months() % 12;
-case "day" -> Interval::days;
-case "hour" -> interval -> interval.micros() / (60 * MINUTE_MICROS);
-case "minute" -> interval -> interval.micros() / MINUTE_MICROS % 60;
-case "second" -> interval -> interval.micros() % MINUTE_MICROS / EpochTimes.SECOND_MICROS;
-case "microsecond" -> interval -> interval.micros() % MINUTE_MICROS;
-default -> throw new UnsupportedPlanException("function " + call.name() + " of an INTERVAL");
-};
-return Kernel.mapRows(values -> part.applyAsLong((Interval) values[0]));
-}
+  private static Kernel createIntervalPart(Call call) {
+    ToLongFunction<Interval> part =
+        switch (call.name()) {
+          case "year" -> interval -> interval.months() / 12;
+          case "month" -> interval -> interval.months() % 12;
+          case "day" -> Interval::days;
+          case "hour" -> interval -> interval.micros() / (60 * MINUTE_MICROS);
+          case "minute" -> interval -> interval.micros() / MINUTE_MICROS % 60;
+          case "second" -> interval -> interval.micros() % MINUTE_MICROS / EpochTimes.SECOND_MICROS;
+          case "microsecond" -> interval -> interval.micros() % MINUTE_MICROS;
+          default ->
+              throw new UnsupportedPlanException("function " + call.name() + " of an INTERVAL");
+        };
+    return Kernel.mapRows(values -> part.applyAsLong((Interval) values[0]));
+  }
 
   private static Kernel createEpoch(Call call) {
     if (call.getArgumentType(0).kind() == Kind.INTERVAL) {
@@ -108,7 +123,6 @@ return Kernel.mapRows(values -> part.applyAsLong((Interval) values[0]));
     }
     return Kernel.mapLongs(
         EpochTimes.getConverter(call, 0)
-            .andThen(
-                micros -> LongMath.divide(micros, 1_000, RoundingMode.HALF_UP)));
+            .andThen(micros -> LongMath.divide(micros, 1_000, RoundingMode.HALF_UP)));
   }
 }

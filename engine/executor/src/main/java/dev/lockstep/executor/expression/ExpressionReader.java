@@ -39,8 +39,11 @@ public final class ExpressionReader {
 
   /** Returns {@code node} with its constants folded, or throws {@link UnsupportedPlanException}. */
   public static Expression read(JsonNode node) {
-    if (NestedComparisons.hasNestedOperand(node)) { return NestedComparisons.readComparison(node); }
-String type = node.path("type").asText(); return switch (type) {
+    if (NestedComparisons.hasNestedOperand(node)) {
+      return NestedComparisons.readComparison(node);
+    }
+    String type = node.path("type").asText();
+    return switch (type) {
       case "BOUND_REF" -> new ColumnRef(node.path("index").asInt(), readType(node));
       case "VALUE_CONSTANT" -> readConstant(node.path("value"));
       case "VALUE_PARAMETER" ->
@@ -129,9 +132,10 @@ String type = node.path("type").asText(); return switch (type) {
 
   /** Reads a serialized value. */
   public static Constant readConstant(JsonNode node) {
-    return readConstant(node, ValueType.fromJson(node.path("type"))); }
+    return readConstant(node, ValueType.fromJson(node.path("type")));
+  }
 
-static Constant readConstant(JsonNode node, ValueType type) {
+  static Constant readConstant(JsonNode node, ValueType type) {
     JsonNode value = node.path("value");
     if (node.path("is_null").asBoolean()) {
       return new Constant(null, type);

@@ -12,8 +12,7 @@ import java.util.regex.Pattern;
 /** DuckDB's INTERVAL. Equal durations with different fields are not {@code equals}. */
 public record Interval(int months, int days, long micros) {
   private static final Pattern TERM =
-      Pattern.compile(
-          "\\G *(-?\\d{1,9}|-?\\d{1,18}(?= *micro)) *([a-z]+)(?: |\\z)");
+      Pattern.compile("\\G *(-?\\d{1,9}|-?\\d{1,18}(?= *micro)) *([a-z]+)(?: |\\z)");
 
   static Interval of(long count, String unit) {
     return switch (unit) {
@@ -32,7 +31,10 @@ public record Interval(int months, int days, long micros) {
     int end = 0;
     while (term.find()) {
       sum =
-          sum.add(of(Long.parseLong(requireNonNull(term.group(1))), parseUnit(requireNonNull(term.group(2)))));
+          sum.add(
+              of(
+                  Long.parseLong(requireNonNull(term.group(1))),
+                  parseUnit(requireNonNull(term.group(2)))));
       end = term.end();
     }
     checkSupported(end > 0 && end == text.length(), "interval format");
@@ -40,19 +42,29 @@ public record Interval(int months, int days, long micros) {
   }
 
   private static String parseUnit(String text) {
-return switch (text) {
-case "ms" -> "millisecond"; case "s", "sec", "secs" -> "second"; case "m", "min", "mins" -> "minute"; case "h", "hr", "hrs" -> "hour";
-case "d" -> "day"; case "w" -> "week"; case "mon", "mons" -> "month"; case "y" -> "year";
-default -> EpochTimes.normalizeUnit(text); };
-}
+    return switch (text) {
+      case "ms" -> "millisecond";
+      case "s", "sec", "secs" -> "second";
+      case "m", "min", "mins" -> "minute";
+      case "h", "hr", "hrs" -> "hour";
+      case "d" -> "day";
+      case "w" -> "week";
+      case "mon", "mons" -> "month";
+      case "y" -> "year";
+      default -> EpochTimes.normalizeUnit(text);
+    };
+  }
 
-/** Returns the one representative of all equal intervals. A month equals 30 days. */
-Interval normalize() {
-long dayCount = days + Math.floorDiv(micros, EpochTimes.DAY_MICROS);
-return new Interval(Math.toIntExact(months + Math.floorDiv(dayCount, 30)), Math.floorMod(dayCount, 30), Math.floorMod(micros, EpochTimes.DAY_MICROS));
-}
+  /** Returns the one representative of all equal intervals. A month equals 30 days. */
+  Interval normalize() {
+    long dayCount = days + Math.floorDiv(micros, EpochTimes.DAY_MICROS);
+    return new Interval(
+        Math.toIntExact(months + Math.floorDiv(dayCount, 30)),
+        Math.floorMod(dayCount, 30),
+        Math.floorMod(micros, EpochTimes.DAY_MICROS));
+  }
 
-Interval add(Interval other) {
+  Interval add(Interval other) {
     return new Interval(
         Math.addExact(months, other.months),
         Math.addExact(days, other.days),

@@ -11,9 +11,7 @@ import java.math.RoundingMode;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 
-/**
- * Rounding and other numeric functions.
- */
+/** Rounding and other numeric functions. */
 final class MathFunctions {
   /** The greatest power of ten that a double holds exactly. */
   static final int MAX_EXACT_EXPONENT = 22;
@@ -47,11 +45,18 @@ final class MathFunctions {
         _ -> Kernel.mapRows(values -> (long) Math.signum(((Number) values[0]).doubleValue())));
     functions.add(
         "pow power ** ^",
-        _ -> Kernel.mapRows(values -> NativeMath.computePower((Double) values[0], (Double) values[1])));
+        _ ->
+            Kernel.mapRows(
+                values -> NativeMath.computePower((Double) values[0], (Double) values[1])));
     functions.add("exp log10 log2", call -> NativeMath.createKernel(call.name()));
-functions.add("ln", _ -> NativeMath.createKernel("log"));
-functions.add("log", call -> { call.checkSignature(call.arguments().size() == 1); return NativeMath.createKernel("log10"); });
-functions.add("isnan", _ -> Kernel.mapRows(values -> ((Double) values[0]).isNaN() ? 1L : 0L));
+    functions.add("ln", _ -> NativeMath.createKernel("log"));
+    functions.add(
+        "log",
+        call -> {
+          call.checkSignature(call.arguments().size() == 1);
+          return NativeMath.createKernel("log10");
+        });
+    functions.add("isnan", _ -> Kernel.mapRows(values -> ((Double) values[0]).isNaN() ? 1L : 0L));
     functions.add("isinf isfinite", MathFunctions::createInfinityTest);
     functions.add(
         "&",
@@ -128,8 +133,6 @@ functions.add("isnan", _ -> Kernel.mapRows(values -> ((Double) values[0]).isNaN(
           return isFloat ? (float) rounded : rounded;
         });
   }
-
-  
 
   private static Kernel createInfinityTest(Call call) {
     ValueType type = call.getArgumentType(0);

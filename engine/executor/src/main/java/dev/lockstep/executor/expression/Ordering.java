@@ -1,7 +1,5 @@
 package dev.lockstep.executor.expression;
 
-import java.util.Comparator;
-import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,13 +7,17 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.UUID;
 
 /** DuckDB's order of values. */
 public final class Ordering {
-  private static final Comparator<Interval> INTERVAL_ORDER = Comparator.comparingInt(Interval::months).thenComparingInt(Interval::days).thenComparingLong(Interval::micros);
+  private static final Comparator<Interval> INTERVAL_ORDER =
+      Comparator.comparingInt(Interval::months)
+          .thenComparingInt(Interval::days)
+          .thenComparingLong(Interval::micros);
 
-private Ordering() {}
+  private Ordering() {}
 
   /** Compares two values of one type, neither of which is NULL. */
   public static int compare(Vector left, int leftIndex, Vector right, int rightIndex) {
@@ -37,7 +39,8 @@ private Ordering() {}
       case ByteString bytes -> Value.compareBytes(bytes, (ByteString) right);
       case BigDecimal number -> number.compareTo((BigDecimal) right);
       case UUID uuid -> compareUuids(uuid, (UUID) right);
-      case Interval interval -> INTERVAL_ORDER.compare(interval.normalize(), ((Interval) right).normalize());
+      case Interval interval ->
+          INTERVAL_ORDER.compare(interval.normalize(), ((Interval) right).normalize());
       default -> ValueType.toBigInteger(left).compareTo(ValueType.toBigInteger(right));
     };
   }
@@ -64,6 +67,4 @@ private Ordering() {}
         ? order
         : Long.compareUnsigned(left.getLeastSignificantBits(), right.getLeastSignificantBits());
   }
-
-  
 }

@@ -118,8 +118,11 @@ public final class ScanFilters {
               ? translateComparison(
                   requireNonNull(FLIPPED.get(call.name())), arguments.get(1), first)
               : translateComparison(call.name(), first, arguments.get(1));
-      case "is_not_distinct" -> arguments.get(1) instanceof Constant constant && constant.value() != null ? translateComparison("=", first, constant) : Translation.UNKNOWN;
-case "~~", "starts_with", "like_escape" -> translatePrefix(call);
+      case "is_not_distinct" ->
+          arguments.get(1) instanceof Constant constant && constant.value() != null
+              ? translateComparison("=", first, constant)
+              : Translation.UNKNOWN;
+      case "~~", "starts_with", "like_escape" -> translatePrefix(call);
       default -> Translation.UNKNOWN;
     };
   }

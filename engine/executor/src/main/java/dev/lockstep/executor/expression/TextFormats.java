@@ -70,9 +70,12 @@ final class TextFormats {
     for (int i = 0; i < format.length(); i++) {
       if (format.charAt(i) == '%') {
         checkSupported(++i < format.length(), "strftime format");
-        boolean omitsPadding = format.charAt(i) == '-' && i + 1 < format.length() && "dmHIMSj".indexOf(format.charAt(i + 1)) >= 0;
-String field = formatField(format.charAt(omitsPadding ? ++i : i), time);
-text.append(omitsPadding ? Integer.toString(Integer.parseInt(field)) : field);
+        boolean omitsPadding =
+            format.charAt(i) == '-'
+                && i + 1 < format.length()
+                && "dmHIMSj".indexOf(format.charAt(i + 1)) >= 0;
+        String field = formatField(format.charAt(omitsPadding ? ++i : i), time);
+        text.append(omitsPadding ? Integer.toString(Integer.parseInt(field)) : field);
       } else {
         text.append(format.charAt(i));
       }
@@ -110,8 +113,8 @@ text.append(omitsPadding ? Integer.toString(Integer.parseInt(field)) : field);
       case 'G' -> padDigits(time.get(IsoFields.WEEK_BASED_YEAR), 4);
       case 'V' -> padDigits(time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR), 2);
       case 'U' -> padDigits((time.getDayOfYear() + 6 - time.getDayOfWeek().getValue() % 7) / 7, 2);
-case 'W' -> padDigits((time.getDayOfYear() + 7 - time.getDayOfWeek().getValue()) / 7, 2);
-case 'u' -> padDigits(time.getDayOfWeek().getValue(), 1);
+      case 'W' -> padDigits((time.getDayOfYear() + 7 - time.getDayOfWeek().getValue()) / 7, 2);
+      case 'u' -> padDigits(time.getDayOfWeek().getValue(), 1);
       case 'w' -> padDigits(time.getDayOfWeek().getValue() % 7, 1);
       case 'a' -> time.getDayOfWeek().getDisplayName(TextStyle.SHORT, Locale.US);
       case 'A' -> time.getDayOfWeek().getDisplayName(TextStyle.FULL, Locale.US);

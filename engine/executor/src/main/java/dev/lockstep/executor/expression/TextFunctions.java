@@ -1,6 +1,5 @@
 package dev.lockstep.executor.expression;
 
-import com.google.common.hash.Hashing;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.executor.expression.Expression.Call;
 import java.math.BigDecimal;
@@ -97,9 +97,9 @@ final class TextFunctions {
         3,
         (text, values) -> sliceText(text, 0, getInt(values[1])) + createPadding(text, values));
     addFunction(functions, "md5", 1, (text, _) -> computeMd5(text));
-addFunction(functions, "repeat", 2, (text, values) -> repeatText(text, getInt(values[1])));
-addFunction(functions, "reverse", 1, (text, _) -> reverseText(text));
-functions.add(SPLIT_ELEMENT, TextFunctions::createSplitElement);
+    addFunction(functions, "repeat", 2, (text, values) -> repeatText(text, getInt(values[1])));
+    addFunction(functions, "reverse", 1, (text, _) -> reverseText(text));
+    functions.add(SPLIT_ELEMENT, TextFunctions::createSplitElement);
     functions.add("printf", TextFunctions::createPrintf);
     functions.add("concat", call -> createConcatenation(call, 0));
     functions.add("concat_ws", call -> createConcatenation(call, 1));
@@ -150,20 +150,22 @@ functions.add(SPLIT_ELEMENT, TextFunctions::createSplitElement);
   }
 
   @SuppressWarnings("deprecation") // SQL names this algorithm.
-private static String computeMd5(String text) { return Hashing.md5().hashString(text, UTF_8).toString(); }
+  private static String computeMd5(String text) {
+    return Hashing.md5().hashString(text, UTF_8).toString();
+  }
 
-private static String repeatText(String text, long count) {
-checkSupported(count * text.length() <= MAX_RESULT_LENGTH, "long string");
-return text.repeat((int) Math.max(0, count));
-}
+  private static String repeatText(String text, long count) {
+    checkSupported(count * text.length() <= MAX_RESULT_LENGTH, "long string");
+    return text.repeat((int) Math.max(0, count));
+  }
 
-/** DuckDB reverses other text by grapheme clusters. */
-private static String reverseText(String text) {
-checkSupported(CharMatcher.ascii().matchesAllOf(text), "reverse of text that is not ASCII");
-return new StringBuilder(text).reverse().toString();
-}
+  /** DuckDB reverses other text by grapheme clusters. */
+  private static String reverseText(String text) {
+    checkSupported(CharMatcher.ascii().matchesAllOf(text), "reverse of text that is not ASCII");
+    return new StringBuilder(text).reverse().toString();
+  }
 
-private static int countCodePoints(String text) {
+  private static int countCodePoints(String text) {
     return text.codePointCount(0, text.length());
   }
 

@@ -75,7 +75,8 @@ final class TextParsers {
             getField(fields, 5),
             getField(fields, 6));
     String offset = fields.group(8);
-    int offsetSeconds = offset == null || offset.equals(" UTC") ? 0 : ZoneOffset.of(offset).getTotalSeconds();
+    int offsetSeconds =
+        offset == null || offset.equals(" UTC") ? 0 : ZoneOffset.of(offset).getTotalSeconds();
     checkSupported(
         time.getYear() > 0 && (offsetSeconds == 0 || kind == Kind.TIMESTAMPTZ), "timestamp format");
     long fractionMicros =

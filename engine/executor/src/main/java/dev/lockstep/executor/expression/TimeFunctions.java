@@ -1,7 +1,5 @@
 package dev.lockstep.executor.expression;
 
-import java.util.regex.Pattern;
-import java.util.function.Function;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.executor.expression.Expression.Call;
@@ -9,7 +7,9 @@ import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.regex.Pattern;
 
 /** Functions that truncate, compare, construct and format times. */
 final class TimeFunctions {
@@ -45,7 +45,7 @@ final class TimeFunctions {
         });
     functions.add("strftime", call -> createFormatter(call, call.getConstant(1, String.class)));
     functions.add("strptime", TimeFunctions::createParser);
-functions.add("dayname", call -> createFormatter(call, "%A"));
+    functions.add("dayname", call -> createFormatter(call, "%A"));
     functions.add("monthname", call -> createFormatter(call, "%B"));
   }
 
@@ -108,10 +108,17 @@ functions.add("dayname", call -> createFormatter(call, "%A"));
   private static Kernel createDifference(Call call) {
     Interval unit = getUnit(call);
     // Weeks are the exception: DuckDB counts periods of seven days.
-int divisor = Math.max(1, unit.days());
-LongUnaryOperator toIndex = EpochTimes.getConverter(call, 1).andThen(micros -> unit.months() > 0
- ? Math.floorDiv(EpochTimes.toMonthIndex(micros), unit.months()) : Math.floorDiv(micros, unit.toMicros() / divisor));
-return Kernel.combineLongs((start, end) -> (toIndex.applyAsLong(end) - toIndex.applyAsLong(start)) / divisor).skipInputs(1);
+    int divisor = Math.max(1, unit.days());
+    LongUnaryOperator toIndex =
+        EpochTimes.getConverter(call, 1)
+            .andThen(
+                micros ->
+                    unit.months() > 0
+                        ? Math.floorDiv(EpochTimes.toMonthIndex(micros), unit.months())
+                        : Math.floorDiv(micros, unit.toMicros() / divisor));
+    return Kernel.combineLongs(
+            (start, end) -> (toIndex.applyAsLong(end) - toIndex.applyAsLong(start)) / divisor)
+        .skipInputs(1);
   }
 
   private static long convertSeconds(double seconds) {
@@ -130,17 +137,26 @@ return Kernel.combineLongs((start, end) -> (toIndex.applyAsLong(end) - toIndex.a
   }
 
   /** Supports the ISO formats, in which BI tools write their time ranges. */
-private static Kernel createParser(Call call) {
-String format = call.getConstant(1, String.class);
-checkSupported(format.matches("%Y-%m-%d([ T]%H:%M(:%S(\\.%f)?)?)?"), "strptime format");
-Pattern pattern = Pattern.compile(format.replace("%Y", "\\d{4}").replace(".%f", "\\.\\d{6}").replaceAll("%.", "[0-9]{2}"));
-Function<String, Object> parser = TextParsers.getParser(call.type());
-return MemoizingKernel.create(call, values -> {
-checkSupported(pattern.matcher((String) values[0]).matches(), "strptime of irregular text");
-return parser.apply((String) values[0]); });
-}
+  private static Kernel createParser(Call call) {
+    String format = call.getConstant(1, String.class);
+    checkSupported(format.matches("%Y-%m-%d([ T]%H:%M(:%S(\\.%f)?)?)?"), "strptime format");
+    Pattern pattern =
+        Pattern.compile(
+            format
+                .replace("%Y", "\\d{4}")
+                .replace(".%f", "\\.\\d{6}")
+                .replaceAll("%.", "[0-9]{2}"));
+    Function<String, Object> parser = TextParsers.getParser(call.type());
+    return MemoizingKernel.create(
+        call,
+        values -> {
+          checkSupported(
+              pattern.matcher((String) values[0]).matches(), "strptime of irregular text");
+          return parser.apply((String) values[0]);
+        });
+  }
 
-private static Kernel createFormatter(Call call, String format) {
+  private static Kernel createFormatter(Call call, String format) {
     LongUnaryOperator converter = EpochTimes.getConverter(call, 0);
     var _ = TextFormats.applyFormat(format, 0);
     long stepMicros = TextFormats.findStepMicros(format);

@@ -43,7 +43,10 @@ record InputScope(List<ValueType> types) {
 
   /** Intervals with different fields can be equal. */
   static Expression checkKey(Expression key) {
-    checkSupported(key.type().kind() != Kind.INTERVAL || (key instanceof Expression.Call call && call.name().equals("normalized_interval")), "INTERVAL as a key");
+    checkSupported(
+        key.type().kind() != Kind.INTERVAL
+            || (key instanceof Expression.Call call && call.name().equals("normalized_interval")),
+        "INTERVAL as a key");
     return key;
   }
 

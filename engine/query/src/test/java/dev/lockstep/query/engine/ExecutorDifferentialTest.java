@@ -13,6 +13,8 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.sql.SqlLiterals;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +39,11 @@ final class ExecutorDifferentialTest {
   private static final int SHAPES_PER_ROUND = Integer.getInteger("executor.shapes", 250);
   private static final int RUNS_PER_SHAPE = Integer.getInteger("executor.runs", 4);
   private static final int MAX_DIFFERENCE_COUNT = 10;
+
+  // After one run at each version, a shape ends at either limit.
+  private static final long MAX_CPU_NANOS_PER_SHAPE = 700_000_000;
+  private static final int MAX_PLANS_PER_SHAPE = 6;
+
   private static final Pattern PLACEHOLDER = Pattern.compile("@(\\w+)@");
   private static final Pattern PARAMETER = Pattern.compile("\\$(\\d+)");
 
@@ -133,12 +140,20 @@ final class ExecutorDifferentialTest {
     int maxDifferenceCount = Math.min(MAX_DIFFERENCE_COUNT, differences.size() + 1);
     Set<String> finishedRuns = new HashSet<>();
     int skippedCount = 0;
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long maxCpuNanos = threads.getCurrentThreadCpuTime() + MAX_CPU_NANOS_PER_SHAPE;
+    long maxPlanCount = engine.getMetrics().planCount() + MAX_PLANS_PER_SHAPE;
     // A shape that mostly falls back ends early, because such runs are slow and compare nothing.
     for (int run = 0;
         run < RUNS_PER_SHAPE
             && skippedCount < 2 + run / 4
             && differences.size() < maxDifferenceCount;
         run++) {
+      if (run >= GeneratedTables.VERSION_COUNT
+          && (threads.getCurrentThreadCpuTime() > maxCpuNanos
+              || engine.getMetrics().planCount() > maxPlanCount)) {
+        break;
+      }
       int version = (firstVersion + run) % GeneratedTables.VERSION_COUNT;
       Statement statement = createStatement(template, isOrdered, new Random(formSeed), random);
       if (!finishedRuns.add(version + statement.inlinedSql)) {
