@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  * <p>So a dataset gets as many owners as its load needs at that share, and a new owner is the least
  * utilized node. Every change costs a cold cache, so none is made within {@link #TOLERANCE}.
  *
+ * <p>Every owner repeats its dataset's commits. So a dataset that has grown onto two larger nodes
+ * leaves its small ones.
+ *
  * <p>A standby node is an additional owner of the datasets that hashing assigns to it. It is listed
  * first, so once it is active, it stays and the last owner is dropped.
  */
@@ -33,14 +36,18 @@ final class RoutePlanner {
 
   private static final double TOLERANCE = 1.5;
 
-  /** {@code share} is the load of each of {@code ownerCount} owners. */
-  private record Route(String dataset, int ownerCount, double share, List<Member> owners) {}
+  /**
+   * {@code share} is the load of each of {@code ownerCount} owners, of about {@code coreCount}
+   * cores.
+   */
+  private record Route(
+      String dataset, int ownerCount, int coreCount, double share, List<Member> owners) {}
 
   private final List<Member> members;
 
   private final Rendezvous rendezvous;
   private final double targetUtilization;
-  private final double meanCoreCount;
+
   private final double growthFactor;
   private final Map<Member, Double> loadsByMember = new LinkedHashMap<>();
 
@@ -50,7 +57,7 @@ final class RoutePlanner {
     this.members = members;
     this.rendezvous = new Rendezvous(members);
     int totalCoreCount = members.stream().mapToInt(Member::coreCount).sum();
-    this.meanCoreCount = (double) totalCoreCount / members.size();
+
     this.targetUtilization = Math.max(MIN_TARGET_UTILIZATION, totalLoad / totalCoreCount);
     members.forEach(member -> loadsByMember.put(member, 0.0));
   }
@@ -115,14 +122,33 @@ final class RoutePlanner {
   }
 
   private Route retainOwners(String dataset, double load, ClusterView previousView) {
-    List<Member> previousOwners = previousView.getOwners(dataset);
-    int ownerCount = chooseOwnerCount(load, previousView.getActiveOwners(dataset).size());
-    Route route = new Route(dataset, ownerCount, load / ownerCount, new ArrayList<>());
-    previousOwners.stream()
+    List<Member> activeOwners = previousView.getActiveOwners(dataset);
+    int coreCount = chooseCoreCount(activeOwners);
+    int ownerCount = chooseOwnerCount(load / coreCount, activeOwners.size());
+    Route route = new Route(dataset, ownerCount, coreCount, load / ownerCount, new ArrayList<>());
+    boolean needsSmallOwners =
+        members.stream().filter(member -> !isSmall(member, route)).limit(ownerCount).count()
+            < ownerCount;
+    previousView.getOwners(dataset).stream()
         .filter(loadsByMember::containsKey)
+        .filter(owner -> needsSmallOwners || !isSmall(owner, route))
         .limit(ownerCount)
         .forEachOrdered(owner -> addOwner(route, owner));
     return route;
+  }
+
+  /** The second largest owner counts, but only in a round of growth, by which it is warm. */
+  private int chooseCoreCount(List<Member> owners) {
+    return owners.stream()
+        .mapToInt(Member::coreCount)
+        .sorted()
+        .skip(growthFactor > 1 ? Math.max(owners.size() - 2, 0) : 0)
+        .findFirst()
+        .orElse(members.getFirst().coreCount());
+  }
+
+  private static boolean isSmall(Member member, Route route) {
+    return member.coreCount() * 2 <= route.coreCount;
   }
 
   /** Adds the missing owners. If there are none, it moves at most one, so the others stay warm. */
@@ -131,9 +157,10 @@ final class RoutePlanner {
       moveBusiestOwner(route);
     }
     if (route.owners.size() < route.ownerCount) {
-      listCandidates(route)
-          .subList(0, route.ownerCount - route.owners.size())
-          .forEach(owner -> addOwner(route, owner));
+      listCandidates(route).stream()
+          .sorted(Comparator.comparing(member -> isSmall(member, route)))
+          .limit(route.ownerCount - route.owners.size())
+          .forEachOrdered(owner -> addOwner(route, owner));
     }
   }
 
@@ -166,8 +193,8 @@ final class RoutePlanner {
         .toList();
   }
 
-  private int chooseOwnerCount(double load, int previousCount) {
-    double neededCount = load / (targetUtilization * meanCoreCount);
+  private int chooseOwnerCount(double busyNodeCount, int previousCount) {
+    double neededCount = busyNodeCount / targetUtilization;
     // A spare owner costs less than a missing one.
     boolean keepsPreviousCount =
         neededCount <= previousCount * TOLERANCE

@@ -121,6 +121,32 @@ class RoutePlannerTest {
   }
 
   @Test
+  void movesTheBusiestDatasetsToLargeNodesOnceThoseAreWarm() {
+    List<Member> members = new ArrayList<>(createMembers(900));
+    members
+        .subList(0, 16)
+        .replaceAll(
+            member ->
+                new Member(member.name(), member.rpcAddress(), member.url(), member.duties(), 8));
+    Map<String, Double> loads = createZipfLoads(600, 20);
+    ClusterView first = new ClusterView(members, Map.of(), "");
+    ClusterView view =
+        new ClusterView(members, RoutePlanner.planRoutes(members, Set.of(), loads, first, 2), "");
+    assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, view, 1).get("dataset1"))
+        .containsAll(first.getOwners("dataset1"));
+
+    view = planView(members, loads, view);
+
+    for (int rank = 1; rank <= 8; rank++) {
+      assertThat(view.getOwners("dataset" + rank))
+          .hasSizeBetween(2, 4)
+          .allMatch(owner -> owner.coreCount() == 8);
+    }
+    view = planView(members, loads, view);
+    assertThat(planView(members, loads, view).getRoutes()).isEqualTo(view.getRoutes());
+  }
+
+  @Test
   void feedsACompactorThatIsNoOwner() {
     Member replica = new Member("replica", "h:1", URI.create("http://h:2"), Set.of(Duty.QUERY), 1);
     Member compactor =
