@@ -98,7 +98,10 @@ public interface QueryEngine extends AutoCloseable {
   /** Like {@link #prefetch(Snapshot, Collection)}, for every table of {@code dataset}. */
   void prefetch(Snapshot snapshot, String dataset);
 
-  QueryMetrics getMetrics();
+  /** Evicts the rows and footers of all data files from memory and disk. Running statements continue. */
+void clearCaches();
+
+QueryMetrics getMetrics();
 
   /** Returns the heap budget of statements and caches, which the requests of the node share. */
   MemoryBudget getMemoryBudget();

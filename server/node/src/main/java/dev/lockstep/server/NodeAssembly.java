@@ -258,8 +258,7 @@ final class NodeAssembly {
             .withMemoryLimitBytes(resources.queryMemoryBytes())
             .withDiskCacheBytes(resources.cacheBytes());
     if (!isEnabled(Optimization.MEMORY_CACHE)) {
-      queryConfig = queryConfig.withDecodedFileBytes(0);
-    }
+      queryConfig = queryConfig.withDecodedFileBytes(0); } else if (resources.memoryCacheBytes() != null) { queryConfig = queryConfig.withDecodedFileBytes(resources.memoryCacheBytes()); }
     return queryConfig;
   }
 

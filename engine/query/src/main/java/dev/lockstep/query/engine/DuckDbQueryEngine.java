@@ -257,7 +257,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
-  public boolean isCached(DataFile file) {
+  public void clearCaches() { components.scanner().clearCaches(); }
+
+@Override public boolean isCached(DataFile file) {
     return components.scanner().isCached(file);
   }
 

@@ -107,6 +107,9 @@ public final class NodeCommand implements Callable<Integer> {
       description = "The disk space for cached data files.")
   private long cacheBytes;
 
+@Option(names = "--memory-cache-size", converter = ByteSizeConverter.class, description = "The heap for cached data. Default: a third of the heap.")
+private @Nullable Long memoryCacheBytes;
+
   @Option(
       names = "--query-memory",
       defaultValue = "1536MiB",
@@ -185,7 +188,7 @@ public final class NodeCommand implements Callable<Integer> {
         adminToken,
         retention,
         importPrefixes,
-        new NodeConfig.Resources(cacheBytes, queryMemoryBytes, queryThreadCount),
+        new NodeConfig.Resources(cacheBytes, memoryCacheBytes, queryMemoryBytes, queryThreadCount),
         new NodeConfig.Tuning(disabledOptimizations, slowQueryThreshold));
   }
 }

@@ -18,7 +18,7 @@ public final class HttpApi {
             new RetentionApi(services).getRoutes(),
             new HistoryApi(services).getRoutes(),
             new UsageApi(services).getRoutes(),
-            new MaintenanceApi(services.maintenance()).getRoutes(),
+            new MaintenanceApi(services.maintenance(), services.engine()).getRoutes(),
             new TokenApi(services.tokens()).getRoutes(),
             new OperationsApi(services).getRoutes())
         .flatMap(List::stream)

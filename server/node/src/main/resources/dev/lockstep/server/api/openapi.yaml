@@ -463,6 +463,13 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Progress"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cache/clear:
+    post:
+      operationId: clearCaches
+      summary: Evict all table data from the memory and disk caches of the node that receives the request.
+      responses:
+        "204": {description: The data is evicted.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus

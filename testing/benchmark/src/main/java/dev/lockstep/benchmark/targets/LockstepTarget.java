@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.targets;
 
+import dev.lockstep.query.QueryResult;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -342,7 +343,7 @@ public final class LockstepTarget implements Target {
     postgresEndpoints.forEach(PostgresEndpoint::close);
   }
 
-  private static PostgresEndpoint createPostgresEndpoint(URI url, String token) {
+  static PostgresEndpoint createPostgresEndpoint(URI url, String token) {
     return new PostgresEndpoint(
         "jdbc:postgresql://%s:%d/lockstep".formatted(url.getHost(), url.getPort() + 1),
         Map.of(

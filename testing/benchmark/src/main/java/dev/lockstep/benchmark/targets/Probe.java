@@ -1,5 +1,7 @@
 package dev.lockstep.benchmark.targets;
 
+import static java.util.Objects.requireNonNull;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.util.Map;
 
@@ -22,7 +24,13 @@ public interface Probe {
   /** Returns the current value of each series. Throws if the source is down. */
   Map<String, Double> readValues() throws IOException, InterruptedException;
 
-  /** Returns the series of {@code name} that has one label. */
+  default double readValue(String series) {
+try { return requireNonNull(readValues().get(series), series); }
+catch (IOException e) { throw new UncheckedIOException(e); }
+catch (InterruptedException e) { Thread.currentThread().interrupt(); throw new IllegalStateException("interrupted while reading series=" + series, e); }
+}
+
+/** Returns the series of {@code name} that has one label. */
   static String formatSeries(String name, String label) {
     return name + "{" + label + "}";
   }
