@@ -25,7 +25,10 @@ public interface Scan extends BatchSource {
    */
   void narrow(Filter filter);
 
-  /** Returns a source for another thread. Each remaining row reaches exactly one of the sources. */
+  /** Promises that all rows will be read without waiting for a client, so the scan decodes far ahead. */
+void expectFullRead();
+
+/** Returns a source for another thread. Each remaining row reaches exactly one of the sources. */
   BatchSource fork();
 
   /**

@@ -63,7 +63,7 @@ while (blockBytes > MIN_BLOCK_BYTES && Math.ceilDiv(bodyLength, blockBytes / 2) 
 return blockBytes;
 }
 
-public int getBlockBytes() { return blockBytes; }
+
 
   private static int getImportedBlockBytes(long bodyLength) {
     return IntMath.ceilingPowerOfTwo(

@@ -69,7 +69,8 @@ final class JoinOperator implements Operator {
   }
 
   private Operator startProbe(JoinSide buildSide, JoinSide probeSide) {
-    JoinTable table = new JoinTable(node, buildSide, context);
+    buildSide.input().expectFullRead();
+JoinTable table = new JoinTable(node, buildSide, context);
     if (!probeSide.keepsUnmatchedRows()) {
       if (table.rows.rowCount() == 0) {
         return new UnionOperator(List.of());
@@ -174,4 +175,6 @@ final class JoinOperator implements Operator {
   public @Nullable Operator fork() {
     return requireNonNull(probe).fork();
   }
+
+@Override public void expectFullRead() { left.input().expectFullRead(); right.input().expectFullRead(); }
 }

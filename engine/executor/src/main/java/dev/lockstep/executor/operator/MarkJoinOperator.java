@@ -56,6 +56,7 @@ final class MarkJoinOperator implements Operator {
   }
 
   private void buildTables() {
+right.expectFullRead();
     for (Batch batch = right.readBatch(); batch != null; batch = right.readBatch()) {
       var _ = keys.insertKeys(checkRowOperand(rightKeys.evaluate(batch)));
     }
@@ -123,4 +124,6 @@ final class MarkJoinOperator implements Operator {
   public long estimateRowCount() {
     return left.estimateRowCount();
   }
+
+@Override public void expectFullRead() { left.expectFullRead(); }
 }

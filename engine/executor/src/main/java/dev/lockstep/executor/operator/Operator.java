@@ -20,8 +20,11 @@ interface Operator {
   /** Asks, before any other call, for roughly the order of {@code key}. */
   default void preferOrder(Expression key, boolean descending) {}
 
-  /**
-   * Returns an operator for another thread, or null if this one cannot be split. Each remaining row
+  /** Promises, before the first batch, that the caller will read all rows. */
+default void expectFullRead() {}
+
+/**
+ * Returns an operator for another thread, or null if this one cannot be split. Each remaining row
    * reaches exactly one of them. Call it after the first batch.
    */
   default @Nullable Operator fork() {
@@ -30,7 +33,8 @@ interface Operator {
 
   /** Consumes all rows and returns their number. */
   default long countRows() {
-    long rowCount = 0;
+    expectFullRead();
+long rowCount = 0;
     for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
       rowCount += batch.rowCount();
     }
@@ -39,7 +43,8 @@ interface Operator {
 
   /** Consumes all rows and returns a copy, which has no vectors if it has no rows. */
   default Batch readAllRows(MemoryAccount memory) {
-    RowBuffer rows = new RowBuffer(memory);
+    expectFullRead();
+RowBuffer rows = new RowBuffer(memory);
     for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
       rows.appendBatch(batch);
     }

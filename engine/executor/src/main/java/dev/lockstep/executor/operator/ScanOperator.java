@@ -20,6 +20,7 @@ final class ScanOperator implements Operator {
   private @Nullable Scan scan;
   private long estimatedRowCount = -1;
 
+
   ScanOperator(ScanRequest request, ExecutionContext context) {
     this.request = request;
     this.context = context;
@@ -39,7 +40,8 @@ final class ScanOperator implements Operator {
   @Override
   public @Nullable Batch readBatch() {
     context.checkActive();
-    return getScan().readBatch();
+
+return getScan().readBatch();
   }
 
   @Override
@@ -51,7 +53,9 @@ final class ScanOperator implements Operator {
   }
 
   @Override
-  public long countRows() {
+  public void expectFullRead() { getScan().expectFullRead(); }
+
+@Override public long countRows() {
     return getScan().countRows();
   }
 

@@ -41,4 +41,6 @@ abstract class StreamingOperator implements Operator {
     Operator forked = input.fork();
     return forked == null ? null : copyWithInput(forked);
   }
+
+@Override public final void expectFullRead() { input.expectFullRead(); }
 }

@@ -63,7 +63,8 @@ final class TopRowsOperator extends BlockingOperator {
     if (maxCount == 0) {
       return rows.getRows();
     }
-    Projection keyProjection = new Projection(keyExpressions, context);
+    input.expectFullRead();
+Projection keyProjection = new Projection(keyExpressions, context);
     for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
       addBatch(batch, keyProjection.evaluate(batch).vectors());
       if (rows.getRowCount() > 2L * keptCount + Batch.TARGET_ROW_COUNT) {

@@ -1,5 +1,9 @@
 package dev.lockstep.scan.file;
 
+import static java.util.stream.Collectors.toMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -27,7 +31,9 @@ public final class FileStore {
   private final RangeFetcher fetcher;
   private final SmallFileCache smallFiles;
   private final SlotMap<FileKey, List<Segment>> segments;
-  private final ScanCounters totals = new ScanCounters();
+  private final SlotMap<Segment.SliceKey, Segment> slices;
+private final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
+private final ScanCounters totals = new ScanCounters();
 
   /** Tables and schemas can import one object with different columns and types. */
   private record FileKey(
@@ -66,6 +72,7 @@ public final class FileStore {
     this.disk = disk;
     this.smallFiles = new SmallFileCache(smallFileMemory);
     this.segments = new SlotMap<>(memory);
+this.slices = new SlotMap<>(memory);
     this.fetcher = new RangeFetcher(store, this::findCachedContent, this::cacheContent);
   }
 
@@ -90,10 +97,11 @@ public final class FileStore {
     return memory;
   }
 
-  /** Returns how far one scan may read ahead without evicting what it has not read yet. */
-  public long getMaxReadAheadBytes() {
-    return 1 + disk.getBudget().getCapacityBytes() / 16;
-  }
+  CacheSlot<Segment> getSliceSlot(Segment.SliceKey key) { return slices.getSlot(key); }
+
+public ReadAheadBudget getReadAheadBudget() { return readAheadBudget; }
+
+public long getDiskCapacityBytes() { return disk.getBudget().getCapacityBytes(); }
 
   public ScanCounters getTotals() {
     return totals;
@@ -123,11 +131,16 @@ public final class FileStore {
     }
   }
 
-  private void cacheContent(FileRange range, byte[] content) {
+  private void cacheContent(FileRange range, byte[] content, FetchMode mode) {
     if (range.isWholeFile()) {
       smallFiles.addContent(range.location(), content);
     }
-    disk.write(range.computeCacheName(), content, /* isReadAhead= */ range.blocks() != null);
+    if (mode.writesToDisk()) {
+      disk.write(
+          range.computeCacheName(),
+          content,
+          /* isReadAhead= */ mode.readsFromDisk() && range.blocks() != null);
+    }
   }
 
   public boolean containsWholeFile(FileLocation location) {
@@ -155,8 +168,13 @@ public final class FileStore {
    */
   public CompletableFuture<Boolean> prefetchRanges(
       ScanContext context, List<FileRange> ranges, boolean isBulk) {
-    return combineFutures(fetchRanges(context, ranges, isBulk));
-  }
+    return combineFutures(fetchRanges(context, ranges, FetchMode.throughDisk(isBulk))); }
+
+/** Fetches remote ranges into memory, which the caller has reserved. */
+public CompletableFuture<Map<FileRange, byte[]>> fetchContents(ScanContext context, List<FileRange> ranges, boolean isBulk, boolean writesToDisk) {
+List<CompletableFuture<byte[]>> contents = fetchRanges(context, ranges, new FetchMode(isBulk, writesToDisk, /* readsFromDisk= */ false));
+return combineFutures(contents).thenApply(_ -> IntStream.range(0, ranges.size()).boxed().collect(toMap(ranges::get, index -> contents.get(index).join())));
+}
 
   /** Blocks until those of {@code ranges} that were remote have been fetched concurrently. */
   public void loadRanges(ScanContext context, List<FileRange> ranges) {
@@ -173,14 +191,14 @@ public final class FileStore {
   }
 
   private List<CompletableFuture<byte[]>> fetchRanges(
-      ScanContext context, List<FileRange> ranges, boolean isBulk) {
-    // The chunks of one call count as one row group, and a tail does not count.
+      ScanContext context, List<FileRange> ranges, FetchMode mode) {
+// The chunks of one call count as one row group, and a tail does not count.
     long missCount =
         ranges.stream().filter(FileRange::isWholeFile).count()
             + (ranges.stream().anyMatch(range -> range.blocks() != null) ? 1 : 0);
     addCount(context, Counter.CACHE_MISSES, missCount);
     return fetcher.fetchRanges(
-        ranges, isBulk, byteCount -> addCount(context, Counter.FETCHED_BYTES, byteCount));
+        ranges, mode, byteCount -> addCount(context, Counter.FETCHED_BYTES, byteCount));
   }
 
   /** Returns the verified content of each of {@code ranges}. The caller must not modify it. */
@@ -197,7 +215,7 @@ public final class FileStore {
     }
     List<CompletableFuture<byte[]>> fetched = List.of();
     if (!remote.isEmpty()) {
-      fetched = fetchRanges(context, remote, /* isBulk= */ false);
+      fetched = fetchRanges(context, remote, FetchMode.throughDisk(/* isBulk= */ false));
       var _ = context.await(combineFutures(fetched));
     }
     Iterator<CompletableFuture<byte[]>> remoteContents = fetched.iterator();

@@ -25,21 +25,25 @@ final class RangeFetcher {
   /** Fetching a gap of this size takes a small fraction of the latency of a request. */
   private static final int MAX_PACK_GAP_BYTES = 256 << 10;
 
-  /** A request takes one permit for each started unit of this size. */
-  private static final int BYTES_PER_PERMIT = 1 << 20;
+  /** Column chunks share a request if they are this many times larger than their gap. */
+private static final int MIN_CHUNK_BYTES_PER_GAP_BYTE = 8;
 
-  /** Hundreds of small nodes that start cold must leave the store capacity for commits. */
-  private static final int PERMIT_COUNT =
-      Math.min(96, 12 * Runtime.getRuntime().availableProcessors());
+/** A request takes one permit for each started unit of this size, which bounds the heap of responses. */
+private static final int BYTES_PER_PERMIT = Math.clamp(Runtime.getRuntime().maxMemory() / 12 / ReadAheadBudget.MAX_REQUEST_COUNT, 2 * MAX_REQUEST_BYTES / ReadAheadBudget.MAX_REQUEST_COUNT, 1 << 20);
+
+  private static final int PERMIT_COUNT = ReadAheadBudget.MAX_REQUEST_COUNT;
 
   /** Long scans leave the other permits to the statements that need only a few requests. */
   private static final int BULK_PERMIT_COUNT = PERMIT_COUNT * 2 / 3;
 
-  private record PendingRange(FileRange range, String name, CompletableFuture<byte[]> content) {}
+  /** Stores the content of a range. */
+interface CacheWriter { void writeContent(FileRange range, byte[] content, FetchMode mode); }
+
+private record PendingRange(FileRange range, FetchMode mode, String name, CompletableFuture<byte[]> content) {}
 
   private final ObjectStore store;
   private final Function<FileRange, Optional<byte[]>> cacheReader;
-  private final BiConsumer<FileRange, byte[]> cacheWriter;
+  private final CacheWriter cacheWriter;
   private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
   private final Semaphore bulkPermits = new Semaphore(BULK_PERMIT_COUNT, true);
   private final Map<String, CompletableFuture<byte[]>> inFlight = new ConcurrentHashMap<>();
@@ -47,7 +51,7 @@ final class RangeFetcher {
   RangeFetcher(
       ObjectStore store,
       Function<FileRange, Optional<byte[]>> cacheReader,
-      BiConsumer<FileRange, byte[]> cacheWriter) {
+      CacheWriter cacheWriter) {
     this.store = store;
     this.cacheReader = cacheReader;
     this.cacheWriter = cacheWriter;
@@ -55,12 +59,12 @@ final class RangeFetcher {
 
   /** Returns the verified contents, and reports the size of each request that it starts. */
   List<CompletableFuture<byte[]>> fetchRanges(
-      List<FileRange> ranges, boolean isBulk, LongConsumer requestListener) {
+      List<FileRange> ranges, FetchMode mode, LongConsumer requestListener) {
     List<CompletableFuture<byte[]>> contents = new ArrayList<>();
     Map<String, List<PendingRange>> pendingByObject = new HashMap<>();
     for (FileRange range : ranges) {
       PendingRange pending =
-          new PendingRange(range, range.computeCacheName(), new CompletableFuture<>());
+          new PendingRange(range, mode, range.computeCacheName(), new CompletableFuture<>());
       CompletableFuture<byte[]> running = inFlight.putIfAbsent(pending.name(), pending.content());
       contents.add(running == null ? pending.content() : running);
       if (running == null && !completeFromCache(pending)) {
@@ -69,7 +73,7 @@ final class RangeFetcher {
             .add(pending);
       }
     }
-    pendingByObject.values().forEach(pending -> startRequests(pending, isBulk, requestListener));
+    pendingByObject.values().forEach(pending -> startRequests(pending, mode.isBulk(), requestListener));
     return contents;
   }
 
@@ -105,8 +109,8 @@ final class RangeFetcher {
 
   private static boolean canCoalesce(long start, long end, FileRange next) {
     long gap = next.getRequestStart() - end;
-    return next.getRequestEnd() <= end
-        || (gap <= (next.isWholeFile() ? MAX_PACK_GAP_BYTES : ParquetTail.BLOCK_BYTES)
+    long maxGap = next.isWholeFile() ? MAX_PACK_GAP_BYTES : Math.clamp((end - start + next.getLength()) / MIN_CHUNK_BYTES_PER_GAP_BYTE, 0, MAX_PACK_GAP_BYTES / 4);
+return next.getRequestEnd() <= end || (gap <= maxGap
             && next.getRequestEnd() - start <= (gap < 0 ? 8L : 1L) * MAX_REQUEST_BYTES);
   }
 
@@ -123,7 +127,7 @@ final class RangeFetcher {
   private void completeRange(PendingRange member, byte[] bytes, long objectOffset) {
     try {
       byte[] content = member.range().extractContent(bytes, objectOffset);
-      cacheWriter.accept(member.range(), content);
+      cacheWriter.writeContent(member.range(), content, member.mode());
       publishContent(member, content);
     } catch (RuntimeException e) {
       failRange(member, e);

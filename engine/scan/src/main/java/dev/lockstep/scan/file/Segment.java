@@ -1,5 +1,6 @@
 package dev.lockstep.scan.file;
 
+import com.google.common.base.Equivalence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -60,7 +61,10 @@ public final class Segment implements BoundsSource {
     }
   }
 
-  record RowGroupInfo(int index, long rowCount, List<ChunkLocation> chunks, BoundsSource bounds) {}
+  /** Identifies a segment, by the identity of its source, and a filter. */
+record SliceKey(Equivalence.Wrapper<Source> source, int rowGroupIndex, long firstRow, int rowCount, Object lookup) {}
+
+record RowGroupInfo(int index, long rowCount, List<ChunkLocation> chunks, BoundsSource bounds) {}
 
   private final Source source;
   private final RowGroupInfo rowGroup;
@@ -70,14 +74,53 @@ public final class Segment implements BoundsSource {
   private final Map<List<ColumnRef>, CacheSlot<KeyIndex>> keyIndexes = new ConcurrentHashMap<>(1);
   private final DeletionMemos deletionMemos;
 
-  Segment(Source source, RowGroupInfo rowGroup, long firstRow, int rowCount) {
-    this.source = source;
-    this.rowGroup = rowGroup;
-    this.firstRow = firstRow;
-    this.rowCount = rowCount;
-    this.columnSlots = new AtomicReferenceArray<>(source.columnIds.length);
-    this.deletionMemos = new DeletionMemos(source.store.getMemoryBudget(), rowCount);
-  }
+/** Null unless this is a result of {@link #createPinnedView}. */
+private final @Nullable DecodedColumn @Nullable [] pinnedColumns;
+
+private Map<FileRange, byte[]> fetchedChunks = Map.of();
+
+Segment(Source source, RowGroupInfo rowGroup, long firstRow, int rowCount) {
+this.source = source;
+this.rowGroup = rowGroup;
+this.firstRow = firstRow;
+this.rowCount = rowCount;
+this.columnSlots = new AtomicReferenceArray<>(source.columnIds.length);
+this.deletionMemos = new DeletionMemos(source.store.getMemoryBudget(), rowCount);
+this.pinnedColumns = null;
+}
+
+private Segment(Segment shared, Map<FileRange, byte[]> fetchedChunks) {
+this.source = shared.source;
+this.rowGroup = shared.rowGroup;
+this.firstRow = shared.firstRow;
+this.rowCount = shared.rowCount;
+this.columnSlots = shared.columnSlots;
+this.deletionMemos = shared.deletionMemos;
+this.pinnedColumns = new DecodedColumn[source.columnIds.length];
+this.fetchedChunks = fetchedChunks;
+}
+
+/** Returns a view for one thread at a time, which itself holds the columns that it decodes, instead of the cache. */
+public Segment createPinnedView(Map<FileRange, byte[]> chunks) { return new Segment(this, chunks); }
+
+/** Drops the chunks of a pinned view. If {@code caches}, it also caches its columns and returns their size. */
+public long finishDecoding(boolean caches) {
+fetchedChunks = Map.of();
+long byteCount = 0;
+for (int index = 0; caches && index < columnSlots.length(); index++) {
+DecodedColumn column = requireNonNull(pinnedColumns)[index];
+if (column != null) { getColumnSlot(index).set(column, column.getByteCount()); byteCount += column.getByteCount(); }
+}
+return byteCount;
+}
+
+/** Returns a segment with the rows from {@code start} to before {@code end}, and nothing decoded. */
+public Segment createSlice(int start, int end) { return new Segment(source, rowGroup, firstRow + start, end - start); }
+
+/** Returns the slot for a slice that has all rows that match {@code lookup}. */
+public CacheSlot<Segment> getSliceSlot(Object lookup) {
+return source.store.getSliceSlot(new SliceKey(Equivalence.identity().wrap(source), rowGroup.index, firstRow, rowCount, lookup));
+}
 
   public int getRowCount() {
     return rowCount;
@@ -95,8 +138,9 @@ public final class Segment implements BoundsSource {
     return rowGroup.index;
   }
 
-  public boolean isRowGroupOfLargeFile() {
-    return source.blocks != null && rowCount == rowGroup.rowCount;
+  public boolean isInLargeFile() { return source.blocks != null; }
+
+public boolean isRowGroupOfLargeFile() { return isInLargeFile() && rowCount == rowGroup.rowCount;
   }
 
   @Override
@@ -109,7 +153,8 @@ public final class Segment implements BoundsSource {
   /** Returns a column if it is decoded, without counting a use. */
   public @Nullable DecodedColumn peekColumn(int columnId) {
     int index = source.findColumnIndex(columnId);
-    CacheSlot<DecodedColumn> slot = index < 0 ? null : columnSlots.get(index);
+    if (pinnedColumns != null && index >= 0 && pinnedColumns[index] != null) { return pinnedColumns[index]; }
+CacheSlot<DecodedColumn> slot = index < 0 ? null : columnSlots.get(index);
     return slot == null ? null : slot.peek();
   }
 
@@ -193,8 +238,14 @@ public final class Segment implements BoundsSource {
     }
     context.checkActive();
     FileRange range = getRange(index);
-    byte[] content = source.store.readRanges(context, List.of(range)).getFirst();
-    source.store.addCount(context, Counter.DECODED_VALUES, rowCount);
+    byte[] content = fetchedChunks.get(range);
+if (content == null) { content = source.store.readRanges(context, List.of(range)).getFirst(); }
+source.store.addCount(context, Counter.DECODED_VALUES, rowCount);
+if (pinnedColumns != null) {
+decoded = decodeColumn(index, column.scale(), content, range.start());
+pinnedColumns[index] = decoded;
+return decoded;
+}
     CacheSlot<DecodedColumn> slot = getColumnSlot(index);
     synchronized (slot) {
       decoded = slot.peek();
@@ -221,7 +272,8 @@ public final class Segment implements BoundsSource {
     DecodedColumn decoded = loadColumn(context, column, /* retains= */ true);
     if (decoded instanceof DictionaryColumn dictionary && !dictionary.isSorted()) {
       decoded = dictionary.sortDictionary();
-      getColumnSlot(source.findColumnIndex(column.id())).set(decoded, decoded.getByteCount());
+      int index = source.findColumnIndex(column.id());
+if (pinnedColumns == null) { getColumnSlot(index).set(decoded, decoded.getByteCount()); } else { pinnedColumns[index] = decoded; }
     }
     return decoded;
   }

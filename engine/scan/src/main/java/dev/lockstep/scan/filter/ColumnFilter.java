@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The values that one column may have. */
 final class ColumnFilter implements CompiledFilter {
-  private final ColumnRef column;
+  /** A lookup is a cache key, which is hashed for each segment. */
+private static final int MAX_LOOKUP_VALUES = 256;
+
+private final ColumnRef column;
   private final ColumnType type;
 
   /** Not empty, disjoint and ascending. */
@@ -129,7 +132,15 @@ final class ColumnFilter implements CompiledFilter {
         first.column.id(), first.type, isConjunction ? merged : uniteRanges(merged), matchesNull);
   }
 
-  int getColumnId() {
+  @Override public @Nullable CompiledFilter findLookup() {
+return Iterables.all(ranges, range -> range.hasLowerBound() && range.hasUpperBound() && range.lowerEndpoint().equals(range.upperEndpoint())) && ranges.size() <= MAX_LOOKUP_VALUES ? this : null; }
+
+@Override public boolean equals(@Nullable Object other) {
+return this == other || (other instanceof ColumnFilter that && column.equals(that.column) && matchesNull == that.matchesNull && ranges.equals(that.ranges)); }
+
+@Override public int hashCode() { return 31 * column.id() + ranges.hashCode(); }
+
+int getColumnId() {
     return column.id();
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.filter;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -45,7 +46,10 @@ public sealed interface CompiledFilter permits ColumnFilter, Junction {
     return Junction.combine(true, List.of(this, other));
   }
 
-  /** Returns false only if none of the {@code rows} matches. */
+  /** Returns the conjuncts that list the values of a column, or null. Equal lists give equal results. */
+@Nullable CompiledFilter findLookup();
+
+/** Returns false only if none of the {@code rows} matches. */
   boolean mayMatch(BoundsSource rows);
 
   /** Returns false only if no row matches both this filter and {@code other}. */

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.filter;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Iterables;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.file.BoundsSource;
@@ -39,8 +40,11 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
     return combined.size() == 1 ? combined.getFirst() : new Junction(isConjunction, combined);
   }
 
-  @Override
-  public boolean mayMatch(BoundsSource rows) {
+  @Override public @Nullable CompiledFilter findLookup() {
+List<CompiledFilter> lookups = operands.stream().filter(operand -> operand.equals(operand.findLookup())).toList();
+return isConjunction && !lookups.isEmpty() ? combine(true, lookups) : null; }
+
+@Override public boolean mayMatch(BoundsSource rows) {
     for (int i = 0; i < operands.size(); i++) {
       if (operands.get(i).mayMatch(rows) != isConjunction) {
         return !isConjunction;

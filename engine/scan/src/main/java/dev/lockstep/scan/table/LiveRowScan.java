@@ -151,7 +151,9 @@ public final class LiveRowScan implements Scan {
   }
 
   @Override
-  public BatchSource fork() {
+  public void expectFullRead() { queue.expectFullRead(); }
+
+@Override public BatchSource fork() {
     isStarted = true;
     hasForks = true;
     return new SegmentReader(context, queue, deletions, request);
@@ -184,7 +186,8 @@ public final class LiveRowScan implements Scan {
   @Override
   public long countRows() {
     isStarted = true;
-    AtomicLong provenCount = new AtomicLong();
+queue.expectFullRead();
+AtomicLong provenCount = new AtomicLong();
     queue.setInterceptor(
         split -> {
           boolean isProven = queue.getFilter().mustMatch(split) && deletions.areAllLive(split);

@@ -1,5 +1,9 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.format.schema.TableSchema;
+import com.google.common.collect.Lists;
+import java.util.List;
+import dev.lockstep.scan.ScanContext;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.format.filter.ColumnBounds;
@@ -51,7 +55,12 @@ public final class ScanEntry implements Split {
     return current;
   }
 
-  RowPredicate getPredicate() {
+  /** Returns the segments of the file. It may block. */
+List<Split> loadSplits(ScanContext context, TableSchema schema) {
+return Lists.transform(getHandle().loadSegments(context, schema.columns()), segment -> new SegmentSplit(this, segment));
+}
+
+RowPredicate getPredicate() {
     return ((EntryContent.PredicateDelete) entry.content()).predicate();
   }
 

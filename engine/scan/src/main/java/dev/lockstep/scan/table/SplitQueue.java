@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.scan.table.ReadAhead.Demand;
 import com.google.common.collect.Comparators;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.scan.ScanContext;
@@ -24,36 +25,28 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unread splits of one scan. It expands subtrees and files only when they are reached, and
- * reads ahead into the disk cache, by a window that grows as the scan proceeds. So a scan that ends
- * early fetches little, whatever the size of its table. Thread-safe.
+ * The unread splits of one scan. It expands subtrees and files only when they are reached, so a scan that ends early fetches little, whatever the size of its table. Thread-safe.
  */
 final class SplitQueue {
-  private static final int INITIAL_WINDOW = 16;
-  private static final int MAX_WINDOW = 128;
-  private static final long BYTES_PER_WINDOW_SLOT = 256 << 10;
   private static final int MAX_NODES_PER_READ = 64;
-
-  /** A scan that has started this many loads yields to shorter ones. */
-  private static final int MIN_BULK_LOAD_COUNT = 256;
-
-  private record Load(Split split, long byteCount, CompletableFuture<Boolean> completion) {}
 
   private final ScanContext context;
   private final TableView view;
   private final DeletionVectors deletions;
   private final List<ColumnRef> outputColumns;
-  private final boolean isOrdered;
+  
   private volatile CompiledFilter filter;
 
   // Guarded by this.
   private final Queue<Split> pending;
-  private final Deque<Load> loads = new ArrayDeque<>(0);
+  
   private final List<ColumnRef> usedColumns;
   private Predicate<Split> interceptor = _ -> false;
-  private int window;
-  private long loadingBytes;
-  private int loadCount;
+  private Demand demand;
+
+/** Null while all splits have been in memory. */
+private @Nullable ReadAhead readAhead;
+
   private long fileCount;
   private long hitCount;
 
@@ -65,8 +58,7 @@ final class SplitQueue {
     this.outputColumns = ColumnRef.of(request.columns());
     this.usedColumns = new ArrayList<>(outputColumns);
     this.filter = view.compileFilter(request.filter());
-    this.isOrdered = hint != null;
-    this.window = isOrdered ? 1 : INITIAL_WINDOW;
+    this.demand = hint == null ? Demand.INCREMENTAL : Demand.ORDERED;
     this.pending =
         hint == null
             ? Collections.asLifoQueue(new ArrayDeque<>())
@@ -102,7 +94,9 @@ final class SplitQueue {
   synchronized void narrowFilter(CompiledFilter other) {
     filter = filter.intersect(other);
     other.collectColumns(_ -> null, usedColumns);
-  }
+if (readAhead != null) { readAhead.recordThreshold(); } }
+
+synchronized void expectFullRead() { if (demand == Demand.INCREMENTAL && readAhead == null) { demand = Demand.FULL; } }
 
   /** Returns the output columns and those of the filter. */
   synchronized List<ColumnRef> listUsedColumns() {
@@ -144,11 +138,11 @@ final class SplitQueue {
       CompletableFuture<Boolean> completion;
       synchronized (this) {
         SegmentSplit split = findLocalSegment(mayBlock);
-        if (split != null || !mayBlock || loads.isEmpty()) {
-          return split;
-        }
-        completion = loads.getFirst().completion();
-      }
+        if (readAhead == null) { return split; }
+if (split != null || !mayBlock || readAhead.isEmpty()) {
+readAhead.notifyWaiter(); // More splits may be ready, or the scan may have ended.
+return split; }
+completion = readAhead.addWaiter(); }
       var _ = context.await(completion);
     }
   }
@@ -159,55 +153,57 @@ final class SplitQueue {
         case SegmentSplit segment -> {
           return segment;
         }
-        case ScanEntry entry -> {
-          List<Segment> segments =
-              entry.getHandle().loadSegments(context, view.getSchema().columns());
-          for (int i = segments.size() - 1; i >= 0; i--) {
-            pending.add(new SegmentSplit(entry, segments.get(i)));
-          }
-        }
-        case Subtree subtree -> addNode(loadNode(subtree));
-      }
-    }
-    return null;
-  }
+        case ScanEntry entry -> addSplits(entry.loadSplits(context, view.getSchema()));
+case Subtree subtree -> addNode(loadNode(subtree));
+} }
+return null;
+}
 
-  /** Fills the read-ahead window, and returns a split that is on the node. */
-  private @Nullable Split pollLocalSplit(boolean mayBlock) {
-    while (true) {
-      if (!pending.isEmpty() && loads.size() < window && loadingBytes < getWindowBytes()) {
-        Split split = pending.remove();
-        if (!isSelected(split)) {
-          continue;
-        }
-        List<FileRange> ranges =
-            view.getStore().selectRemoteRanges(context, listRequiredRanges(split));
-        if (!mayBlock && loads.isEmpty() && (!ranges.isEmpty() || isUnreadNode(split))) {
-          pending.add(split);
-          return null;
-        }
-        fileCount += split instanceof ScanEntry ? 1 : 0;
-        hitCount += split instanceof SegmentSplit && ranges.isEmpty() ? 1 : 0;
-        if (ranges.isEmpty() && (!isOrdered || loads.isEmpty())) {
-          return split;
-        }
-        startLoad(split, ranges);
-      } else if (!loads.isEmpty() && loads.getFirst().completion().isDone()) {
-        Split split = finishLoad();
-        if (filter.mayMatch(split)) {
-          return split;
-        }
-      } else {
-        return null;
-      }
-    }
-  }
+private void addSplits(List<Split> splits) {
+for (int i = splits.size() - 1; i >= 0; i--) { pending.add(splits.get(i)); }
+}
 
-  private long getWindowBytes() {
-    return Math.min(window * BYTES_PER_WINDOW_SLOT, view.getStore().getMaxReadAheadBytes());
-  }
+/** Fills the read-ahead window, and returns a split that is on the node. */
+private @Nullable Split pollLocalSplit(boolean mayBlock) {
+while (true) {
+if (!pending.isEmpty() && (readAhead == null || !readAhead.isFull())) {
+Split split = pending.remove();
+if (!isSelected(split)) { continue; }
+List<FileRange> required = listRequiredRanges(split);
+Split narrowed = split;
+if (!required.isEmpty() && split instanceof SegmentSplit whole && whole.segment().isInLargeFile()) {
+narrowed = getReadAhead().findSlice(whole);
+required = narrowed.equals(whole) ? required : listRequiredRanges(narrowed);
+}
+List<FileRange> remote = view.getStore().selectRemoteRanges(context, required);
+if (!mayBlock && !hasLoads() && (!remote.isEmpty() || isUnreadNode(split))) {
+pending.add(split);
+return null;
+}
+fileCount += split instanceof ScanEntry ? 1 : 0;
+hitCount += split instanceof SegmentSplit && remote.isEmpty() ? 1 : 0;
+if (narrowed.getRowCount() > 0 && !startLoad(narrowed, !required.isEmpty(), remote)) { return narrowed; }
+continue;
+}
+ReadAhead.Result result = readAhead == null ? null : readAhead.pollResult();
+if (result == null) { return null; }
+if (result.isExpansion()) { addSplits(result.splits()); }
+else if (!result.splits().isEmpty() && filter.mayMatch(result.splits().getFirst())) { return result.splits().getFirst(); }
+}
+}
 
-  private boolean isSelected(Split split) {
+private boolean hasLoads() { return readAhead != null && !readAhead.isEmpty(); }
+
+private ReadAhead getReadAhead() {
+if (readAhead == null) {
+readAhead = new ReadAhead(this, context, view, new SegmentPreparer(context, view, deletions, outputColumns, filter), demand);
+}
+return readAhead;
+}
+
+
+
+private boolean isSelected(Split split) {
     if (!filter.mayMatch(split)) {
       return false;
     }
@@ -222,46 +218,39 @@ final class SplitQueue {
     return true;
   }
 
-  private List<FileRange> listRequiredRanges(Split split) {
-    if (split instanceof SegmentSplit(_, Segment segment) && !segment.touchColumns(usedColumns)) {
-      List<ColumnRef> columns = new ArrayList<>(outputColumns);
-      filter.collectColumns(segment, columns);
-      return segment.listRequiredRanges(columns);
-    }
-    return split instanceof ScanEntry entry ? entry.getHandle().listRequiredRanges() : List.of();
-  }
+  /** Also counts a use of the columns that are decoded. */
+private List<FileRange> listRequiredRanges(Split split) {
+return switch (split) {
+case SegmentSplit(_, Segment segment) when segment.getRowCount() > 0 && !segment.touchColumns(usedColumns) -> segment.listRequiredRanges(listRequiredColumns(segment));
+case ScanEntry entry -> entry.getHandle().listRequiredRanges();
+case SegmentSplit _, Subtree _ -> List.of();
+};
+}
 
-  private void startLoad(Split split, List<FileRange> ranges) {
-    if (ranges.isEmpty()) {
-      loads.add(new Load(split, 0, CompletableFuture.completedFuture(true)));
-      return;
-    }
-    ScanEntry entry = split instanceof SegmentSplit segment ? segment.entry() : (ScanEntry) split;
-    if (!deletions.areAllDeleted(entry, split)) {
-      long byteCount = ranges.stream().mapToLong(FileRange::getLength).sum();
-      loadingBytes += byteCount;
-      // The segment of a small file that was fetched is no hit.
-      hitCount -= split instanceof ScanEntry && ranges.getFirst().isWholeFile() ? 1 : 0;
-      loads.add(
-          new Load(
-              split,
-              byteCount,
-              view.getStore().prefetchRanges(context, ranges, ++loadCount > MIN_BULK_LOAD_COUNT)));
-    }
-  }
+private List<ColumnRef> listRequiredColumns(Segment segment) {
+List<ColumnRef> columns = new ArrayList<>(outputColumns);
+filter.collectColumns(segment, columns);
+return columns;
+}
 
-  /** A load that failed is repeated, and fails the scan, only if its split is still read. */
-  private Split finishLoad() {
-    Load load = loads.removeFirst();
-    loadingBytes -= load.byteCount();
-    if (load.byteCount() > 0 && (load.split() instanceof SegmentSplit || !isOrdered)) {
-      window =
-          Math.min(MAX_WINDOW, window + (isOrdered || load.split() instanceof ScanEntry ? 1 : 4));
-    }
-    return load.split();
-  }
+/** Hands {@code split} to the read-ahead, or returns false if the reader takes it at once. */
+private boolean startLoad(Split split, boolean needsDecoding, List<FileRange> remote) {
+boolean decodesAhead = needsDecoding && demand != Demand.INCREMENTAL && ReadAhead.isInLargeFile(split);
+if (remote.isEmpty() && !decodesAhead) {
+if (demand != Demand.ORDERED || !hasLoads()) { return false; }
+getReadAhead().addLocalSplit(split);
+return true;
+}
+ScanEntry entry = split instanceof SegmentSplit segment ? segment.entry() : (ScanEntry) split;
+if (deletions.areAllDeleted(entry, split)
+  || (decodesAhead && split instanceof SegmentSplit segment && getReadAhead().tryStartDecoding(segment, listRequiredColumns(segment.segment()), remote, filter))) { return true; }
+// The segment of a small file that was fetched is no hit.
+hitCount -= split instanceof ScanEntry && !ReadAhead.isInLargeFile(split) ? 1 : 0;
+getReadAhead().startFetch(split, remote);
+return true;
+}
 
-  private static boolean isUnreadNode(Split split) {
+private static boolean isUnreadNode(Split split) {
     return split instanceof Subtree subtree && subtree.slot().peek() == null;
   }
 
@@ -274,7 +263,7 @@ final class SplitQueue {
     List<Subtree> subtrees = new ArrayList<>(List.of(subtree));
     pending.stream()
         .filter(split -> isUnreadNode(split) && filter.mayMatch(split))
-        .limit(Math.min(window, MAX_NODES_PER_READ) - 1L)
+        .limit(Math.min(getReadAhead().getWindow(), MAX_NODES_PER_READ) - 1L)
         .forEach(split -> subtrees.add((Subtree) split));
     return view.loadNodes(subtrees).getFirst();
   }
@@ -283,7 +272,7 @@ final class SplitQueue {
   synchronized boolean discardSplits() {
     boolean hasPendingSplits = !pending.isEmpty();
     pending.clear();
-    loads.clear();
+    if (readAhead != null) { readAhead.discardLoads(); }
     return hasPendingSplits;
   }
 
@@ -298,6 +287,6 @@ final class SplitQueue {
   }
 
   synchronized boolean hasFetched() {
-    return loadCount > 0;
+    return readAhead != null && readAhead.hasFetched();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.volume;
 
+import java.io.StringWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.lockstep.parquet.ParquetFooter;
 import com.google.common.primitives.Ints;
@@ -121,8 +122,9 @@ private static byte[] renameColumns(byte[] file) throws IOException {
 
   private void runCommit(String key, String... operations) {
     String[] options = {"commit", "--dir", clusterDirectory.toString(), "--key", key};
-    int exitCode = LockstepCommand.createCommandLine().setOut(new PrintWriter(Writer.nullWriter()))
+    StringWriter messages = new StringWriter();
+int exitCode = LockstepCommand.createCommandLine().setOut(new PrintWriter(messages)).setErr(new PrintWriter(messages))
         .execute(ObjectArrays.concat(options, operations, String.class));
-    checkState(exitCode == 0, "the commit with key=%s ended with exitCode=%s", key, exitCode);
+    checkState(exitCode == 0, "the commit with key=%s failed: %s", key, messages);
   }
 }

@@ -18,7 +18,7 @@ record QueryForm(String name, String sqlTemplate, int dayCount, Set<EventColumn>
 
   /** Returns this form over HTTP, on the PostgreSQL port, and with a function that only DuckDB has. */
   Stream<QueryForm> streamVariants() {
-    String fallbackSql = "SELECT * FROM (%s) WHERE damerau_levenshtein(random()::VARCHAR, '') > 0".formatted(sqlTemplate);
+    String fallbackSql = "SELECT * FROM (%s) WHERE [hash(COLUMNS(*))] IS NOT NULL".formatted(sqlTemplate);
     return Stream.of(this,
         new QueryForm(name + POSTGRES_SUFFIX, sqlTemplate, dayCount, outputColumns, model),
         new QueryForm(name + "/duckdb", fallbackSql, dayCount, outputColumns, model));

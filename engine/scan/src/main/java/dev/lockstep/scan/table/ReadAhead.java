@@ -1,0 +1,224 @@
+package dev.lockstep.scan.table;
+
+import java.util.concurrent.CompletableFuture;
+import dev.lockstep.scan.file.FileRange;
+import java.util.LinkedHashSet;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.file.FileStore;
+import java.util.SequencedSet;
+import dev.lockstep.scan.filter.CompiledFilter;
+import java.util.List;
+import dev.lockstep.scan.ScanContext;
+import java.util.Queue;
+import dev.lockstep.common.Futures;
+import dev.lockstep.scan.file.ReadAheadBudget;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+/**
+ * The splits of one scan that are being fetched or decoded. Guarded by the lock of its {@link
+ * SplitQueue}. See journal/cold-scans.md.
+ */
+final class ReadAhead {
+  /** How much of a scan its consumer needs. */
+  enum Demand {
+    /** It may end early or stall. The window grows as the scan proceeds, and is only on disk. */
+    INCREMENTAL,
+    /** It narrows the filter after each segment, which arrive in the order of their bounds. */
+    ORDERED,
+    /** It takes all rows, as fast as they arrive. */
+    FULL
+  }
+
+  static final int INITIAL_WINDOW = 16;
+  private static final int MAX_INCREMENTAL_WINDOW = 128;
+  private static final long BYTES_PER_WINDOW_SLOT = 256 << 10;
+  private static final long MAX_DISK_WINDOW_BYTES = 32 << 20;
+
+  /** A scan that has started this many loads yields to shorter ones. */
+  private static final int MIN_BULK_LOAD_COUNT = Math.max(256, ReadAheadBudget.MAX_REQUEST_COUNT);
+
+  /** What a load yields: the unread segments of its file if {@code isExpansion}, and else at most one split that is on the node. */
+  record Result(List<Split> splits, boolean isExpansion) {}
+
+  private static final class Load {
+    final Split split;
+    long diskBytes;
+    long heapBytes;
+    @Nullable List<Split> result;
+
+    Load(Split split) {
+      this.split = split;
+    }
+  }
+
+  private final Object lock;
+  private final ScanContext context;
+  private final TableView view;
+  private final FileStore store;
+  private final SegmentPreparer preparer;
+  private final Demand demand;
+  private final SequencedSet<Load> loads = new LinkedHashSet<>();
+
+  /** Finished loads that need not wait for older ones. */
+  private final Queue<Load> unorderedLoads = new ArrayDeque<>();
+
+  private final Queue<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
+  private int window;
+  private long diskBytes;
+  private long fetchedBytes;
+  private int loadCount;
+  private boolean isHeapExhausted;
+
+  ReadAhead(Object lock, ScanContext context, TableView view, SegmentPreparer preparer, Demand demand) {
+    this.lock = lock;
+    this.context = context;
+    this.view = view;
+    this.store = view.getStore();
+    this.preparer = preparer;
+    this.demand = demand;
+    this.window = switch (demand) {
+      case INCREMENTAL -> INITIAL_WINDOW;
+      case ORDERED -> 1;
+      case FULL -> Math.max(INITIAL_WINDOW, ReadAheadBudget.MAX_REQUEST_COUNT / 4);
+    };
+  }
+
+  SegmentSplit findSlice(SegmentSplit split) {
+    return preparer.findSlice(split);
+  }
+
+  boolean isEmpty() {
+    return loads.isEmpty();
+  }
+
+  boolean hasFetched() {
+    return fetchedBytes > 0;
+  }
+
+  int getWindow() {
+    return window;
+  }
+
+  boolean isFull() {
+    // Any more would evict from the disk cache what has not been read yet.
+    long maxDiskBytes = Math.min(demand == Demand.INCREMENTAL ? window * BYTES_PER_WINDOW_SLOT : MAX_DISK_WINDOW_BYTES, store.getDiskCapacityBytes() / 16);
+    return loads.size() >= (isHeapExhausted ? Math.min(window, INITIAL_WINDOW) : window) || diskBytes > maxDiskBytes;
+  }
+
+  /** The splits that pass the first threshold of an ordered scan are likely to be needed. */
+  void recordThreshold() {
+    window = Math.max(window, INITIAL_WINDOW);
+  }
+
+  /** Queues a split that is on the node behind the running loads. */
+  void addLocalSplit(Split split) {
+    addLoad(new Load(split), CompletableFuture.completedFuture(List.of(split)));
+  }
+
+  /** Brings {@code ranges} into the caches, and parses the footer of a large file. */
+  void startFetch(Split split, List<FileRange> ranges) {
+    Load load = new Load(split);
+    load.diskBytes = sumLengths(ranges);
+    diskBytes += load.diskBytes;
+    fetchedBytes += load.diskBytes;
+    CompletableFuture<Boolean> fetched = store.prefetchRanges(context, ranges, isBulk());
+    addLoad(load, split instanceof ScanEntry entry && isInLargeFile(split)
+        ? fetched.thenApplyAsync(_ -> entry.loadSplits(context, view.getSchema()), Futures.VIRTUAL_THREADS)
+        : fetched.thenApply(_ -> List.of(split)));
+  }
+
+  /** Fetches {@code ranges} and decodes {@code columns} on another thread, unless the heap for that is exhausted. */
+  boolean tryStartDecoding(SegmentSplit split, List<ColumnRef> columns, List<FileRange> ranges, CompiledFilter filter) {
+    boolean isBulk = isBulk();
+    Load load = new Load(split);
+    load.heapBytes = sumLengths(ranges) + split.segment().estimateDecodingBytes(columns) + split.getRowCount() * columns.size();
+    isHeapExhausted = !store.getReadAheadBudget().tryReserveBytes(load.heapBytes, isBulk);
+    if (isHeapExhausted) {
+      return false;
+    }
+    fetchedBytes += sumLengths(ranges);
+    // The rest of a larger scan would only evict its start.
+    boolean writesToDisk = fetchedBytes <= store.getDiskCapacityBytes() / 2;
+    addLoad(load, store.fetchContents(context, ranges, isBulk, writesToDisk)
+        .thenApplyAsync(chunks -> preparer.prepareSegment(split, filter, chunks, isBulk), Futures.VIRTUAL_THREADS));
+    return true;
+  }
+
+  private boolean isBulk() {
+    return loadCount >= MIN_BULK_LOAD_COUNT;
+  }
+
+  private static long sumLengths(List<FileRange> ranges) {
+    return ranges.stream().mapToLong(FileRange::getLength).sum();
+  }
+
+  static boolean isInLargeFile(Split split) {
+    return switch (split) {
+      case SegmentSplit(_, Segment segment) -> segment.isInLargeFile();
+      case ScanEntry entry -> entry.getHandle().getFile().location().tail() != null;
+      case Subtree _ -> false;
+    };
+  }
+
+  /** A load that failed yields its split, and so is repeated, and fails the scan, only if that is read. */
+  private void addLoad(Load load, CompletableFuture<List<Split>> result) {
+    loadCount++;
+    loads.add(load);
+    var _ = result.exceptionally(_ -> List.of(load.split)).thenAccept(splits -> finishLoad(load, splits));
+  }
+
+  private void finishLoad(Load load, List<Split> splits) {
+    synchronized (lock) {
+      load.result = splits;
+      if (!loads.contains(load)) {
+        store.getReadAheadBudget().releaseBytes(load.heapBytes);
+      } else if (demand == Demand.FULL && isInLargeFile(load.split)) {
+        unorderedLoads.add(load);
+      }
+      notifyWaiter();
+    }
+  }
+
+  /** Removes a finished load, or returns null. */
+  @Nullable Result pollResult() {
+    Load load = unorderedLoads.isEmpty() && !loads.isEmpty() ? loads.getFirst() : unorderedLoads.poll();
+    if (load == null || load.result == null) {
+      return null;
+    }
+    loads.remove(load);
+    diskBytes -= load.diskBytes;
+    store.getReadAheadBudget().releaseBytes(load.heapBytes);
+    isHeapExhausted &= load.heapBytes == 0;
+    boolean isSegment = load.split instanceof SegmentSplit;
+    window = switch (demand) {
+      case INCREMENTAL -> Math.min(MAX_INCREMENTAL_WINDOW, window + (isSegment ? 4 : 1));
+      case ORDERED -> Math.min(MAX_INCREMENTAL_WINDOW, window + (isSegment ? 1 : 0));
+      case FULL -> Math.min(MAX_INCREMENTAL_WINDOW + ReadAheadBudget.MAX_REQUEST_COUNT / 2, window + 4);
+    };
+    return new Result(load.result, !isSegment && !load.result.contains(load.split));
+  }
+
+  /** Returns a future that completes once the caller should poll again. */
+  CompletableFuture<Boolean> addWaiter() {
+    CompletableFuture<Boolean> waiter = new CompletableFuture<>();
+    waiters.add(waiter);
+    return waiter;
+  }
+
+  void notifyWaiter() {
+    CompletableFuture<Boolean> waiter = waiters.poll();
+    if (waiter != null) {
+      waiter.complete(true);
+    }
+  }
+
+  /** A running load keeps its reservation until it finishes. */
+  void discardLoads() {
+    preparer.close();
+    loads.stream().filter(load -> load.result != null).forEach(load -> store.getReadAheadBudget().releaseBytes(load.heapBytes));
+    loads.clear();
+    unorderedLoads.clear();
+    notifyWaiter();
+  }
+}

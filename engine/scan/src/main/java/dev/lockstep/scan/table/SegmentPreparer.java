@@ -1,0 +1,96 @@
+package dev.lockstep.scan.table;
+
+import java.util.Map;
+import dev.lockstep.scan.file.FileRange;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.lockstep.scan.column.RowSet;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.Segment;
+import java.util.Optional;
+import dev.lockstep.scan.filter.CompiledFilter;
+import java.util.List;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.column.PackedCodes;
+import dev.lockstep.scan.filter.RowMatcher;
+import dev.lockstep.scan.file.ReadAheadBudget;
+import org.jspecify.annotations.Nullable;
+/**
+ * Decodes the segments of one scan ahead of its readers. Thread-safe.
+ *
+ * <p>In a table that is larger than the memory cache, a lookup decodes and caches only the slice
+ * of a row group from its first to its last match. See journal/cold-scans.md.
+ */
+final class SegmentPreparer {
+  private static final int BYTES_PER_SLICE = 1_000;
+
+  private final ScanContext context;
+  private final DeletionVectors deletions;
+  private final List<ColumnRef> outputColumns;
+  private final ReadAheadBudget budget;
+  private final @Nullable CompiledFilter lookup;
+
+  /** Beyond these, a large scan's columns would only be copied by the garbage collector and then evicted. */
+  private final AtomicLong cacheableBytes;
+
+  private volatile boolean isClosed;
+
+  /** Later filters of the scan must imply {@code filter}. */
+  SegmentPreparer(ScanContext context, TableView view, DeletionVectors deletions, List<ColumnRef> outputColumns, CompiledFilter filter) {
+    long capacityBytes = view.getStore().getMemoryBudget().getCapacityBytes();
+    this.context = context;
+    this.deletions = deletions;
+    this.outputColumns = outputColumns;
+    this.budget = view.getStore().getReadAheadBudget();
+    this.lookup = view.getRowCount() > capacityBytes / Long.BYTES ? filter.findLookup() : null;
+    this.cacheableBytes = new AtomicLong(capacityBytes / 2);
+  }
+
+  /** Returns the cached slice of {@code split} that has all matching rows, or else {@code split}. */
+  SegmentSplit findSlice(SegmentSplit split) {
+    Segment slice = lookup == null ? null : split.segment().getSliceSlot(lookup).get();
+    return slice == null ? split : new SegmentSplit(split.entry(), slice);
+  }
+
+  /** Returns a pinned view with the matching rows of {@code split}, or nothing if none matches. */
+  List<Split> prepareSegment(SegmentSplit split, CompiledFilter filter, Map<FileRange, byte[]> chunks, boolean isBulk) {
+    Optional<Segment> decoded = budget.runDecoder(isBulk, () -> isClosed ? Optional.empty() : decodeSegment(split.segment(), filter, chunks));
+    // This may wait for the store, and so holds no core.
+    decoded.ifPresent(segment -> deletions.prepareSegment(split.entry(), segment));
+    return decoded.stream().<Split>map(segment -> new SegmentSplit(split.entry(), segment)).toList();
+  }
+
+  private Optional<Segment> decodeSegment(Segment segment, CompiledFilter filter, Map<FileRange, byte[]> chunks) {
+    Segment pinned = segment.createPinnedView(chunks);
+    if (lookup != null && segment.isRowGroupOfLargeFile()) {
+      Segment slice = createSlice(segment, lookup.bindSegment(context, pinned));
+      if (slice.getRowCount() <= segment.getRowCount() / 2) {
+        segment.getSliceSlot(lookup).set(slice, BYTES_PER_SLICE);
+        pinned = slice.createPinnedView(chunks);
+      }
+    }
+    boolean hasMatch = pinned.getRowCount() > 0 && new RowCursor(pinned.getRowCount(), filter.bindSegment(context, pinned)).hasRows();
+    for (int i = 0; hasMatch && i < outputColumns.size(); i++) {
+      var _ = pinned.loadColumn(context, outputColumns.get(i), /* retains= */ false);
+    }
+    cacheableBytes.addAndGet(-pinned.finishDecoding(/* caches= */ cacheableBytes.get() > 0));
+    return hasMatch ? Optional.of(pinned) : Optional.empty();
+  }
+
+  private static Segment createSlice(Segment segment, RowMatcher matcher) {
+    int start = 0;
+    int end = 0;
+    for (int block = 0; block * PackedCodes.BLOCK_ROWS < segment.getRowCount(); block++) {
+      long matches = matcher.matchBlock(block, RowSet.getFullMask(block, segment.getRowCount()));
+      if (matches != 0) {
+        start = end > 0 ? start : block * PackedCodes.BLOCK_ROWS + Long.numberOfTrailingZeros(matches);
+        end = (block + 1) * PackedCodes.BLOCK_ROWS - Long.numberOfLeadingZeros(matches);
+      }
+    }
+    return segment.createSlice(start, end);
+  }
+
+  /** Skips the segments whose decoding has not started. */
+  void close() {
+    isClosed = true;
+  }
+}
