@@ -73,7 +73,11 @@ public final class PlanExecution implements BatchSource {
     scans.forEach(ScanOperator::close);
   }
 
-  ExecutionContext getContext() {
+  Operator getRoot() { return root; }
+
+List<ScanOperator> getScanOperators() { return scans; }
+
+ExecutionContext getContext() {
     return context;
   }
 
@@ -153,22 +157,19 @@ public final class PlanExecution implements BatchSource {
     ScanFilters.Split split = ScanFilters.split(bindExpressions(node.conjuncts()), node.columns());
     Table table = tables.get(node.tableIndex());
     if (split.residual().isEmpty()) {
-      return addScan(
-          ScanRequest.of(table, node.columns().subList(0, node.outputCount()), split.filter()));
+      return addScan(node.tableIndex(), ScanRequest.of(table, node.columns().subList(0, node.outputCount()), split.filter()));
     }
     Expression residual = Expression.combineConjuncts(split.residual());
     BitSet columns = residual.listColumns();
     columns.set(0, node.outputCount());
     Operator scan =
-        addScan(
-            ScanRequest.of(
+        addScan(node.tableIndex(), ScanRequest.of(
                 table, columns.stream().mapToObj(node.columns()::get).toList(), split.filter()));
     return new FilterOperator(
         scan, Expressions.compactColumns(residual, columns), node.listColumnRefs(), context);
   }
 
-  private Operator addScan(ScanRequest request) {
-    scans.add(new ScanOperator(request, context));
+  private Operator addScan(int tableIndex, ScanRequest request) { scans.add(new ScanOperator(tableIndex, request, context));
     return scans.getLast();
   }
 

@@ -14,14 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a table. It opens the scan on first use. */
 final class ScanOperator implements Operator {
-  private final ExecutionContext context;
+  private final int tableIndex;
+private final ExecutionContext context;
   private final List<BatchSource> forks = new ArrayList<>();
   private ScanRequest request;
   private @Nullable Scan scan;
   private long estimatedRowCount = -1;
 
 
-  ScanOperator(ScanRequest request, ExecutionContext context) {
+  private Filter initialFilter;
+private boolean isStarted;
+private Runnable startListener = () -> {};
+
+ScanOperator(int tableIndex, ScanRequest request, ExecutionContext context) {
+this.tableIndex = tableIndex;
+this.initialFilter = request.filter();
     this.request = request;
     this.context = context;
   }
@@ -30,7 +37,22 @@ final class ScanOperator implements Operator {
     return request;
   }
 
-  private Scan getScan() {
+  int getTableIndex() { return tableIndex; }
+
+/** Returns the request's filter, as narrowed before the first row was read. */
+Filter getInitialFilter() { return initialFilter; }
+
+boolean isStarted() { return isStarted; }
+
+/** {@code listener} runs before the first row is read, and may throw to prevent that. */
+void setStartListener(Runnable listener) { startListener = listener; }
+
+private Scan startScan() {
+if (!isStarted) { isStarted = true; startListener.run(); }
+return getScan();
+}
+
+private Scan getScan() {
     if (scan == null) {
       scan = context.openScan(request);
     }
@@ -41,7 +63,7 @@ final class ScanOperator implements Operator {
   public @Nullable Batch readBatch() {
     context.checkActive();
 
-return getScan().readBatch();
+return startScan().readBatch();
   }
 
   @Override
@@ -56,7 +78,7 @@ return getScan().readBatch();
   public void expectFullRead() { getScan().expectFullRead(); }
 
 @Override public long countRows() {
-    return getScan().countRows();
+    return startScan().countRows();
   }
 
   @Override
@@ -64,6 +86,7 @@ return getScan().readBatch();
     Filter filter = ScanFilters.split(List.of(predicate), request.columns()).filter();
     if (!filter.isAll()) {
       getScan().narrow(filter);
+initialFilter = isStarted ? initialFilter : Filter.and(List.of(initialFilter, filter));
     }
   }
 
@@ -76,7 +99,7 @@ return getScan().readBatch();
 
   @Override
   public Operator fork() {
-    BatchSource source = getScan().fork();
+    BatchSource source = startScan().fork();
     forks.add(source);
     return new Operator() {
       @Override

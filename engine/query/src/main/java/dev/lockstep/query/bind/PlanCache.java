@@ -154,7 +154,7 @@ public final class PlanCache {
 
   private Outcome storeOutcome(Key key, Outcome outcome) {
     key.shape.lastFailure = outcome.reason;
-    key.shape.failureCount.updateAndGet(count -> outcome.plan == null ? count + 1 : 0);
+    key.shape.failureCount.updateAndGet(count -> outcome.reason.isEmpty() ? 0 : count + 1);
     outcomes.put(key, outcome);
     return outcome;
   }
@@ -204,8 +204,8 @@ public final class PlanCache {
             index -> values.renderValue(index, valueIndexes, typedSlots),
             index -> scans.get(index).render(stubs.get(index).name()));
     List<String> setup = new ArrayList<>(Lists.transform(stubs, PlanCache::renderDefinition));
-    try {
-      String json = serializePlan(execution, setup, sql);
+    String json = null;
+try { json = serializePlan(execution, setup, sql);
       Optional<PlanNode> root = Planner.createPlan(json, stubs, PlanExecution::checkCall);
       // A macro's alias is a struct, unlike a function's. Only typeof hides that from the plan.
       if (root.isEmpty()
@@ -225,15 +225,22 @@ public final class PlanCache {
               .equals(Lists.transform(columns, ResultColumn::type));
       return hasExpectedTypes
           ? new Outcome(
-              new PlannedStatement.Plan(root.get(), columns, types, valueIndexes),
+              new PlannedStatement.Plan(root.get(), columns, types, valueIndexes, null),
               "",
               json.length())
           : SLOTS_REFUSED;
     } catch (UnsupportedPlanException e) {
       String reason = requireNonNull(e.getMessage());
-      return reason.equals("type UNKNOWN") ? SLOTS_REFUSED : new Outcome(null, reason, 0);
-    }
-  }
+      if (reason.equals("type UNKNOWN")) { return SLOTS_REFUSED; }
+return json == null ? new Outcome(null, reason, 0) : createPartialPlan(json, stubs, valueIndexes, reason);
+} }
+
+private static Outcome createPartialPlan(String json, List<Planner.StubTable> stubs, List<Integer> valueIndexes, String reason) {
+try {
+PlanNode root = Planner.createPartialPlan(json, stubs, PlanExecution::checkCall);
+return new Outcome(new PlannedStatement.Plan(root, List.of(), List.of(), valueIndexes, reason), reason, json.length());
+} catch (UnsupportedPlanException _) { return new Outcome(null, reason, 0); }
+}
 
   private static String renderDefinition(Planner.StubTable stub) {
     return stub.columns().stream()

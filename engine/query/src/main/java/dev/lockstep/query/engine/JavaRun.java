@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import com.google.common.collect.Streams;
+import dev.lockstep.executor.operator.FilterDeriver;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import com.google.common.collect.Iterables;
@@ -47,7 +49,8 @@ final class JavaRun {
   private final String sql;
   private final List<String> parameters;
   private @Nullable String fallbackReason;
-  private long parseNanos;
+  private @Nullable PlannedStatement planned;
+private long parseNanos;
 
   JavaRun(
       Components components,
@@ -72,14 +75,18 @@ final class JavaRun {
 
   /** Returns the same statement for DuckDB. */
   StatementRun createFallback() {
-    return new StatementRun(
-        components,
-        execution.get(),
-        context,
-        sql,
-        parameters,
-        Objects.requireNonNullElse(fallbackReason, "EXPLAIN"));
-  }
+    String reason = Objects.requireNonNullElse(fallbackReason, "EXPLAIN");
+return new StatementRun(components, execution.get(), context, sql, parameters, reason, this::deriveScans); }
+
+/** Returns the tables of the statement, with the filters that its plan implies; none if it has no plan. */
+private List<TableScan> deriveScans() {
+PlannedStatement statement = planned;
+if (statement == null) { return List.of(); }
+try {
+List<Filter> filters = runOrFallBack(() -> new FilterDeriver(statement.tables(), statement.parameters(), runContext).deriveFilters(statement.plan().root())).orElse(List.of());
+return Streams.zip(statement.tables().stream(), filters.stream(), (table, filter) -> new TableScan(table.getName(), table, filter)).toList();
+} finally { runContext.releaseMemory(); }
+}
 
   /** Returns the scans without running them, or empty if DuckDB must run the statement. */
   Optional<List<ScanRequest>> planScans() {
@@ -134,7 +141,10 @@ final class JavaRun {
     StatementParser.Parsed parsed =
         components.compiler().getParser().parseForPlanning(execution, sql);
     parseNanos = System.nanoTime() - startNanos;
-    return components.compiler().getPlans().planStatement(execution, context, parsed, parameters);
+    PlannedStatement statement = components.compiler().getPlans().planStatement(execution, context, parsed, parameters);
+planned = statement;
+if (statement.plan().unsupportedReason() != null) { throw new UnsupportedPlanException(statement.plan().unsupportedReason()); }
+return statement;
   }
 
   private PlanExecution startPlan(PlannedStatement statement) {

@@ -1,5 +1,8 @@
 package dev.lockstep.query.engine;
 
+import static com.google.common.base.Preconditions.checkState;
+import dev.lockstep.query.TableScan;
+import dev.lockstep.format.filter.Filter;
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowSource;
@@ -56,19 +59,25 @@ final class ScanSources {
     this.parquetSources = new ParquetSources(components.temporaryFiles(), execution);
   }
 
-  /** Returns the SQL of {@code statement}, over the live rows of its tables. */
-  String renderStatement(BoundStatement statement) {
+  /** Returns the SQL of {@code statement}, over the live rows of its tables.
+ *
+ * @param derivedScans further filters for the same scans in the same order, or none
+ */ String renderStatement(BoundStatement statement, List<TableScan> derivedScans) {
     // DuckDB reads one source after the other, and each would wait for the store.
     if (statement.scans().size() > 1) {
       scanner.loadPackedFiles(
           context, Lists.transform(statement.scans(), ScanSources::createRequest));
     }
-    Map<BoundScan, String> subqueries = new HashMap<>();
-    return statement
-        .renderer()
-        .render(
-            bound ->
-                subqueries.computeIfAbsent(bound, _ -> bound.render(openSource(statement, bound))));
+    // Equal scans share a source.
+Map<BoundScan, Filter> filters = new HashMap<>();
+for (int index = 0; index < derivedScans.size(); index++) {
+BoundScan bound = statement.scans().get(index);
+TableScan derived = derivedScans.get(index);
+checkState(derivedScans.size() == statement.scans().size() && bound.table().getId() == derived.table().getId(), "the plan has another scan at index=%s", index);
+filters.merge(bound, derived.filter(), (left, right) -> Filter.or(List.of(left, right)));
+}
+Map<BoundScan, String> subqueries = new HashMap<>();
+return statement.renderer().render(bound -> subqueries.computeIfAbsent(bound, _ -> bound.render(openSource(statement, bound.restrictTo(filters.getOrDefault(bound, Filter.all()))))));
   }
 
   static ScanRequest createRequest(BoundScan bound) {

@@ -91,7 +91,7 @@ final class Session implements InternalSession {
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());
     deterministic &= statement.deterministic();
-    return "(" + sources.renderStatement(statement) + ")";
+    return "(" + sources.renderStatement(statement, List.of()) + ")";
   }
 
   @Override

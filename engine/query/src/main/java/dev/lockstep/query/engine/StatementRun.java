@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.TableScan;
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
@@ -24,6 +25,7 @@ final class StatementRun {
   private final BoundStatement statement;
   private final ScanSources sources;
   private final String fallbackReason;
+private final Supplier<List<TableScan>> derivedScans;
   private final Duration parseTime;
   private final Duration planTime;
   private Duration fetchTime = Duration.ZERO;
@@ -36,7 +38,7 @@ final class StatementRun {
       QueryContext context,
       String sql,
       List<String> parameters,
-      String fallbackReason) {
+      String fallbackReason, Supplier<List<TableScan>> derivedScans) { this.derivedScans = derivedScans;
     this.fallbackReason = fallbackReason;
     this.components = components;
     this.execution = execution;
@@ -68,7 +70,7 @@ final class StatementRun {
   /** Opens the scans and starts the query. */
   <T> T start(Function<String, T> opener) {
     long startNanos = components.clock().getNanos();
-    String sql = sources.renderStatement(statement);
+    String sql = sources.renderStatement(statement, derivedScans.get());
     fetchTime = components.clock().getElapsedSince(startNanos);
     if (sources.isLarge()) {
       execution.switchToParallel();

@@ -1,0 +1,83 @@
+package dev.lockstep.executor.plan;
+
+import dev.lockstep.executor.expression.ExpressionReader;
+import java.util.Optional;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
+import java.util.function.Supplier;
+import java.util.List;
+import java.time.DateTimeException;
+import java.util.function.Consumer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+/**
+ * Finds the largest supported subtrees of a serialized plan. A row that cannot affect any of the
+ * subtrees that scan its table cannot affect the statement.
+ */
+record PartialPlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall> callChecker) {
+  List<PlanNode> readSubtrees(JsonNode root) {
+    List<PlanNode> subtrees = new ArrayList<>();
+    collectSubtrees(root, subtrees);
+    // DuckDB copies some subqueries, and one of the copies may be outside all subtrees.
+    Multiset<String> scannedNames = HashMultiset.create(root.findValuesAsText("table"));
+    for (int index = 0; index < tables.size(); index++) {
+      if (scannedNames.count(tables.get(index).name()) > 1) {
+        subtrees.add(new PlanNode.TableScan(index, List.of(), 0, List.of()));
+      }
+    }
+    return subtrees;
+  }
+
+  private void collectSubtrees(JsonNode node, List<PlanNode> subtrees) {
+    tryReadNode(node)
+        .or(() -> switch (node.path("type").asText()) {
+          case "LOGICAL_FILTER" -> tryReadNode(removeUnsupportedConjuncts(node));
+          case "LOGICAL_LIMIT" -> reduceToSortKey(node).flatMap(this::tryReadNode);
+          default -> Optional.empty();
+        })
+        .ifPresentOrElse(subtrees::add, () -> node.path("children").forEach(child -> collectSubtrees(child, subtrees)));
+  }
+
+  private Optional<PlanNode> tryReadNode(JsonNode node) {
+    return tryRead(() -> new PlanReader(tables, callChecker).readNode(node));
+  }
+
+  private static <T> Optional<T> tryRead(Supplier<T> reader) {
+    try {
+      return Optional.of(reader.get());
+    } catch (UnsupportedPlanException | ArithmeticException | DateTimeException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static JsonNode removeUnsupportedConjuncts(JsonNode filter) {
+    return replaceArray(filter, "expressions",
+        filter.path("expressions").valueStream().filter(conjunct -> tryRead(() -> ExpressionReader.read(conjunct)).isPresent()).toList());
+  }
+
+  /** Removes all but the first sort key from {@code SELECT ... ORDER BY ... LIMIT}. */
+  private static Optional<JsonNode> reduceToSortKey(JsonNode limit) {
+    JsonNode sort = limit.at("/children/0");
+    JsonNode projection = sort.at("/children/0");
+    JsonNode order = sort.at("/orders/0").deepCopy();
+    if (!sort.path("type").asText().equals("LOGICAL_ORDER_BY")
+        || !projection.path("type").asText().equals("LOGICAL_PROJECTION")
+        || !order.at("/expression/type").asText().equals("BOUND_REF")) {
+      return Optional.empty();
+    }
+    JsonNode key = projection.path("expressions").path(order.at("/expression/index").asInt());
+    order.withObjectProperty("expression").put("index", 0);
+    JsonNode keySort = replaceArray(replaceArray(sort, "orders", List.of(order)), "children",
+        List.of(replaceArray(projection, "expressions", List.of(key))));
+    return Optional.of(replaceArray(limit, "children", List.of(keySort)));
+  }
+
+  private static JsonNode replaceArray(JsonNode node, String field, List<JsonNode> elements) {
+    ObjectNode copy = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) node);
+    copy.putArray(field).addAll(elements);
+    return copy;
+  }
+}
