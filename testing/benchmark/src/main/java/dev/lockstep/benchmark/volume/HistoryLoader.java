@@ -69,14 +69,16 @@ record HistoryLoader(Path clusterDirectory, EventHistory history, NodeClient nod
   }
 
   private void commitEvents(int commitIndex) {
+String key = "history-" + commitIndex;
+if (node.fetchJson("/v1/commits/" + key).required("state").asText().equals("committed")) { return; }
     while (node.fetchMetric("lockstep_compaction_backlog") > MAX_BACKLOG) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
     long rowCount = history.getRowsPerDay() / EventHistory.COMMITS_PER_DAY;
-    Path file = clusterDirectory.resolve("history-%d.parquet".formatted(commitIndex));
+    Path file = clusterDirectory.resolve(key + ".parquet");
     try {
       Files.write(file, encodeRows(commitIndex * rowCount, (commitIndex + 1) * rowCount));
-      runCommit("history-" + commitIndex, "--append", "history.events", file.toString());
+      runCommit(key, "--append", "history.events", file.toString());
       Files.delete(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
