@@ -98,10 +98,13 @@ public interface QueryEngine extends AutoCloseable {
   /** Like {@link #prefetch(Snapshot, Collection)}, for every table of {@code dataset}. */
   void prefetch(Snapshot snapshot, String dataset);
 
-  /** Evicts the rows and footers of all data files from memory and disk. Running statements continue. */
-void clearCaches();
+  /**
+   * Evicts the rows and footers of all data files from memory and disk. Running statements
+   * continue.
+   */
+  void clearCaches();
 
-QueryMetrics getMetrics();
+  QueryMetrics getMetrics();
 
   /** Returns the heap budget of statements and caches, which the requests of the node share. */
   MemoryBudget getMemoryBudget();

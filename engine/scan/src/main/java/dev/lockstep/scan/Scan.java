@@ -25,10 +25,13 @@ public interface Scan extends BatchSource {
    */
   void narrow(Filter filter);
 
-  /** Promises that all rows will be read without waiting for a client, so the scan decodes far ahead. */
-void expectFullRead();
+  /**
+   * Promises that all rows will be read without waiting for a client, so the scan decodes far
+   * ahead.
+   */
+  void expectFullRead();
 
-/** Returns a source for another thread. Each remaining row reaches exactly one of the sources. */
+  /** Returns a source for another thread. Each remaining row reaches exactly one of the sources. */
   BatchSource fork();
 
   /**

@@ -83,12 +83,22 @@ class RandomScanTest extends ScanTestBase {
   private int keyCount;
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 0", "3, 1", "4, 2", "5, 2"})
-  void matchesModel(long seed, int keyColumnCount) {
+  @CsvSource({
+    "1, 0, false",
+    "2, 0, false",
+    "3, 1, false",
+    "4, 2, false",
+    "5, 2, false",
+    "6, 0, true",
+    "7, 1, true"
+  })
+  void matchesModel(long seed, int keyColumnCount, boolean hasLargeFiles) {
+    history.minPaddedRowCount = hasLargeFiles ? 4 : Integer.MAX_VALUE;
     random = new Random(seed);
     keyCount = keyColumnCount;
     history.createTable(keyCount, TYPES);
-    List<ScanService> scanners = List.of(scanner, openScanner(store, "small", 200_000, 100_000));
+    List<ScanService> scanners =
+        List.of(scanner, openScanner(store, "small", hasLargeFiles ? 1_000 : 200_000, 100_000));
     List<Object[]> model = new ArrayList<>();
     List<Version> versions = new ArrayList<>();
     Change compaction = null;
@@ -145,6 +155,9 @@ class RandomScanTest extends ScanTestBase {
             this,
             random.nextBoolean() ? request : request.withOrderHint(1, random.nextBoolean()))) {
       scan.narrow(second);
+      if (columns.size() % 2 == 0) {
+        scan.expectFullRead();
+      }
       assertThat(scan.estimateRowCount()).isGreaterThanOrEqualTo(expected.size());
       List<List<Value>> actual =
           readRows(scan.reopen(columns)).stream()

@@ -1,6 +1,7 @@
 package dev.lockstep.scan;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
@@ -25,12 +26,14 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,7 @@ final class TableHistory {
   private final NodeCache nodes = new NodeCache(objects::getRange, 256 << 20);
   private DataPack pack = new DataPack("data/0" + StagingPrefix.PACK_SUFFIX);
   private SealedPack head = HeadEditor.createWarehouse(1, Instant.EPOCH);
+  int minPaddedRowCount = Integer.MAX_VALUE;
   private int objectCount;
 
   /**
@@ -88,8 +92,23 @@ final class TableHistory {
     ParquetEncoder encoder = new ParquetEncoder(columns);
     Lists.partition(rows, rowGroupSize).forEach(encoder::writeRowGroup);
     List<Integer> columnIds = columns.stream().map(Column::id).toList();
+    byte[] content = encoder.finish();
     return new DataFile(
-        storeContent(encoder.finish()), rows.size(), 1, columnIds, List.of(), encoder.getBounds());
+        storeContent(rows.size() >= minPaddedRowCount ? padFile(content) : content),
+        rows.size(),
+        1,
+        columnIds,
+        List.of(),
+        encoder.getBounds());
+  }
+
+  /** Inserts zeros before the footer, so that the file is read in ranges. */
+  private static byte[] padFile(byte[] content) {
+    int bodyLength = content.length - ParquetFooter.getTailLength(content, content.length);
+    return Bytes.concat(
+        Arrays.copyOf(content, bodyLength),
+        new byte[ParquetTail.MAX_WHOLE_FILE_BYTES],
+        Arrays.copyOfRange(content, bodyLength, content.length));
   }
 
   private FileLocation storeContent(byte[] content) {

@@ -258,7 +258,10 @@ final class NodeAssembly {
             .withMemoryLimitBytes(resources.queryMemoryBytes())
             .withDiskCacheBytes(resources.cacheBytes());
     if (!isEnabled(Optimization.MEMORY_CACHE)) {
-      queryConfig = queryConfig.withDecodedFileBytes(0); } else if (resources.memoryCacheBytes() != null) { queryConfig = queryConfig.withDecodedFileBytes(resources.memoryCacheBytes()); }
+      queryConfig = queryConfig.withDecodedFileBytes(0);
+    } else if (resources.memoryCacheBytes() != null) {
+      queryConfig = queryConfig.withDecodedFileBytes(resources.memoryCacheBytes());
+    }
     return queryConfig;
   }
 

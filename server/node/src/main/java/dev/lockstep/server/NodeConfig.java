@@ -89,13 +89,26 @@ public record NodeConfig(
     }
   }
 
-  /** What queries may use: disk and heap for cached data, memory in DuckDB, and threads. A null {@code memoryCacheBytes} is a share of the heap. */
-public record Resources(long cacheBytes, @Nullable Long memoryCacheBytes, long queryMemoryBytes, int queryThreadCount) {
-public Resources(long cacheBytes, long queryMemoryBytes, int queryThreadCount) { this(cacheBytes, null, queryMemoryBytes, queryThreadCount); }
+  /**
+   * What queries may use: disk and heap for cached data, memory in DuckDB, and threads. A null
+   * {@code memoryCacheBytes} is a share of the heap.
+   */
+  public record Resources(
+      long cacheBytes,
+      @Nullable Long memoryCacheBytes,
+      long queryMemoryBytes,
+      int queryThreadCount) {
+    public Resources(long cacheBytes, long queryMemoryBytes, int queryThreadCount) {
+      this(cacheBytes, null, queryMemoryBytes, queryThreadCount);
+    }
 
-public Resources {
-long maxBytes = Runtime.getRuntime().maxMemory() / 2;
-checkArgument(memoryCacheBytes == null || memoryCacheBytes <= maxBytes, "memory-cache-size=%s exceeds half of the heap, %s bytes", memoryCacheBytes, maxBytes);
+    public Resources {
+      long maxBytes = Runtime.getRuntime().maxMemory() / 2;
+      checkArgument(
+          memoryCacheBytes == null || memoryCacheBytes <= maxBytes,
+          "memory-cache-size=%s exceeds half of the heap, %s bytes",
+          memoryCacheBytes,
+          maxBytes);
       checkArgument(cacheBytes > 0, "cache-size must be positive");
       checkArgument(queryMemoryBytes > 0, "query-memory must be positive");
       checkArgument(queryThreadCount > 0, "query-threads must be positive");

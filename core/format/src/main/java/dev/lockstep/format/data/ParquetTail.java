@@ -27,12 +27,14 @@ public final class ParquetTail {
   public static final int MAX_WHOLE_FILE_BYTES = 1 << 20;
 
   /** The largest block of a file in the warehouse, and the only size in format version 1. */
-public static final int BLOCK_BYTES = 64 << 10;
+  public static final int BLOCK_BYTES = 64 << 10;
 
-/** A read fetches about one block more than its range, and the tail grows with the block count. */
-private static final int MIN_BLOCK_BYTES = 4 << 10;
+  /**
+   * A read fetches about one block more than its range, and the tail grows with the block count.
+   */
+  private static final int MIN_BLOCK_BYTES = 4 << 10;
 
-private static final int TARGET_BLOCK_COUNT = 4_096;
+  private static final int TARGET_BLOCK_COUNT = 4_096;
 
   /** The footer length and the magic number that end every Parquet file. */
   public static final int FOOTER_SUFFIX_BYTES = 8;
@@ -54,16 +56,21 @@ private static final int TARGET_BLOCK_COUNT = 4_096;
     this.footer = footer;
     this.blockBytes =
         requireNonNull(location.tail()).blockChecksums().isEmpty()
-            ? findBlockBytes(getBodyLength(), blockChecksums.remaining() / Integer.BYTES) : getImportedBlockBytes(getBodyLength()); }
+            ? findBlockBytes(getBodyLength(), blockChecksums.remaining() / Integer.BYTES)
+            : getImportedBlockBytes(getBodyLength());
+  }
 
-/** Returns the least size that gives at most {@code maxBlockCount} blocks, or else the largest. */
-private static int findBlockBytes(long bodyLength, int maxBlockCount) {
-int blockBytes = BLOCK_BYTES;
-while (blockBytes > MIN_BLOCK_BYTES && Math.ceilDiv(bodyLength, blockBytes / 2) <= maxBlockCount) { blockBytes /= 2; }
-return blockBytes;
-}
-
-
+  /**
+   * Returns the least size that gives at most {@code maxBlockCount} blocks, or else the largest.
+   */
+  private static int findBlockBytes(long bodyLength, int maxBlockCount) {
+    int blockBytes = BLOCK_BYTES;
+    while (blockBytes > MIN_BLOCK_BYTES
+        && Math.ceilDiv(bodyLength, blockBytes / 2) <= maxBlockCount) {
+      blockBytes /= 2;
+    }
+    return blockBytes;
+  }
 
   private static int getImportedBlockBytes(long bodyLength) {
     return IntMath.ceilingPowerOfTwo(
@@ -117,13 +124,14 @@ return blockBytes;
       int footerLength = readFooterLength(output);
       long bodyLength = output.length() - footerLength;
       int blockBytes = findBlockBytes(bodyLength, TARGET_BLOCK_COUNT);
-int blockCount = Math.toIntExact(Math.ceilDiv(bodyLength, blockBytes));
+      int blockCount = Math.toIntExact(Math.ceilDiv(bodyLength, blockBytes));
       ByteBuffer tail = ByteBuffer.allocate(blockCount * Integer.BYTES + footerLength);
       CRC32C fileChecksum = new CRC32C();
       CRC32C originalChecksum = new CRC32C();
       byte[] block = new byte[blockBytes];
       output.seek(0);
-      for (long offset = 0; offset < bodyLength; offset += blockBytes) { int length = (int) Math.min(blockBytes, bodyLength - offset);
+      for (long offset = 0; offset < bodyLength; offset += blockBytes) {
+        int length = (int) Math.min(blockBytes, bodyLength - offset);
         output.readFully(block, 0, length);
         fileChecksum.update(block, 0, length);
         originalChecksum.update(block, 0, length);

@@ -1,6 +1,5 @@
 package dev.lockstep.executor.expression;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.executor.expression.Expression.Call;
@@ -16,6 +15,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,14 +58,18 @@ final class MonotonicBounds {
     return hasOneInput ? findColumn(call.arguments().get(inputIndex)) : Optional.empty();
   }
 
-  /** Returns whether such a function is non-decreasing and not NULL for every input, even an infinite one. */
-static boolean isTotal(Expression function) {
-return function instanceof Call call
- ? Set.of("cast", "date_trunc", "datetrunc").contains(call.name()) && isTotal(call.arguments().getLast())
- : function.type().isTimestamp();
-}
+  /**
+   * Returns whether such a function is non-decreasing and not NULL for every input, even an
+   * infinite one.
+   */
+  static boolean isTotal(Expression function) {
+    return function instanceof Call call
+        ? Set.of("cast", "date_trunc", "datetrunc").contains(call.name())
+            && isTotal(call.arguments().getLast())
+        : function.type().isTimestamp();
+  }
 
-/** Returns a filter that holds wherever {@code function operator value} does. */
+  /** Returns a filter that holds wherever {@code function operator value} does. */
   static Filter createFilter(
       int columnId, ColumnRef column, Expression function, String operator, Object value) {
     try {

@@ -1,8 +1,8 @@
 package dev.lockstep.executor.expression;
 
-import com.google.common.primitives.Longs;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
@@ -151,7 +151,10 @@ public final class ScanFilters {
       return new Translation(Filter.none(), true);
     }
     if (!(removeCasts(input) instanceof ColumnRef column)) {
-return operator.equals("!=") ? Translation.UNKNOWN : translateFunction(operator, input, value); }
+      return operator.equals("!=")
+          ? Translation.UNKNOWN
+          : translateFunction(operator, input, value);
+    }
     int id = getId(column);
     Value bound = toValue(value);
     boolean isInclusive = operator.equals("<=") || operator.equals(">=");
@@ -168,19 +171,33 @@ return operator.equals("!=") ? Translation.UNKNOWN : translateFunction(operator,
   }
 
   private Translation translateFunction(String operator, Expression function, Object value) {
-if (operator.equals("=") && value instanceof String text && function instanceof Call call && call.name().equals("cast")
-   && call.getArgumentType(0).isExact() && call.getArgumentType(0).scale() == 0 && !call.getArgumentType(0).isWide()) {
-Long number = Longs.tryParse(text);
-return translateComparison("=", call.arguments().getFirst(), new Constant(String.valueOf(number).equals(text) ? number : null, call.getArgumentType(0)));
-}
-ColumnRef column = MonotonicBounds.findColumn(function).orElse(null);
-if (column == null) { return Translation.UNKNOWN; }
-Filter filter = MonotonicBounds.createFilter(getId(column), column, function, operator, value);
-boolean hasAllBounds = filter instanceof Filter.Range range && (range.lower() != null || operator.startsWith("<")) && (range.upper() != null || operator.startsWith(">"));
-return new Translation(filter, hasAllBounds && MonotonicBounds.isTotal(function));
-}
+    if (operator.equals("=")
+        && value instanceof String text
+        && function instanceof Call call
+        && call.name().equals("cast")
+        && call.getArgumentType(0).isExact()
+        && call.getArgumentType(0).scale() == 0
+        && !call.getArgumentType(0).isWide()) {
+      Long number = Longs.tryParse(text);
+      return translateComparison(
+          "=",
+          call.arguments().getFirst(),
+          new Constant(
+              String.valueOf(number).equals(text) ? number : null, call.getArgumentType(0)));
+    }
+    ColumnRef column = MonotonicBounds.findColumn(function).orElse(null);
+    if (column == null) {
+      return Translation.UNKNOWN;
+    }
+    Filter filter = MonotonicBounds.createFilter(getId(column), column, function, operator, value);
+    boolean hasAllBounds =
+        filter instanceof Filter.Range range
+            && (range.lower() != null || operator.startsWith("<"))
+            && (range.upper() != null || operator.startsWith(">"));
+    return new Translation(filter, hasAllBounds && MonotonicBounds.isTotal(function));
+  }
 
-/** Bounds a string by the letters and digits with which its pattern starts. */
+  /** Bounds a string by the letters and digits with which its pattern starts. */
   private Translation translatePrefix(Call call) {
     if (!(call.arguments().getFirst() instanceof ColumnRef column)
         || !(call.arguments().get(1) instanceof Constant constant)

@@ -90,7 +90,7 @@ final class AggregateOperator extends BlockingOperator {
   }
 
   private void aggregateInput() {
-input.expectFullRead();
+    input.expectFullRead();
     long rowCount = 0;
     long nextAttemptRowCount = context.getRowsPerWorker() / 2;
     try {

@@ -1,19 +1,22 @@
 package dev.lockstep.executor.operator;
 
-import dev.lockstep.executor.expression.Expression.Constant;
-import dev.lockstep.scan.vector.Batch;
-import dev.lockstep.format.table.Table;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.HashMap;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Call;
-import dev.lockstep.executor.plan.SortKey;
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.executor.plan.PlanNode;
-import java.util.List;
-import java.util.Set;
+import dev.lockstep.executor.plan.SortKey;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.vector.Batch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
 /**
  * Derives scan filters for a statement that DuckDB runs. It runs each deterministic fragment of the
  * plan until that would read its largest scan, which joins and subqueries have narrowed by then.
@@ -24,28 +27,49 @@ public final class FilterDeriver {
   private static final long MAX_BUILD_ROW_COUNT = 1_000_000;
 
   private static final long MAX_TOP_ROW_COUNT = 100_000;
-  private static final Set<String> ORDER_INDEPENDENT_AGGREGATES = Set.of("count", "min", "max", "sum");
+  private static final Set<String> ORDER_INDEPENDENT_AGGREGATES =
+      Set.of("count", "min", "max", "sum");
 
   private final List<Table> tables;
-  private final List<Constant> parameters;
+  private final List<List<Constant>> parameters;
   private final ExecutionContext context;
   private final Map<Integer, Filter> filtersByTableIndex = new HashMap<>();
 
-  public FilterDeriver(List<Table> tables, List<Constant> parameters, ExecutionContext context) {
+  public FilterDeriver(
+      List<Table> tables, List<List<Constant>> parameters, ExecutionContext context) {
     this.tables = tables;
     this.parameters = parameters;
     this.context = context;
   }
 
-  /** Returns for each table a filter that covers all rows that can affect the result of {@code plan}. */
+  /**
+   * Returns for each table a filter that covers all rows that can affect the result of {@code
+   * plan}.
+   */
   public List<Filter> deriveFilters(PlanNode plan) {
     visitNode(plan);
-    return IntStream.range(0, tables.size()).mapToObj(index -> filtersByTableIndex.getOrDefault(index, Filter.all())).toList();
+    return IntStream.range(0, tables.size())
+        .mapToObj(index -> filtersByTableIndex.getOrDefault(index, Filter.all()))
+        .toList();
   }
 
   private void visitNode(PlanNode node) {
-    if (node instanceof PlanNode.TopRows top && top.partitionKeys().isEmpty() && !top.sortKeys().isEmpty() && isDeterministic(top.input())) {
+    if (node instanceof PlanNode.TopRows top
+        && top.partitionKeys().isEmpty()
+        && !top.sortKeys().isEmpty()
+        && isDeterministic(top.input())) {
       runFragment(top.input(), findThreshold(top));
+    } else if (node instanceof PlanNode.Aggregate aggregate
+        && aggregate.keys().isEmpty()
+        && aggregate.calls().size() == 1
+        && aggregate.calls().getFirst().isColumnBound()) {
+      AggregateCall call = aggregate.calls().getFirst();
+      SortKey order =
+          new SortKey(
+              call.arguments().getFirst(), call.name().equals("max"), /* nullsFirst= */ false);
+      visitNode(
+          new PlanNode.TopRows(
+              aggregate.input(), List.of(), List.of(order), new Constant(1L, ValueType.BIGINT)));
     } else if (!(node instanceof PlanNode.Union) && isDeterministic(node)) {
       runFragment(node, Optional.empty());
     } else {
@@ -53,24 +77,43 @@ public final class FilterDeriver {
     }
   }
 
-  /** Returns whether DuckDB computes exactly the same rows for {@code node}, and needs no outer CTE. */
+  /**
+   * Returns whether DuckDB computes exactly the same rows for {@code node}, and needs no outer CTE.
+   */
   private static boolean isDeterministic(PlanNode node) {
-    if (node instanceof PlanNode.Project project && project.input() instanceof PlanNode.Aggregate subquery && checksSingleRow(project)) {
+    if (node instanceof PlanNode.Project project
+        && project.input() instanceof PlanNode.Aggregate subquery
+        && checksSingleRow(project)) {
       return isDeterministic(subquery.input());
     }
-    boolean isDeterministicOperator = switch (node) {
-      case PlanNode.TableScan _, PlanNode.OneRow _, PlanNode.Filter _, PlanNode.Project _, PlanNode.Sort _, PlanNode.Union _, PlanNode.Series _ -> true;
-      case PlanNode.Join join -> !join.type().isAsOf();
-      case PlanNode.Aggregate aggregate -> aggregate.calls().stream().allMatch(call -> ORDER_INDEPENDENT_AGGREGATES.contains(call.name()) && !call.type().isFloating());
-      default -> false;
-    };
-    return isDeterministicOperator && node.listInputs().stream().allMatch(FilterDeriver::isDeterministic);
+    boolean isDeterministicOperator =
+        switch (node) {
+          case PlanNode.TableScan _,
+              PlanNode.OneRow _,
+              PlanNode.Filter _,
+              PlanNode.Project _,
+              PlanNode.Sort _,
+              PlanNode.Union _,
+              PlanNode.Series _ ->
+              true;
+          case PlanNode.Join join -> !join.type().isAsOf();
+          case PlanNode.Aggregate aggregate ->
+              aggregate.calls().stream()
+                  .allMatch(
+                      call ->
+                          ORDER_INDEPENDENT_AGGREGATES.contains(call.name())
+                              && !call.type().isFloating());
+          default -> false;
+        };
+    return isDeterministicOperator
+        && node.listInputs().stream().allMatch(FilterDeriver::isDeterministic);
   }
 
   /** A scalar subquery takes an arbitrary row, but fails if there are several. */
   private static boolean checksSingleRow(PlanNode.Project project) {
     return project.expressions().size() == 1
-        && project.expressions().getFirst() instanceof Call check && check.name().equals("case")
+        && project.expressions().getFirst() instanceof Call check
+        && check.name().equals("case")
         && check.arguments().get(1).toString().contains("More than one row returned by a subquery");
   }
 
@@ -89,9 +132,13 @@ public final class FilterDeriver {
           threshold = batch.getVector(0).isNull(row) ? threshold : batch.getVector(0).getValue(row);
         }
       }
-      return Optional.of(execution.bindExpression(Expression.createPredicate("or",
-          Expression.createPredicate(order.descending() ? ">=" : "<=", key, new Constant(threshold, key.type())),
-          Expression.createPredicate("is_null", key))));
+      return Optional.of(
+          execution.bindExpression(
+              Expression.createPredicate(
+                  "or",
+                  Expression.createPredicate(
+                      order.descending() ? ">=" : "<=", key, new Constant(threshold, key.type())),
+                  Expression.createPredicate("is_null", key))));
     }
   }
 
@@ -101,7 +148,8 @@ public final class FilterDeriver {
       List<ScanOperator> scans = execution.getScanOperators();
       boolean isEmpty = scans.size() > 1 && runUntilLargeScan(execution, scans);
       for (ScanOperator scan : scans) {
-        filtersByTableIndex.merge(scan.getTableIndex(),
+        filtersByTableIndex.merge(
+            scan.getTableIndex(),
             isEmpty && !scan.isStarted() ? Filter.none() : scan.getInitialFilter(),
             (left, right) -> Filter.or(List.of(left, right)));
       }
@@ -111,8 +159,14 @@ public final class FilterDeriver {
   /** Returns whether the result proved to be empty. */
   private static boolean runUntilLargeScan(PlanExecution execution, List<ScanOperator> scans) {
     long maxRowCount = scans.stream().mapToLong(ScanOperator::estimateRowCount).max().orElseThrow();
-    scans.stream().filter(scan -> scan.estimateRowCount() >= Math.min(maxRowCount, MAX_BUILD_ROW_COUNT))
-        .forEach(scan -> scan.setStartListener(() -> { throw new LargeScanException(); }));
+    scans.stream()
+        .filter(scan -> scan.estimateRowCount() >= Math.min(maxRowCount, MAX_BUILD_ROW_COUNT))
+        .forEach(
+            scan ->
+                scan.setStartListener(
+                    () -> {
+                      throw new LargeScanException();
+                    }));
     try {
       return execution.readBatch() == null;
     } catch (LargeScanException _) {

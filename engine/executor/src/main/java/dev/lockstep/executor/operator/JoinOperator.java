@@ -70,7 +70,7 @@ final class JoinOperator implements Operator {
 
   private Operator startProbe(JoinSide buildSide, JoinSide probeSide) {
     buildSide.input().expectFullRead();
-JoinTable table = new JoinTable(node, buildSide, context);
+    JoinTable table = new JoinTable(node, buildSide, context);
     if (!probeSide.keepsUnmatchedRows()) {
       if (table.rows.rowCount() == 0) {
         return new UnionOperator(List.of());
@@ -176,5 +176,9 @@ JoinTable table = new JoinTable(node, buildSide, context);
     return requireNonNull(probe).fork();
   }
 
-@Override public void expectFullRead() { left.input().expectFullRead(); right.input().expectFullRead(); }
+  @Override
+  public void expectFullRead() {
+    left.input().expectFullRead();
+    right.input().expectFullRead();
+  }
 }

@@ -56,7 +56,7 @@ final class MarkJoinOperator implements Operator {
   }
 
   private void buildTables() {
-right.expectFullRead();
+    right.expectFullRead();
     for (Batch batch = right.readBatch(); batch != null; batch = right.readBatch()) {
       var _ = keys.insertKeys(checkRowOperand(rightKeys.evaluate(batch)));
     }
@@ -125,5 +125,8 @@ right.expectFullRead();
     return left.estimateRowCount();
   }
 
-@Override public void expectFullRead() { left.expectFullRead(); }
+  @Override
+  public void expectFullRead() {
+    left.expectFullRead();
+  }
 }

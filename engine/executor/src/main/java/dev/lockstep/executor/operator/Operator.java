@@ -21,10 +21,10 @@ interface Operator {
   default void preferOrder(Expression key, boolean descending) {}
 
   /** Promises, before the first batch, that the caller will read all rows. */
-default void expectFullRead() {}
+  default void expectFullRead() {}
 
-/**
- * Returns an operator for another thread, or null if this one cannot be split. Each remaining row
+  /**
+   * Returns an operator for another thread, or null if this one cannot be split. Each remaining row
    * reaches exactly one of them. Call it after the first batch.
    */
   default @Nullable Operator fork() {
@@ -34,7 +34,7 @@ default void expectFullRead() {}
   /** Consumes all rows and returns their number. */
   default long countRows() {
     expectFullRead();
-long rowCount = 0;
+    long rowCount = 0;
     for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
       rowCount += batch.rowCount();
     }
@@ -44,7 +44,7 @@ long rowCount = 0;
   /** Consumes all rows and returns a copy, which has no vectors if it has no rows. */
   default Batch readAllRows(MemoryAccount memory) {
     expectFullRead();
-RowBuffer rows = new RowBuffer(memory);
+    RowBuffer rows = new RowBuffer(memory);
     for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
       rows.appendBatch(batch);
     }

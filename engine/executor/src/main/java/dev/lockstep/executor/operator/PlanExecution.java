@@ -38,6 +38,7 @@ public final class PlanExecution implements BatchSource {
   private final List<ScanOperator> scans = new ArrayList<>();
   private final Map<Integer, SharedRows> ctes = new HashMap<>();
   private final Operator root;
+  private boolean isStarted;
 
   /** {@code tables} are those for which the planner's stubs stood, in the same order. */
   public PlanExecution(
@@ -65,6 +66,10 @@ public final class PlanExecution implements BatchSource {
 
   @Override
   public @Nullable Batch readBatch() {
+    if (!isStarted) {
+      isStarted = true;
+      root.expectFullRead();
+    }
     return root.readBatch();
   }
 
@@ -73,11 +78,15 @@ public final class PlanExecution implements BatchSource {
     scans.forEach(ScanOperator::close);
   }
 
-  Operator getRoot() { return root; }
+  Operator getRoot() {
+    return root;
+  }
 
-List<ScanOperator> getScanOperators() { return scans; }
+  List<ScanOperator> getScanOperators() {
+    return scans;
+  }
 
-ExecutionContext getContext() {
+  ExecutionContext getContext() {
     return context;
   }
 
@@ -157,19 +166,24 @@ ExecutionContext getContext() {
     ScanFilters.Split split = ScanFilters.split(bindExpressions(node.conjuncts()), node.columns());
     Table table = tables.get(node.tableIndex());
     if (split.residual().isEmpty()) {
-      return addScan(node.tableIndex(), ScanRequest.of(table, node.columns().subList(0, node.outputCount()), split.filter()));
+      return addScan(
+          node.tableIndex(),
+          ScanRequest.of(table, node.columns().subList(0, node.outputCount()), split.filter()));
     }
     Expression residual = Expression.combineConjuncts(split.residual());
     BitSet columns = residual.listColumns();
     columns.set(0, node.outputCount());
     Operator scan =
-        addScan(node.tableIndex(), ScanRequest.of(
+        addScan(
+            node.tableIndex(),
+            ScanRequest.of(
                 table, columns.stream().mapToObj(node.columns()::get).toList(), split.filter()));
     return new FilterOperator(
         scan, Expressions.compactColumns(residual, columns), node.listColumnRefs(), context);
   }
 
-  private Operator addScan(int tableIndex, ScanRequest request) { scans.add(new ScanOperator(tableIndex, request, context));
+  private Operator addScan(int tableIndex, ScanRequest request) {
+    scans.add(new ScanOperator(tableIndex, request, context));
     return scans.getLast();
   }
 

@@ -15,20 +15,19 @@ import org.jspecify.annotations.Nullable;
 /** Reads a table. It opens the scan on first use. */
 final class ScanOperator implements Operator {
   private final int tableIndex;
-private final ExecutionContext context;
+  private final ExecutionContext context;
   private final List<BatchSource> forks = new ArrayList<>();
   private ScanRequest request;
   private @Nullable Scan scan;
   private long estimatedRowCount = -1;
 
-
   private Filter initialFilter;
-private boolean isStarted;
-private Runnable startListener = () -> {};
+  private boolean isStarted;
+  private Runnable startListener = () -> {};
 
-ScanOperator(int tableIndex, ScanRequest request, ExecutionContext context) {
-this.tableIndex = tableIndex;
-this.initialFilter = request.filter();
+  ScanOperator(int tableIndex, ScanRequest request, ExecutionContext context) {
+    this.tableIndex = tableIndex;
+    this.initialFilter = request.filter();
     this.request = request;
     this.context = context;
   }
@@ -37,22 +36,33 @@ this.initialFilter = request.filter();
     return request;
   }
 
-  int getTableIndex() { return tableIndex; }
+  int getTableIndex() {
+    return tableIndex;
+  }
 
-/** Returns the request's filter, as narrowed before the first row was read. */
-Filter getInitialFilter() { return initialFilter; }
+  /** Returns the request's filter, as narrowed before the first row was read. */
+  Filter getInitialFilter() {
+    return initialFilter;
+  }
 
-boolean isStarted() { return isStarted; }
+  boolean isStarted() {
+    return isStarted;
+  }
 
-/** {@code listener} runs before the first row is read, and may throw to prevent that. */
-void setStartListener(Runnable listener) { startListener = listener; }
+  /** {@code listener} runs before the first row is read, and may throw to prevent that. */
+  void setStartListener(Runnable listener) {
+    startListener = listener;
+  }
 
-private Scan startScan() {
-if (!isStarted) { isStarted = true; startListener.run(); }
-return getScan();
-}
+  private Scan startScan() {
+    if (!isStarted) {
+      isStarted = true;
+      startListener.run();
+    }
+    return getScan();
+  }
 
-private Scan getScan() {
+  private Scan getScan() {
     if (scan == null) {
       scan = context.openScan(request);
     }
@@ -63,7 +73,7 @@ private Scan getScan() {
   public @Nullable Batch readBatch() {
     context.checkActive();
 
-return startScan().readBatch();
+    return startScan().readBatch();
   }
 
   @Override
@@ -75,9 +85,12 @@ return startScan().readBatch();
   }
 
   @Override
-  public void expectFullRead() { getScan().expectFullRead(); }
+  public void expectFullRead() {
+    getScan().expectFullRead();
+  }
 
-@Override public long countRows() {
+  @Override
+  public long countRows() {
     return startScan().countRows();
   }
 
@@ -86,7 +99,7 @@ return startScan().readBatch();
     Filter filter = ScanFilters.split(List.of(predicate), request.columns()).filter();
     if (!filter.isAll()) {
       getScan().narrow(filter);
-initialFilter = isStarted ? initialFilter : Filter.and(List.of(initialFilter, filter));
+      initialFilter = isStarted ? initialFilter : Filter.and(List.of(initialFilter, filter));
     }
   }
 

@@ -42,5 +42,8 @@ abstract class StreamingOperator implements Operator {
     return forked == null ? null : copyWithInput(forked);
   }
 
-@Override public final void expectFullRead() { input.expectFullRead(); }
+  @Override
+  public final void expectFullRead() {
+    input.expectFullRead();
+  }
 }

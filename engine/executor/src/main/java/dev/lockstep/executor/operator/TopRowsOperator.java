@@ -64,7 +64,7 @@ final class TopRowsOperator extends BlockingOperator {
       return rows.getRows();
     }
     input.expectFullRead();
-Projection keyProjection = new Projection(keyExpressions, context);
+    Projection keyProjection = new Projection(keyExpressions, context);
     for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
       addBatch(batch, keyProjection.evaluate(batch).vectors());
       if (rows.getRowCount() > 2L * keptCount + Batch.TARGET_ROW_COUNT) {

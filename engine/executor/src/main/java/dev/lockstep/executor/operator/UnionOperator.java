@@ -46,4 +46,9 @@ final class UnionOperator implements Operator {
   public void preferOrder(Expression key, boolean descending) {
     inputs.forEach(input -> input.preferOrder(key, descending));
   }
+
+  @Override
+  public void expectFullRead() {
+    inputs.forEach(Operator::expectFullRead);
+  }
 }

@@ -1,18 +1,19 @@
 package dev.lockstep.executor.plan;
 
-import dev.lockstep.executor.expression.ExpressionReader;
-import java.util.Optional;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
-import dev.lockstep.executor.expression.UnsupportedPlanException;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.HashMultiset;
-import java.util.function.Supplier;
-import java.util.List;
-import java.time.DateTimeException;
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.lockstep.executor.expression.ExpressionReader;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
 /**
  * Finds the largest supported subtrees of a serialized plan. A row that cannot affect any of the
  * subtrees that scan its table cannot affect the statement.
@@ -33,12 +34,16 @@ record PartialPlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall>
 
   private void collectSubtrees(JsonNode node, List<PlanNode> subtrees) {
     tryReadNode(node)
-        .or(() -> switch (node.path("type").asText()) {
-          case "LOGICAL_FILTER" -> tryReadNode(removeUnsupportedConjuncts(node));
-          case "LOGICAL_LIMIT" -> reduceToSortKey(node).flatMap(this::tryReadNode);
-          default -> Optional.empty();
-        })
-        .ifPresentOrElse(subtrees::add, () -> node.path("children").forEach(child -> collectSubtrees(child, subtrees)));
+        .or(
+            () ->
+                switch (node.path("type").asText()) {
+                  case "LOGICAL_FILTER" -> tryReadNode(removeUnsupportedConjuncts(node));
+                  case "LOGICAL_LIMIT" -> reduceToSortKey(node).flatMap(this::tryReadNode);
+                  default -> Optional.empty();
+                })
+        .ifPresentOrElse(
+            subtrees::add,
+            () -> node.path("children").forEach(child -> collectSubtrees(child, subtrees)));
   }
 
   private Optional<PlanNode> tryReadNode(JsonNode node) {
@@ -54,8 +59,14 @@ record PartialPlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall>
   }
 
   private static JsonNode removeUnsupportedConjuncts(JsonNode filter) {
-    return replaceArray(filter, "expressions",
-        filter.path("expressions").valueStream().filter(conjunct -> tryRead(() -> ExpressionReader.read(conjunct)).isPresent()).toList());
+    return replaceArray(
+        filter,
+        "expressions",
+        filter
+            .path("expressions")
+            .valueStream()
+            .filter(conjunct -> tryRead(() -> ExpressionReader.read(conjunct)).isPresent())
+            .toList());
   }
 
   /** Removes all but the first sort key from {@code SELECT ... ORDER BY ... LIMIT}. */
@@ -70,8 +81,11 @@ record PartialPlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall>
     }
     JsonNode key = projection.path("expressions").path(order.at("/expression/index").asInt());
     order.withObjectProperty("expression").put("index", 0);
-    JsonNode keySort = replaceArray(replaceArray(sort, "orders", List.of(order)), "children",
-        List.of(replaceArray(projection, "expressions", List.of(key))));
+    JsonNode keySort =
+        replaceArray(
+            replaceArray(sort, "orders", List.of(order)),
+            "children",
+            List.of(replaceArray(projection, "expressions", List.of(key))));
     return Optional.of(replaceArray(limit, "children", List.of(keySort)));
   }
 

@@ -142,22 +142,23 @@ public sealed interface PlanNode {
   record CteScan(int id, List<ColumnRef> outputs) implements PlanNode {}
 
   default List<PlanNode> listInputs() {
-return switch (this) {
-case TableScan _, OneRow _, CteScan _ -> List.of();
-case Filter filter -> List.of(filter.input);
-case Project project -> List.of(project.input);
-case Aggregate aggregate -> List.of(aggregate.input);
-case Join join -> List.of(join.left, join.right);
-case Sort sort -> List.of(sort.input);
-case TopRows top -> List.of(top.input);
-case Limit limit -> List.of(limit.input);
-case Window window -> List.of(window.input);
-case Union union -> union.inputs;
-case Series series -> List.of(series.input);
-case With with -> List.of(with.definition, with.body);
-}; }
+    return switch (this) {
+      case TableScan _, OneRow _, CteScan _ -> List.of();
+      case Filter filter -> List.of(filter.input);
+      case Project project -> List.of(project.input);
+      case Aggregate aggregate -> List.of(aggregate.input);
+      case Join join -> List.of(join.left, join.right);
+      case Sort sort -> List.of(sort.input);
+      case TopRows top -> List.of(top.input);
+      case Limit limit -> List.of(limit.input);
+      case Window window -> List.of(window.input);
+      case Union union -> union.inputs;
+      case Series series -> List.of(series.input);
+      case With with -> List.of(with.definition, with.body);
+    };
+  }
 
-default List<ValueType> listTypes() {
+  default List<ValueType> listTypes() {
     return switch (this) {
       case TableScan scan ->
           scan.columns.stream()

@@ -36,18 +36,31 @@ public final class Planner {
     if (root.path("error").asBoolean()) {
       return Optional.empty();
     }
-    return Optional.of(optimizePlan(new PlanReader(tables, callChecker).readNode(root.path("plans").path(0)))); }
+    return Optional.of(
+        optimizePlan(new PlanReader(tables, callChecker).readNode(root.path("plans").path(0))));
+  }
 
-/** Returns the subtrees that the executor supports of a plan that {@link #createPlan} refused. They only serve to derive scan filters. */
-public static PlanNode createPartialPlan(String json, List<StubTable> tables, Consumer<AggregateCall> callChecker) {
-List<PlanNode> subtrees = new PartialPlanReader(tables, callChecker).readSubtrees(parseJson(json).path("plans").path(0));
-return new PlanNode.Union(subtrees.stream().map(Planner::optimizePlan).toList(), List.of());
-}
+  /**
+   * Returns the subtrees that the executor supports of a plan that {@link #createPlan} refused.
+   * They only serve to derive scan filters.
+   */
+  public static PlanNode createPartialPlan(
+      String json, List<StubTable> tables, Consumer<AggregateCall> callChecker) {
+    List<PlanNode> subtrees =
+        new PartialPlanReader(tables, callChecker)
+            .readSubtrees(parseJson(json).path("plans").path(0));
+    return new PlanNode.Union(subtrees.stream().map(Planner::optimizePlan).toList(), List.of());
+  }
 
-private static PlanNode optimizePlan(PlanNode plan) { return ColumnPruning.prunePlan(FilterPushdown.rewritePlan(plan)); }
+  private static PlanNode optimizePlan(PlanNode plan) {
+    return ColumnPruning.prunePlan(FilterPushdown.rewritePlan(plan));
+  }
 
-private static JsonNode parseJson(String json) {
-try { return MAPPER.readTree(json.replace("\"value\":NAN", "\"value\":NaN")); }
-catch (JsonProcessingException _) { throw new UnsupportedPlanException("deeply nested plan"); }
-}
+  private static JsonNode parseJson(String json) {
+    try {
+      return MAPPER.readTree(json.replace("\"value\":NAN", "\"value\":NaN"));
+    } catch (JsonProcessingException _) {
+      throw new UnsupportedPlanException("deeply nested plan");
+    }
+  }
 }

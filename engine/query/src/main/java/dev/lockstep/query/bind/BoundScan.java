@@ -16,9 +16,11 @@ public record BoundScan(Table table, List<Column> columns, Filter filter) {
     return new TableScan(table.getName(), table, filter);
   }
 
-  public BoundScan restrictTo(Filter other) { return new BoundScan(table, columns, Filter.and(List.of(filter, other))); }
+  public BoundScan restrictTo(Filter other) {
+    return new BoundScan(table, columns, Filter.and(List.of(filter, other)));
+  }
 
-/** Returns a subquery that gives the physical columns of {@code from} their user names. */
+  /** Returns a subquery that gives the physical columns of {@code from} their user names. */
   public String render(String from) {
     return columns.stream()
         .map(column -> column.getPhysicalName() + " AS " + Identifiers.quote(column.name()))

@@ -205,7 +205,8 @@ public final class PlanCache {
             index -> scans.get(index).render(stubs.get(index).name()));
     List<String> setup = new ArrayList<>(Lists.transform(stubs, PlanCache::renderDefinition));
     String json = null;
-try { json = serializePlan(execution, setup, sql);
+    try {
+      json = serializePlan(execution, setup, sql);
       Optional<PlanNode> root = Planner.createPlan(json, stubs, PlanExecution::checkCall);
       // A macro's alias is a struct, unlike a function's. Only typeof hides that from the plan.
       if (root.isEmpty()
@@ -231,16 +232,27 @@ try { json = serializePlan(execution, setup, sql);
           : SLOTS_REFUSED;
     } catch (UnsupportedPlanException e) {
       String reason = requireNonNull(e.getMessage());
-      if (reason.equals("type UNKNOWN")) { return SLOTS_REFUSED; }
-return json == null ? new Outcome(null, reason, 0) : createPartialPlan(json, stubs, valueIndexes, reason);
-} }
+      if (reason.equals("type UNKNOWN")) {
+        return SLOTS_REFUSED;
+      }
+      return json == null
+          ? new Outcome(null, reason, 0)
+          : createPartialPlan(json, stubs, valueIndexes, reason);
+    }
+  }
 
-private static Outcome createPartialPlan(String json, List<Planner.StubTable> stubs, List<Integer> valueIndexes, String reason) {
-try {
-PlanNode root = Planner.createPartialPlan(json, stubs, PlanExecution::checkCall);
-return new Outcome(new PlannedStatement.Plan(root, List.of(), List.of(), valueIndexes, reason), reason, json.length());
-} catch (UnsupportedPlanException _) { return new Outcome(null, reason, 0); }
-}
+  private static Outcome createPartialPlan(
+      String json, List<Planner.StubTable> stubs, List<Integer> valueIndexes, String reason) {
+    try {
+      PlanNode root = Planner.createPartialPlan(json, stubs, PlanExecution::checkCall);
+      return new Outcome(
+          new PlannedStatement.Plan(root, List.of(), List.of(), valueIndexes, reason),
+          reason,
+          json.length());
+    } catch (UnsupportedPlanException _) {
+      return new Outcome(null, reason, 0);
+    }
+  }
 
   private static String renderDefinition(Planner.StubTable stub) {
     return stub.columns().stream()

@@ -1,12 +1,12 @@
 package dev.lockstep.query.bind;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.sql.ResultColumn;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A cached plan, with the tables and parameters of one statement. */
 public record PlannedStatement(Plan plan, List<Table> tables, List<List<Constant>> parameters) {
@@ -14,11 +14,12 @@ public record PlannedStatement(Plan plan, List<Table> tables, List<List<Constant
    * What all statements of a shape share.
    *
    * @param valueIndexes for each parameter, the index of its value in the resolved statement
- * @param unsupportedReason if not null, {@code root} has only parts of the statement, for pruning
- */
+   * @param unsupportedReason if not null, {@code root} has only parts of the statement, for pruning
+   */
   public record Plan(
       PlanNode root,
       List<ResultColumn> columns,
       List<ValueType> types,
-      List<Integer> valueIndexes, @Nullable String unsupportedReason) {}
+      List<Integer> valueIndexes,
+      @Nullable String unsupportedReason) {}
 }

@@ -257,9 +257,12 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
-  public void clearCaches() { components.scanner().clearCaches(); }
+  public void clearCaches() {
+    components.scanner().clearCaches();
+  }
 
-@Override public boolean isCached(DataFile file) {
+  @Override
+  public boolean isCached(DataFile file) {
     return components.scanner().isCached(file);
   }
 

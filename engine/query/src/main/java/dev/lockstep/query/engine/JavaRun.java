@@ -1,13 +1,13 @@
 package dev.lockstep.query.engine;
 
-import com.google.common.collect.Streams;
-import dev.lockstep.executor.operator.FilterDeriver;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.operator.FilterDeriver;
 import dev.lockstep.executor.operator.PlanExecution;
 import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.format.filter.Filter;
@@ -50,7 +50,7 @@ final class JavaRun {
   private final List<String> parameters;
   private @Nullable String fallbackReason;
   private @Nullable PlannedStatement planned;
-private long parseNanos;
+  private long parseNanos;
 
   JavaRun(
       Components components,
@@ -76,17 +76,35 @@ private long parseNanos;
   /** Returns the same statement for DuckDB. */
   StatementRun createFallback() {
     String reason = Objects.requireNonNullElse(fallbackReason, "EXPLAIN");
-return new StatementRun(components, execution.get(), context, sql, parameters, reason, this::deriveScans); }
+    return new StatementRun(
+        components, execution.get(), context, sql, parameters, reason, this::deriveScans);
+  }
 
-/** Returns the tables of the statement, with the filters that its plan implies; none if it has no plan. */
-private List<TableScan> deriveScans() {
-PlannedStatement statement = planned;
-if (statement == null) { return List.of(); }
-try {
-List<Filter> filters = runOrFallBack(() -> new FilterDeriver(statement.tables(), statement.parameters(), runContext).deriveFilters(statement.plan().root())).orElse(List.of());
-return Streams.zip(statement.tables().stream(), filters.stream(), (table, filter) -> new TableScan(table.getName(), table, filter)).toList();
-} finally { runContext.releaseMemory(); }
-}
+  /**
+   * Returns the tables of the statement, with the filters that its plan implies; none if it has no
+   * plan.
+   */
+  private List<TableScan> deriveScans() {
+    PlannedStatement statement = planned;
+    if (statement == null) {
+      return List.of();
+    }
+    try {
+      List<Filter> filters =
+          runOrFallBack(
+                  () ->
+                      new FilterDeriver(statement.tables(), statement.parameters(), runContext)
+                          .deriveFilters(statement.plan().root()))
+              .orElse(List.of());
+      return Streams.zip(
+              statement.tables().stream(),
+              filters.stream(),
+              (table, filter) -> new TableScan(table.getName(), table, filter))
+          .toList();
+    } finally {
+      runContext.releaseMemory();
+    }
+  }
 
   /** Returns the scans without running them, or empty if DuckDB must run the statement. */
   Optional<List<ScanRequest>> planScans() {
@@ -141,10 +159,13 @@ return Streams.zip(statement.tables().stream(), filters.stream(), (table, filter
     StatementParser.Parsed parsed =
         components.compiler().getParser().parseForPlanning(execution, sql);
     parseNanos = System.nanoTime() - startNanos;
-    PlannedStatement statement = components.compiler().getPlans().planStatement(execution, context, parsed, parameters);
-planned = statement;
-if (statement.plan().unsupportedReason() != null) { throw new UnsupportedPlanException(statement.plan().unsupportedReason()); }
-return statement;
+    PlannedStatement statement =
+        components.compiler().getPlans().planStatement(execution, context, parsed, parameters);
+    planned = statement;
+    if (statement.plan().unsupportedReason() != null) {
+      throw new UnsupportedPlanException(statement.plan().unsupportedReason());
+    }
+    return statement;
   }
 
   private PlanExecution startPlan(PlannedStatement statement) {

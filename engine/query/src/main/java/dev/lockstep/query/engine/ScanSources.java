@@ -1,11 +1,11 @@
 package dev.lockstep.query.engine;
 
 import static com.google.common.base.Preconditions.checkState;
-import dev.lockstep.query.TableScan;
-import dev.lockstep.format.filter.Filter;
+
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowSource;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
@@ -14,6 +14,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryStats;
+import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.scan.Scan;
@@ -38,7 +39,8 @@ final class ScanSources {
   private static final long MAX_SERIAL_ROWS = 2_000_000;
 
   private static final Pattern LIMIT = Pattern.compile("\\bLIMIT\\b");
-  private static final Pattern BLOCKING_CLAUSE = Pattern.compile("\\b(GROUP|ORDER) BY\\b");
+  private static final Pattern BLOCKING_CLAUSE =
+      Pattern.compile("\\b((GROUP|ORDER) BY\\b|(count|count_star|sum|avg|min|max)\\()");
 
   private static final Column SEQUENCE =
       new Column(
@@ -59,25 +61,41 @@ final class ScanSources {
     this.parquetSources = new ParquetSources(components.temporaryFiles(), execution);
   }
 
-  /** Returns the SQL of {@code statement}, over the live rows of its tables.
- *
- * @param derivedScans further filters for the same scans in the same order, or none
- */ String renderStatement(BoundStatement statement, List<TableScan> derivedScans) {
+  /**
+   * Returns the SQL of {@code statement}, over the live rows of its tables.
+   *
+   * @param derivedScans further filters for the same scans in the same order, or none
+   */
+  String renderStatement(BoundStatement statement, List<TableScan> derivedScans) {
     // DuckDB reads one source after the other, and each would wait for the store.
     if (statement.scans().size() > 1) {
       scanner.loadPackedFiles(
           context, Lists.transform(statement.scans(), ScanSources::createRequest));
     }
     // Equal scans share a source.
-Map<BoundScan, Filter> filters = new HashMap<>();
-for (int index = 0; index < derivedScans.size(); index++) {
-BoundScan bound = statement.scans().get(index);
-TableScan derived = derivedScans.get(index);
-checkState(derivedScans.size() == statement.scans().size() && bound.table().getId() == derived.table().getId(), "the plan has another scan at index=%s", index);
-filters.merge(bound, derived.filter(), (left, right) -> Filter.or(List.of(left, right)));
-}
-Map<BoundScan, String> subqueries = new HashMap<>();
-return statement.renderer().render(bound -> subqueries.computeIfAbsent(bound, _ -> bound.render(openSource(statement, bound.restrictTo(filters.getOrDefault(bound, Filter.all()))))));
+    Map<BoundScan, Filter> filters = new HashMap<>();
+    for (int index = 0; index < derivedScans.size(); index++) {
+      BoundScan bound = statement.scans().get(index);
+      TableScan derived = derivedScans.get(index);
+      checkState(
+          derivedScans.size() == statement.scans().size()
+              && bound.table().getId() == derived.table().getId(),
+          "the plan has another scan at index=%s",
+          index);
+      filters.merge(bound, derived.filter(), (left, right) -> Filter.or(List.of(left, right)));
+    }
+    Map<BoundScan, String> subqueries = new HashMap<>();
+    return statement
+        .renderer()
+        .render(
+            bound ->
+                subqueries.computeIfAbsent(
+                    bound,
+                    _ ->
+                        bound.render(
+                            openSource(
+                                statement,
+                                bound.restrictTo(filters.getOrDefault(bound, Filter.all()))))));
   }
 
   static ScanRequest createRequest(BoundScan bound) {
@@ -92,6 +110,9 @@ return statement.renderer().render(bound -> subqueries.computeIfAbsent(bound, _ 
         && LookupColumns.findLookup(bound.filter()).isEmpty()
         && !mayEndEarly(statement)) {
       branches.addAll(parquetSources.extractQueries(scan, bound.columns()));
+    }
+    if (BLOCKING_CLAUSE.matcher(statement.renderer().render(_ -> "")).find()) {
+      scan.expectFullRead();
     }
     String otherRows = registerScan(scan, bound.columns());
     if (branches.isEmpty()) {

@@ -1,12 +1,12 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.TableScan;
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
+import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
@@ -25,7 +25,7 @@ final class StatementRun {
   private final BoundStatement statement;
   private final ScanSources sources;
   private final String fallbackReason;
-private final Supplier<List<TableScan>> derivedScans;
+  private final Supplier<List<TableScan>> derivedScans;
   private final Duration parseTime;
   private final Duration planTime;
   private Duration fetchTime = Duration.ZERO;
@@ -38,7 +38,9 @@ private final Supplier<List<TableScan>> derivedScans;
       QueryContext context,
       String sql,
       List<String> parameters,
-      String fallbackReason, Supplier<List<TableScan>> derivedScans) { this.derivedScans = derivedScans;
+      String fallbackReason,
+      Supplier<List<TableScan>> derivedScans) {
+    this.derivedScans = derivedScans;
     this.fallbackReason = fallbackReason;
     this.components = components;
     this.execution = execution;

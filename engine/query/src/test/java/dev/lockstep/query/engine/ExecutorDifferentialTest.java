@@ -159,9 +159,15 @@ final class ExecutorDifferentialTest {
       if (!finishedRuns.add(version + statement.inlinedSql)) {
         continue;
       }
-      for (QueryContext context : tables.listContexts(version)) {
+      List<QueryContext> contexts = tables.listContexts(version);
+      QueryContext fallbackContext =
+          run == 0 && formSeed < 0 ? contexts.get(Math.floorMod(formSeed, contexts.size())) : null;
+      for (QueryContext context : contexts) {
         String outcome = runStatement(statement, context, version, run < OPTIMIZED_RUNS_PER_SHAPE);
         outcomes.add(outcome);
+        if (context.equals(fallbackContext)) {
+          compareDerivedFilters(statement, context);
+        }
         if (!outcome.equals(EQUAL)) {
           skippedCount++;
           break;
@@ -194,6 +200,25 @@ final class ExecutorDifferentialTest {
             .replaceAll(
                 match -> SqlLiterals.render(parameters.get(Integer.parseInt(match.group(1)) - 1)));
     return new Statement(sql, parameters, inlinedSql, isOrdered);
+  }
+
+  /** A list makes DuckDB run a statement, and a volatile function also leaves it without a plan. */
+  private void compareDerivedFilters(Statement statement, QueryContext context) {
+    String sql = "FROM (%s) WHERE [hash(COLUMNS(*))] IS NOT NULL".formatted(statement.sql);
+    try (QueryResult pruned = engine.execute(context, sql, statement.parameters);
+        QueryResult unpruned =
+            engine.execute(context, sql + " AND random() >= 0", statement.parameters)) {
+      if (!ReferenceResults.formatResult(pruned.getColumns(), pruned.readAllRows(), false)
+          .equals(
+              ReferenceResults.formatResult(
+                  unpruned.getColumns(), unpruned.readAllRows(), false))) {
+        differences.add(
+            "derived filters change the result in dataset=%s: %s"
+                .formatted(context.defaultDataset(), statement.inlinedSql));
+      }
+    } catch (LockstepException _) {
+      // runStatement has compared the error.
+    }
   }
 
   /** Returns the outcome. */

@@ -1,9 +1,7 @@
 package dev.lockstep.scan.file;
 
 import static java.util.stream.Collectors.toMap;
-import java.util.Map;
-import java.util.stream.IntStream;
-import dev.lockstep.scan.cache.CacheSlot;
+
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -11,14 +9,17 @@ import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.cache.CacheBudget;
+import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.cache.DiskCache;
 import dev.lockstep.scan.cache.SlotMap;
 import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +33,8 @@ public final class FileStore {
   private final SmallFileCache smallFiles;
   private final SlotMap<FileKey, List<Segment>> segments;
   private final SlotMap<Segment.SliceKey, Segment> slices;
-private final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
-private final ScanCounters totals = new ScanCounters();
+  private final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
+  private final ScanCounters totals = new ScanCounters();
 
   /** Tables and schemas can import one object with different columns and types. */
   private record FileKey(
@@ -72,7 +73,7 @@ private final ScanCounters totals = new ScanCounters();
     this.disk = disk;
     this.smallFiles = new SmallFileCache(smallFileMemory);
     this.segments = new SlotMap<>(memory);
-this.slices = new SlotMap<>(memory);
+    this.slices = new SlotMap<>(memory);
     this.fetcher = new RangeFetcher(store, this::findCachedContent, this::cacheContent);
   }
 
@@ -97,11 +98,17 @@ this.slices = new SlotMap<>(memory);
     return memory;
   }
 
-  CacheSlot<Segment> getSliceSlot(Segment.SliceKey key) { return slices.getSlot(key); }
+  CacheSlot<Segment> getSliceSlot(Segment.SliceKey key) {
+    return slices.getSlot(key);
+  }
 
-public ReadAheadBudget getReadAheadBudget() { return readAheadBudget; }
+  public ReadAheadBudget getReadAheadBudget() {
+    return readAheadBudget;
+  }
 
-public long getDiskCapacityBytes() { return disk.getBudget().getCapacityBytes(); }
+  public long getDiskCapacityBytes() {
+    return disk.getBudget().getCapacityBytes();
+  }
 
   public ScanCounters getTotals() {
     return totals;
@@ -168,13 +175,22 @@ public long getDiskCapacityBytes() { return disk.getBudget().getCapacityBytes();
    */
   public CompletableFuture<Boolean> prefetchRanges(
       ScanContext context, List<FileRange> ranges, boolean isBulk) {
-    return combineFutures(fetchRanges(context, ranges, FetchMode.throughDisk(isBulk))); }
+    return combineFutures(fetchRanges(context, ranges, FetchMode.throughDisk(isBulk)));
+  }
 
-/** Fetches remote ranges into memory, which the caller has reserved. */
-public CompletableFuture<Map<FileRange, byte[]>> fetchContents(ScanContext context, List<FileRange> ranges, boolean isBulk, boolean writesToDisk) {
-List<CompletableFuture<byte[]>> contents = fetchRanges(context, ranges, new FetchMode(isBulk, writesToDisk, /* readsFromDisk= */ false));
-return combineFutures(contents).thenApply(_ -> IntStream.range(0, ranges.size()).boxed().collect(toMap(ranges::get, index -> contents.get(index).join())));
-}
+  /** Fetches remote ranges into memory, which the caller has reserved. */
+  public CompletableFuture<Map<FileRange, byte[]>> fetchContents(
+      ScanContext context, List<FileRange> ranges, boolean isBulk, boolean writesToDisk) {
+    List<CompletableFuture<byte[]>> contents =
+        fetchRanges(
+            context, ranges, new FetchMode(isBulk, writesToDisk, /* readsFromDisk= */ false));
+    return combineFutures(contents)
+        .thenApply(
+            _ ->
+                IntStream.range(0, ranges.size())
+                    .boxed()
+                    .collect(toMap(ranges::get, index -> contents.get(index).join())));
+  }
 
   /** Blocks until those of {@code ranges} that were remote have been fetched concurrently. */
   public void loadRanges(ScanContext context, List<FileRange> ranges) {
@@ -192,7 +208,7 @@ return combineFutures(contents).thenApply(_ -> IntStream.range(0, ranges.size())
 
   private List<CompletableFuture<byte[]>> fetchRanges(
       ScanContext context, List<FileRange> ranges, FetchMode mode) {
-// The chunks of one call count as one row group, and a tail does not count.
+    // The chunks of one call count as one row group, and a tail does not count.
     long missCount =
         ranges.stream().filter(FileRange::isWholeFile).count()
             + (ranges.stream().anyMatch(range -> range.blocks() != null) ? 1 : 0);

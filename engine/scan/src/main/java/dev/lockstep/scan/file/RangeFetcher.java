@@ -2,7 +2,6 @@ package dev.lockstep.scan.file;
 
 import com.google.common.primitives.Bytes;
 import dev.lockstep.common.Futures;
-import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -26,10 +24,17 @@ final class RangeFetcher {
   private static final int MAX_PACK_GAP_BYTES = 256 << 10;
 
   /** Column chunks share a request if they are this many times larger than their gap. */
-private static final int MIN_CHUNK_BYTES_PER_GAP_BYTE = 8;
+  private static final int MIN_CHUNK_BYTES_PER_GAP_BYTE = 8;
 
-/** A request takes one permit for each started unit of this size, which bounds the heap of responses. */
-private static final int BYTES_PER_PERMIT = Math.clamp(Runtime.getRuntime().maxMemory() / 12 / ReadAheadBudget.MAX_REQUEST_COUNT, 2 * MAX_REQUEST_BYTES / ReadAheadBudget.MAX_REQUEST_COUNT, 1 << 20);
+  /**
+   * A request takes one permit for each started unit of this size, which bounds the heap of
+   * responses.
+   */
+  private static final int BYTES_PER_PERMIT =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 12 / ReadAheadBudget.MAX_REQUEST_COUNT,
+          2 * MAX_REQUEST_BYTES / ReadAheadBudget.MAX_REQUEST_COUNT,
+          1 << 20);
 
   private static final int PERMIT_COUNT = ReadAheadBudget.MAX_REQUEST_COUNT;
 
@@ -37,9 +42,12 @@ private static final int BYTES_PER_PERMIT = Math.clamp(Runtime.getRuntime().maxM
   private static final int BULK_PERMIT_COUNT = PERMIT_COUNT * 2 / 3;
 
   /** Stores the content of a range. */
-interface CacheWriter { void writeContent(FileRange range, byte[] content, FetchMode mode); }
+  interface CacheWriter {
+    void writeContent(FileRange range, byte[] content, FetchMode mode);
+  }
 
-private record PendingRange(FileRange range, FetchMode mode, String name, CompletableFuture<byte[]> content) {}
+  private record PendingRange(
+      FileRange range, FetchMode mode, String name, CompletableFuture<byte[]> content) {}
 
   private final ObjectStore store;
   private final Function<FileRange, Optional<byte[]>> cacheReader;
@@ -73,7 +81,9 @@ private record PendingRange(FileRange range, FetchMode mode, String name, Comple
             .add(pending);
       }
     }
-    pendingByObject.values().forEach(pending -> startRequests(pending, mode.isBulk(), requestListener));
+    pendingByObject
+        .values()
+        .forEach(pending -> startRequests(pending, mode.isBulk(), requestListener));
     return contents;
   }
 
@@ -109,8 +119,15 @@ private record PendingRange(FileRange range, FetchMode mode, String name, Comple
 
   private static boolean canCoalesce(long start, long end, FileRange next) {
     long gap = next.getRequestStart() - end;
-    long maxGap = next.isWholeFile() ? MAX_PACK_GAP_BYTES : Math.clamp((end - start + next.getLength()) / MIN_CHUNK_BYTES_PER_GAP_BYTE, 0, MAX_PACK_GAP_BYTES / 4);
-return next.getRequestEnd() <= end || (gap <= maxGap
+    long maxGap =
+        next.isWholeFile()
+            ? MAX_PACK_GAP_BYTES
+            : Math.clamp(
+                (end - start + next.getLength()) / MIN_CHUNK_BYTES_PER_GAP_BYTE,
+                0,
+                MAX_PACK_GAP_BYTES / 4);
+    return next.getRequestEnd() <= end
+        || (gap <= maxGap
             && next.getRequestEnd() - start <= (gap < 0 ? 8L : 1L) * MAX_REQUEST_BYTES);
   }
 

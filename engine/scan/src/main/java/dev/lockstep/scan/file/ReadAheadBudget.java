@@ -1,8 +1,9 @@
 package dev.lockstep.scan.file;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+
 /** The requests, heap and cores that the read-ahead of all scans of a node may use. Thread-safe. */
 public final class ReadAheadBudget {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
@@ -38,7 +39,9 @@ public final class ReadAheadBudget {
 
   /** Waits for a core, and then runs {@code task} on this thread. */
   public <T> T runDecoder(boolean isBulk, Supplier<T> task) {
-    return isBulk ? runWithPermit(bulkDecoders, () -> runWithPermit(decoders, task)) : runWithPermit(decoders, task);
+    return isBulk
+        ? runWithPermit(bulkDecoders, () -> runWithPermit(decoders, task))
+        : runWithPermit(decoders, task);
   }
 
   private static <T> T runWithPermit(Semaphore permits, Supplier<T> task) {

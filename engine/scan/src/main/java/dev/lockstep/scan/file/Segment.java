@@ -1,8 +1,8 @@
 package dev.lockstep.scan.file;
 
-import com.google.common.base.Equivalence;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Equivalence;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import dev.lockstep.common.ErrorCode;
@@ -62,9 +62,14 @@ public final class Segment implements BoundsSource {
   }
 
   /** Identifies a segment, by the identity of its source, and a filter. */
-record SliceKey(Equivalence.Wrapper<Source> source, int rowGroupIndex, long firstRow, int rowCount, Object lookup) {}
+  record SliceKey(
+      Equivalence.Wrapper<Source> source,
+      int rowGroupIndex,
+      long firstRow,
+      int rowCount,
+      Object lookup) {}
 
-record RowGroupInfo(int index, long rowCount, List<ChunkLocation> chunks, BoundsSource bounds) {}
+  record RowGroupInfo(int index, long rowCount, List<ChunkLocation> chunks, BoundsSource bounds) {}
 
   private final Source source;
   private final RowGroupInfo rowGroup;
@@ -74,53 +79,70 @@ record RowGroupInfo(int index, long rowCount, List<ChunkLocation> chunks, Bounds
   private final Map<List<ColumnRef>, CacheSlot<KeyIndex>> keyIndexes = new ConcurrentHashMap<>(1);
   private final DeletionMemos deletionMemos;
 
-/** Null unless this is a result of {@link #createPinnedView}. */
-private final @Nullable DecodedColumn @Nullable [] pinnedColumns;
+  /** Null unless this is a result of {@link #createPinnedView}. */
+  private final @Nullable DecodedColumn @Nullable [] pinnedColumns;
 
-private Map<FileRange, byte[]> fetchedChunks = Map.of();
+  private Map<FileRange, byte[]> fetchedChunks = Map.of();
 
-Segment(Source source, RowGroupInfo rowGroup, long firstRow, int rowCount) {
-this.source = source;
-this.rowGroup = rowGroup;
-this.firstRow = firstRow;
-this.rowCount = rowCount;
-this.columnSlots = new AtomicReferenceArray<>(source.columnIds.length);
-this.deletionMemos = new DeletionMemos(source.store.getMemoryBudget(), rowCount);
-this.pinnedColumns = null;
-}
+  Segment(Source source, RowGroupInfo rowGroup, long firstRow, int rowCount) {
+    this.source = source;
+    this.rowGroup = rowGroup;
+    this.firstRow = firstRow;
+    this.rowCount = rowCount;
+    this.columnSlots = new AtomicReferenceArray<>(source.columnIds.length);
+    this.deletionMemos = new DeletionMemos(source.store.getMemoryBudget(), rowCount);
+    this.pinnedColumns = null;
+  }
 
-private Segment(Segment shared, Map<FileRange, byte[]> fetchedChunks) {
-this.source = shared.source;
-this.rowGroup = shared.rowGroup;
-this.firstRow = shared.firstRow;
-this.rowCount = shared.rowCount;
-this.columnSlots = shared.columnSlots;
-this.deletionMemos = shared.deletionMemos;
-this.pinnedColumns = new DecodedColumn[source.columnIds.length];
-this.fetchedChunks = fetchedChunks;
-}
+  private Segment(Segment shared, Map<FileRange, byte[]> fetchedChunks) {
+    this.source = shared.source;
+    this.rowGroup = shared.rowGroup;
+    this.firstRow = shared.firstRow;
+    this.rowCount = shared.rowCount;
+    this.columnSlots = shared.columnSlots;
+    this.deletionMemos = shared.deletionMemos;
+    this.pinnedColumns = new DecodedColumn[source.columnIds.length];
+    this.fetchedChunks = fetchedChunks;
+  }
 
-/** Returns a view for one thread at a time, which itself holds the columns that it decodes, instead of the cache. */
-public Segment createPinnedView(Map<FileRange, byte[]> chunks) { return new Segment(this, chunks); }
+  /**
+   * Returns a view for one thread at a time, which itself holds the columns that it decodes,
+   * instead of the cache.
+   */
+  public Segment createPinnedView(Map<FileRange, byte[]> chunks) {
+    return new Segment(this, chunks);
+  }
 
-/** Drops the chunks of a pinned view. If {@code caches}, it also caches its columns and returns their size. */
-public long finishDecoding(boolean caches) {
-fetchedChunks = Map.of();
-long byteCount = 0;
-for (int index = 0; caches && index < columnSlots.length(); index++) {
-DecodedColumn column = requireNonNull(pinnedColumns)[index];
-if (column != null) { getColumnSlot(index).set(column, column.getByteCount()); byteCount += column.getByteCount(); }
-}
-return byteCount;
-}
+  /**
+   * Drops the chunks of a pinned view. If {@code caches}, it also caches its columns and returns
+   * their size.
+   */
+  public long finishDecoding(boolean caches) {
+    fetchedChunks = Map.of();
+    long byteCount = 0;
+    for (int index = 0; caches && index < columnSlots.length(); index++) {
+      DecodedColumn column = requireNonNull(pinnedColumns)[index];
+      if (column != null) {
+        getColumnSlot(index).set(column, column.getByteCount());
+        byteCount += column.getByteCount();
+      }
+    }
+    return byteCount;
+  }
 
-/** Returns a segment with the rows from {@code start} to before {@code end}, and nothing decoded. */
-public Segment createSlice(int start, int end) { return new Segment(source, rowGroup, firstRow + start, end - start); }
+  /**
+   * Returns a segment with the rows from {@code start} to before {@code end}, and nothing decoded.
+   */
+  public Segment createSlice(int start, int end) {
+    return new Segment(source, rowGroup, firstRow + start, end - start);
+  }
 
-/** Returns the slot for a slice that has all rows that match {@code lookup}. */
-public CacheSlot<Segment> getSliceSlot(Object lookup) {
-return source.store.getSliceSlot(new SliceKey(Equivalence.identity().wrap(source), rowGroup.index, firstRow, rowCount, lookup));
-}
+  /** Returns the slot for a slice that has all rows that match {@code lookup}. */
+  public CacheSlot<Segment> getSliceSlot(Object lookup) {
+    return source.store.getSliceSlot(
+        new SliceKey(
+            Equivalence.identity().wrap(source), rowGroup.index, firstRow, rowCount, lookup));
+  }
 
   public int getRowCount() {
     return rowCount;
@@ -138,9 +160,12 @@ return source.store.getSliceSlot(new SliceKey(Equivalence.identity().wrap(source
     return rowGroup.index;
   }
 
-  public boolean isInLargeFile() { return source.blocks != null; }
+  public boolean isInLargeFile() {
+    return source.blocks != null;
+  }
 
-public boolean isRowGroupOfLargeFile() { return isInLargeFile() && rowCount == rowGroup.rowCount;
+  public boolean isRowGroupOfLargeFile() {
+    return isInLargeFile() && rowCount == rowGroup.rowCount;
   }
 
   @Override
@@ -153,8 +178,10 @@ public boolean isRowGroupOfLargeFile() { return isInLargeFile() && rowCount == r
   /** Returns a column if it is decoded, without counting a use. */
   public @Nullable DecodedColumn peekColumn(int columnId) {
     int index = source.findColumnIndex(columnId);
-    if (pinnedColumns != null && index >= 0 && pinnedColumns[index] != null) { return pinnedColumns[index]; }
-CacheSlot<DecodedColumn> slot = index < 0 ? null : columnSlots.get(index);
+    if (pinnedColumns != null && index >= 0 && pinnedColumns[index] != null) {
+      return pinnedColumns[index];
+    }
+    CacheSlot<DecodedColumn> slot = index < 0 ? null : columnSlots.get(index);
     return slot == null ? null : slot.peek();
   }
 
@@ -239,13 +266,15 @@ CacheSlot<DecodedColumn> slot = index < 0 ? null : columnSlots.get(index);
     context.checkActive();
     FileRange range = getRange(index);
     byte[] content = fetchedChunks.get(range);
-if (content == null) { content = source.store.readRanges(context, List.of(range)).getFirst(); }
-source.store.addCount(context, Counter.DECODED_VALUES, rowCount);
-if (pinnedColumns != null) {
-decoded = decodeColumn(index, column.scale(), content, range.start());
-pinnedColumns[index] = decoded;
-return decoded;
-}
+    if (content == null) {
+      content = source.store.readRanges(context, List.of(range)).getFirst();
+    }
+    source.store.addCount(context, Counter.DECODED_VALUES, rowCount);
+    if (pinnedColumns != null) {
+      decoded = decodeColumn(index, column.scale(), content, range.start());
+      pinnedColumns[index] = decoded;
+      return decoded;
+    }
     CacheSlot<DecodedColumn> slot = getColumnSlot(index);
     synchronized (slot) {
       decoded = slot.peek();
@@ -273,7 +302,11 @@ return decoded;
     if (decoded instanceof DictionaryColumn dictionary && !dictionary.isSorted()) {
       decoded = dictionary.sortDictionary();
       int index = source.findColumnIndex(column.id());
-if (pinnedColumns == null) { getColumnSlot(index).set(decoded, decoded.getByteCount()); } else { pinnedColumns[index] = decoded; }
+      if (pinnedColumns == null) {
+        getColumnSlot(index).set(decoded, decoded.getByteCount());
+      } else {
+        pinnedColumns[index] = decoded;
+      }
     }
     return decoded;
   }

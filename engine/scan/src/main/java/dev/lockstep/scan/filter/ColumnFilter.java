@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** The values that one column may have. */
 final class ColumnFilter implements CompiledFilter {
   /** A lookup is a cache key, which is hashed for each segment. */
-private static final int MAX_LOOKUP_VALUES = 256;
+  private static final int MAX_LOOKUP_VALUES = 256;
 
-private final ColumnRef column;
+  private final ColumnRef column;
   private final ColumnType type;
 
   /** Not empty, disjoint and ascending. */
@@ -132,15 +132,34 @@ private final ColumnRef column;
         first.column.id(), first.type, isConjunction ? merged : uniteRanges(merged), matchesNull);
   }
 
-  @Override public @Nullable CompiledFilter findLookup() {
-return Iterables.all(ranges, range -> range.hasLowerBound() && range.hasUpperBound() && range.lowerEndpoint().equals(range.upperEndpoint())) && ranges.size() <= MAX_LOOKUP_VALUES ? this : null; }
+  @Override
+  public @Nullable CompiledFilter findLookup() {
+    return Iterables.all(
+                ranges,
+                range ->
+                    range.hasLowerBound()
+                        && range.hasUpperBound()
+                        && range.lowerEndpoint().equals(range.upperEndpoint()))
+            && ranges.size() <= MAX_LOOKUP_VALUES
+        ? this
+        : null;
+  }
 
-@Override public boolean equals(@Nullable Object other) {
-return this == other || (other instanceof ColumnFilter that && column.equals(that.column) && matchesNull == that.matchesNull && ranges.equals(that.ranges)); }
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof ColumnFilter that
+            && column.equals(that.column)
+            && matchesNull == that.matchesNull
+            && ranges.equals(that.ranges));
+  }
 
-@Override public int hashCode() { return 31 * column.id() + ranges.hashCode(); }
+  @Override
+  public int hashCode() {
+    return 31 * column.id() + ranges.hashCode();
+  }
 
-int getColumnId() {
+  int getColumnId() {
     return column.id();
   }
 

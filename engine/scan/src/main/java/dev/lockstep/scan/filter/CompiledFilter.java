@@ -13,6 +13,7 @@ import dev.lockstep.scan.file.Segment;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Filter} in which adjacent conditions on one column are one sorted set of ranges.
@@ -46,10 +47,13 @@ public sealed interface CompiledFilter permits ColumnFilter, Junction {
     return Junction.combine(true, List.of(this, other));
   }
 
-  /** Returns the conjuncts that list the values of a column, or null. Equal lists give equal results. */
-@Nullable CompiledFilter findLookup();
+  /**
+   * Returns the conjuncts that list the values of a column, or null. Equal lists give equal
+   * results.
+   */
+  @Nullable CompiledFilter findLookup();
 
-/** Returns false only if none of the {@code rows} matches. */
+  /** Returns false only if none of the {@code rows} matches. */
   boolean mayMatch(BoundsSource rows);
 
   /** Returns false only if no row matches both this filter and {@code other}. */

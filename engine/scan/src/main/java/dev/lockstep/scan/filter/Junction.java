@@ -1,6 +1,5 @@
 package dev.lockstep.scan.filter;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Iterables;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.file.BoundsSource;
@@ -12,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that match all operands, or any of them. */
 record Junction(boolean isConjunction, List<CompiledFilter> operands) implements CompiledFilter {
@@ -40,11 +40,15 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
     return combined.size() == 1 ? combined.getFirst() : new Junction(isConjunction, combined);
   }
 
-  @Override public @Nullable CompiledFilter findLookup() {
-List<CompiledFilter> lookups = operands.stream().filter(operand -> operand.equals(operand.findLookup())).toList();
-return isConjunction && !lookups.isEmpty() ? combine(true, lookups) : null; }
+  @Override
+  public @Nullable CompiledFilter findLookup() {
+    List<CompiledFilter> lookups =
+        operands.stream().filter(operand -> operand.equals(operand.findLookup())).toList();
+    return isConjunction && !lookups.isEmpty() ? combine(true, lookups) : null;
+  }
 
-@Override public boolean mayMatch(BoundsSource rows) {
+  @Override
+  public boolean mayMatch(BoundsSource rows) {
     for (int i = 0; i < operands.size(); i++) {
       if (operands.get(i).mayMatch(rows) != isConjunction) {
         return !isConjunction;

@@ -96,11 +96,14 @@ public final class ScanService implements TableScanner, AutoCloseable {
         .values()
         .forEach(follower -> follower.getWatches().values().removeIf(TableWatch::isIdle));
     followers.values().removeIf(follower -> follower.getWatches().isEmpty());
-    evictIdleValues((int) MAX_UNUSED_TIME.dividedBy(SWEEP_INTERVAL)); }
+    evictIdleValues((int) MAX_UNUSED_TIME.dividedBy(SWEEP_INTERVAL));
+  }
 
-public void clearCaches() { evictIdleValues(0); }
+  public void clearCaches() {
+    evictIdleValues(0);
+  }
 
-private void evictIdleValues(int sweepCount) {
+  private void evictIdleValues(int sweepCount) {
     memory.evictIdleValues(sweepCount);
     smallFileMemory.evictIdleValues(sweepCount);
     disk.getBudget().evictIdleValues(sweepCount);

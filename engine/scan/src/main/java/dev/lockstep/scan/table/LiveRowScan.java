@@ -64,6 +64,7 @@ public final class LiveRowScan implements Scan {
 
   private boolean isStarted;
   private boolean hasForks;
+  private boolean isReadInFull;
 
   private record RowGroupKey(long entryId, int rowGroupIndex) {
     static RowGroupKey of(SegmentSplit split) {
@@ -151,9 +152,13 @@ public final class LiveRowScan implements Scan {
   }
 
   @Override
-  public void expectFullRead() { queue.expectFullRead(); }
+  public void expectFullRead() {
+    isReadInFull = true;
+    queue.expectFullRead();
+  }
 
-@Override public BatchSource fork() {
+  @Override
+  public BatchSource fork() {
     isStarted = true;
     hasForks = true;
     return new SegmentReader(context, queue, deletions, request);
@@ -166,6 +171,9 @@ public final class LiveRowScan implements Scan {
             request.table(), columns, Filter.all(), request.orderHint(), request.entries());
     LiveRowScan pass = new LiveRowScan(context, view, passRequest, uncountedFilter);
     pass.queue.narrowFilter(queue.getFilter());
+    if (isReadInFull) {
+      pass.expectFullRead();
+    }
     pass.queue.setInterceptor(
         split ->
             split instanceof SegmentSplit segment
@@ -186,8 +194,8 @@ public final class LiveRowScan implements Scan {
   @Override
   public long countRows() {
     isStarted = true;
-queue.expectFullRead();
-AtomicLong provenCount = new AtomicLong();
+    queue.expectFullRead();
+    AtomicLong provenCount = new AtomicLong();
     queue.setInterceptor(
         split -> {
           boolean isProven = queue.getFilter().mustMatch(split) && deletions.areAllLive(split);

@@ -1,20 +1,21 @@
 package dev.lockstep.scan.table;
 
-import java.util.concurrent.CompletableFuture;
-import dev.lockstep.scan.file.FileRange;
-import java.util.LinkedHashSet;
-import dev.lockstep.scan.file.ColumnRef;
-import dev.lockstep.scan.file.Segment;
-import dev.lockstep.scan.file.FileStore;
-import java.util.SequencedSet;
-import dev.lockstep.scan.filter.CompiledFilter;
-import java.util.List;
-import dev.lockstep.scan.ScanContext;
-import java.util.Queue;
 import dev.lockstep.common.Futures;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.FileRange;
+import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.ReadAheadBudget;
-import org.jspecify.annotations.Nullable;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The splits of one scan that are being fetched or decoded. Guarded by the lock of its {@link
  * SplitQueue}. See journal/cold-scans.md.
@@ -35,10 +36,16 @@ final class ReadAhead {
   private static final long BYTES_PER_WINDOW_SLOT = 256 << 10;
   private static final long MAX_DISK_WINDOW_BYTES = 32 << 20;
 
+  /** A smaller table returns its rows in the same order whether it is cached or not. */
+  private static final long MIN_REORDERED_ROW_COUNT = 1_000_000;
+
   /** A scan that has started this many loads yields to shorter ones. */
   private static final int MIN_BULK_LOAD_COUNT = Math.max(256, ReadAheadBudget.MAX_REQUEST_COUNT);
 
-  /** What a load yields: the unread segments of its file if {@code isExpansion}, and else at most one split that is on the node. */
+  /**
+   * What a load yields: the unread segments of its file if {@code isExpansion}, and else at most
+   * one split that is on the node.
+   */
   record Result(List<Split> splits, boolean isExpansion) {}
 
   private static final class Load {
@@ -58,6 +65,7 @@ final class ReadAhead {
   private final FileStore store;
   private final SegmentPreparer preparer;
   private final Demand demand;
+  private final boolean reordersLoads;
   private final SequencedSet<Load> loads = new LinkedHashSet<>();
 
   /** Finished loads that need not wait for older ones. */
@@ -69,19 +77,23 @@ final class ReadAhead {
   private long fetchedBytes;
   private int loadCount;
   private boolean isHeapExhausted;
+  private boolean hasReadSegment;
 
-  ReadAhead(Object lock, ScanContext context, TableView view, SegmentPreparer preparer, Demand demand) {
+  ReadAhead(
+      Object lock, ScanContext context, TableView view, SegmentPreparer preparer, Demand demand) {
     this.lock = lock;
     this.context = context;
     this.view = view;
     this.store = view.getStore();
     this.preparer = preparer;
     this.demand = demand;
-    this.window = switch (demand) {
-      case INCREMENTAL -> INITIAL_WINDOW;
-      case ORDERED -> 1;
-      case FULL -> Math.max(INITIAL_WINDOW, ReadAheadBudget.MAX_REQUEST_COUNT / 4);
-    };
+    this.reordersLoads = demand == Demand.FULL && view.getRowCount() >= MIN_REORDERED_ROW_COUNT;
+    this.window =
+        switch (demand) {
+          case INCREMENTAL -> INITIAL_WINDOW;
+          case ORDERED -> 1;
+          case FULL -> Math.max(INITIAL_WINDOW, ReadAheadBudget.MAX_REQUEST_COUNT / 4);
+        };
   }
 
   SegmentSplit findSlice(SegmentSplit split) {
@@ -100,10 +112,22 @@ final class ReadAhead {
     return window;
   }
 
-  boolean isFull() {
+  boolean isFull(CompiledFilter filter) {
     // Any more would evict from the disk cache what has not been read yet.
-    long maxDiskBytes = Math.min(demand == Demand.INCREMENTAL ? window * BYTES_PER_WINDOW_SLOT : MAX_DISK_WINDOW_BYTES, store.getDiskCapacityBytes() / 16);
-    return loads.size() >= (isHeapExhausted ? Math.min(window, INITIAL_WINDOW) : window) || diskBytes > maxDiskBytes;
+    long maxDiskBytes =
+        Math.min(
+            demand == Demand.INCREMENTAL ? window * BYTES_PER_WINDOW_SLOT : MAX_DISK_WINDOW_BYTES,
+            store.getDiskCapacityBytes() / 16);
+    // A row group in which all rows match satisfies most limits.
+    if (demand == Demand.INCREMENTAL
+        && !hasReadSegment
+        && !loads.isEmpty()
+        && isInLargeFile(loads.getLast().split)
+        && filter.mustMatch(loads.getLast().split)) {
+      return true;
+    }
+    return loads.size() >= (isHeapExhausted ? Math.min(window, INITIAL_WINDOW) : window)
+        || diskBytes > maxDiskBytes;
   }
 
   /** The splits that pass the first threshold of an ordered scan are likely to be needed. */
@@ -123,16 +147,26 @@ final class ReadAhead {
     diskBytes += load.diskBytes;
     fetchedBytes += load.diskBytes;
     CompletableFuture<Boolean> fetched = store.prefetchRanges(context, ranges, isBulk());
-    addLoad(load, split instanceof ScanEntry entry && isInLargeFile(split)
-        ? fetched.thenApplyAsync(_ -> entry.loadSplits(context, view.getSchema()), Futures.VIRTUAL_THREADS)
-        : fetched.thenApply(_ -> List.of(split)));
+    addLoad(
+        load,
+        split instanceof ScanEntry entry && isInLargeFile(split)
+            ? fetched.thenApplyAsync(
+                _ -> entry.loadSplits(context, view.getSchema()), Futures.VIRTUAL_THREADS)
+            : fetched.thenApply(_ -> List.of(split)));
   }
 
-  /** Fetches {@code ranges} and decodes {@code columns} on another thread, unless the heap for that is exhausted. */
-  boolean tryStartDecoding(SegmentSplit split, List<ColumnRef> columns, List<FileRange> ranges, CompiledFilter filter) {
+  /**
+   * Fetches {@code ranges} and decodes {@code columns} on another thread, unless the heap for that
+   * is exhausted.
+   */
+  boolean tryStartDecoding(
+      SegmentSplit split, List<ColumnRef> columns, List<FileRange> ranges, CompiledFilter filter) {
     boolean isBulk = isBulk();
     Load load = new Load(split);
-    load.heapBytes = sumLengths(ranges) + split.segment().estimateDecodingBytes(columns) + split.getRowCount() * columns.size();
+    load.heapBytes =
+        sumLengths(ranges)
+            + split.segment().estimateDecodingBytes(columns)
+            + split.getRowCount() * columns.size();
     isHeapExhausted = !store.getReadAheadBudget().tryReserveBytes(load.heapBytes, isBulk);
     if (isHeapExhausted) {
       return false;
@@ -140,8 +174,13 @@ final class ReadAhead {
     fetchedBytes += sumLengths(ranges);
     // The rest of a larger scan would only evict its start.
     boolean writesToDisk = fetchedBytes <= store.getDiskCapacityBytes() / 2;
-    addLoad(load, store.fetchContents(context, ranges, isBulk, writesToDisk)
-        .thenApplyAsync(chunks -> preparer.prepareSegment(split, filter, chunks, isBulk), Futures.VIRTUAL_THREADS));
+    addLoad(
+        load,
+        store
+            .fetchContents(context, ranges, isBulk, writesToDisk)
+            .thenApplyAsync(
+                chunks -> preparer.prepareSegment(split, filter, chunks, isBulk),
+                Futures.VIRTUAL_THREADS));
     return true;
   }
 
@@ -161,11 +200,17 @@ final class ReadAhead {
     };
   }
 
-  /** A load that failed yields its split, and so is repeated, and fails the scan, only if that is read. */
+  /**
+   * A load that failed yields its split, and so is repeated, and fails the scan, only if that is
+   * read.
+   */
   private void addLoad(Load load, CompletableFuture<List<Split>> result) {
     loadCount++;
     loads.add(load);
-    var _ = result.exceptionally(_ -> List.of(load.split)).thenAccept(splits -> finishLoad(load, splits));
+    var _ =
+        result
+            .exceptionally(_ -> List.of(load.split))
+            .thenAccept(splits -> finishLoad(load, splits));
   }
 
   private void finishLoad(Load load, List<Split> splits) {
@@ -173,7 +218,7 @@ final class ReadAhead {
       load.result = splits;
       if (!loads.contains(load)) {
         store.getReadAheadBudget().releaseBytes(load.heapBytes);
-      } else if (demand == Demand.FULL && isInLargeFile(load.split)) {
+      } else if (reordersLoads && isInLargeFile(load.split)) {
         unorderedLoads.add(load);
       }
       notifyWaiter();
@@ -182,7 +227,8 @@ final class ReadAhead {
 
   /** Removes a finished load, or returns null. */
   @Nullable Result pollResult() {
-    Load load = unorderedLoads.isEmpty() && !loads.isEmpty() ? loads.getFirst() : unorderedLoads.poll();
+    Load load =
+        unorderedLoads.isEmpty() && !loads.isEmpty() ? loads.getFirst() : unorderedLoads.poll();
     if (load == null || load.result == null) {
       return null;
     }
@@ -191,11 +237,14 @@ final class ReadAhead {
     store.getReadAheadBudget().releaseBytes(load.heapBytes);
     isHeapExhausted &= load.heapBytes == 0;
     boolean isSegment = load.split instanceof SegmentSplit;
-    window = switch (demand) {
-      case INCREMENTAL -> Math.min(MAX_INCREMENTAL_WINDOW, window + (isSegment ? 4 : 1));
-      case ORDERED -> Math.min(MAX_INCREMENTAL_WINDOW, window + (isSegment ? 1 : 0));
-      case FULL -> Math.min(MAX_INCREMENTAL_WINDOW + ReadAheadBudget.MAX_REQUEST_COUNT / 2, window + 4);
-    };
+    hasReadSegment |= isSegment;
+    window =
+        switch (demand) {
+          case INCREMENTAL -> Math.min(MAX_INCREMENTAL_WINDOW, window + (isSegment ? 4 : 1));
+          case ORDERED -> Math.min(MAX_INCREMENTAL_WINDOW, window + (isSegment ? 1 : 0));
+          case FULL ->
+              Math.min(MAX_INCREMENTAL_WINDOW + ReadAheadBudget.MAX_REQUEST_COUNT / 2, window + 4);
+        };
     return new Result(load.result, !isSegment && !load.result.contains(load.split));
   }
 
@@ -216,7 +265,9 @@ final class ReadAhead {
   /** A running load keeps its reservation until it finishes. */
   void discardLoads() {
     preparer.close();
-    loads.stream().filter(load -> load.result != null).forEach(load -> store.getReadAheadBudget().releaseBytes(load.heapBytes));
+    loads.stream()
+        .filter(load -> load.result != null)
+        .forEach(load -> store.getReadAheadBudget().releaseBytes(load.heapBytes));
     loads.clear();
     unorderedLoads.clear();
     notifyWaiter();

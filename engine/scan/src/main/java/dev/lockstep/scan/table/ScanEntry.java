@@ -1,19 +1,19 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.format.schema.TableSchema;
-import com.google.common.collect.Lists;
-import java.util.List;
-import dev.lockstep.scan.ScanContext;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.filter.CompiledFilter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a table, with direct references to what is cached for it. Thread-safe. */
@@ -56,11 +56,13 @@ public final class ScanEntry implements Split {
   }
 
   /** Returns the segments of the file. It may block. */
-List<Split> loadSplits(ScanContext context, TableSchema schema) {
-return Lists.transform(getHandle().loadSegments(context, schema.columns()), segment -> new SegmentSplit(this, segment));
-}
+  List<Split> loadSplits(ScanContext context, TableSchema schema) {
+    return Lists.transform(
+        getHandle().loadSegments(context, schema.columns()),
+        segment -> new SegmentSplit(this, segment));
+  }
 
-RowPredicate getPredicate() {
+  RowPredicate getPredicate() {
     return ((EntryContent.PredicateDelete) entry.content()).predicate();
   }
 

@@ -1,24 +1,25 @@
 package dev.lockstep.scan.table;
 
-import java.util.Map;
-import dev.lockstep.scan.file.FileRange;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.lockstep.scan.column.RowSet;
-import dev.lockstep.scan.file.ColumnRef;
-import dev.lockstep.scan.file.Segment;
-import java.util.Optional;
-import dev.lockstep.scan.filter.CompiledFilter;
-import java.util.List;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.PackedCodes;
-import dev.lockstep.scan.filter.RowMatcher;
+import dev.lockstep.scan.column.RowSet;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.ReadAheadBudget;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.filter.CompiledFilter;
+import dev.lockstep.scan.filter.RowMatcher;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Decodes the segments of one scan ahead of its readers. Thread-safe.
  *
- * <p>In a table that is larger than the memory cache, a lookup decodes and caches only the slice
- * of a row group from its first to its last match. See journal/cold-scans.md.
+ * <p>In a table that is larger than the memory cache, a lookup decodes and caches only the slice of
+ * a row group from its first to its last match. See journal/cold-scans.md.
  */
 final class SegmentPreparer {
   private static final int BYTES_PER_SLICE = 1_000;
@@ -29,13 +30,21 @@ final class SegmentPreparer {
   private final ReadAheadBudget budget;
   private final @Nullable CompiledFilter lookup;
 
-  /** Beyond these, a large scan's columns would only be copied by the garbage collector and then evicted. */
+  /**
+   * Beyond these, a large scan's columns would only be copied by the garbage collector and then
+   * evicted.
+   */
   private final AtomicLong cacheableBytes;
 
   private volatile boolean isClosed;
 
   /** Later filters of the scan must imply {@code filter}. */
-  SegmentPreparer(ScanContext context, TableView view, DeletionVectors deletions, List<ColumnRef> outputColumns, CompiledFilter filter) {
+  SegmentPreparer(
+      ScanContext context,
+      TableView view,
+      DeletionVectors deletions,
+      List<ColumnRef> outputColumns,
+      CompiledFilter filter) {
     long capacityBytes = view.getStore().getMemoryBudget().getCapacityBytes();
     this.context = context;
     this.deletions = deletions;
@@ -45,21 +54,30 @@ final class SegmentPreparer {
     this.cacheableBytes = new AtomicLong(capacityBytes / 2);
   }
 
-  /** Returns the cached slice of {@code split} that has all matching rows, or else {@code split}. */
+  /**
+   * Returns the cached slice of {@code split} that has all matching rows, or else {@code split}.
+   */
   SegmentSplit findSlice(SegmentSplit split) {
     Segment slice = lookup == null ? null : split.segment().getSliceSlot(lookup).get();
     return slice == null ? split : new SegmentSplit(split.entry(), slice);
   }
 
   /** Returns a pinned view with the matching rows of {@code split}, or nothing if none matches. */
-  List<Split> prepareSegment(SegmentSplit split, CompiledFilter filter, Map<FileRange, byte[]> chunks, boolean isBulk) {
-    Optional<Segment> decoded = budget.runDecoder(isBulk, () -> isClosed ? Optional.empty() : decodeSegment(split.segment(), filter, chunks));
+  List<Split> prepareSegment(
+      SegmentSplit split, CompiledFilter filter, Map<FileRange, byte[]> chunks, boolean isBulk) {
+    Optional<Segment> decoded =
+        budget.runDecoder(
+            isBulk,
+            () -> isClosed ? Optional.empty() : decodeSegment(split.segment(), filter, chunks));
     // This may wait for the store, and so holds no core.
     decoded.ifPresent(segment -> deletions.prepareSegment(split.entry(), segment));
-    return decoded.stream().<Split>map(segment -> new SegmentSplit(split.entry(), segment)).toList();
+    return decoded.stream()
+        .<Split>map(segment -> new SegmentSplit(split.entry(), segment))
+        .toList();
   }
 
-  private Optional<Segment> decodeSegment(Segment segment, CompiledFilter filter, Map<FileRange, byte[]> chunks) {
+  private Optional<Segment> decodeSegment(
+      Segment segment, CompiledFilter filter, Map<FileRange, byte[]> chunks) {
     Segment pinned = segment.createPinnedView(chunks);
     if (lookup != null && segment.isRowGroupOfLargeFile()) {
       Segment slice = createSlice(segment, lookup.bindSegment(context, pinned));
@@ -68,7 +86,9 @@ final class SegmentPreparer {
         pinned = slice.createPinnedView(chunks);
       }
     }
-    boolean hasMatch = pinned.getRowCount() > 0 && new RowCursor(pinned.getRowCount(), filter.bindSegment(context, pinned)).hasRows();
+    boolean hasMatch =
+        pinned.getRowCount() > 0
+            && new RowCursor(pinned.getRowCount(), filter.bindSegment(context, pinned)).hasRows();
     for (int i = 0; hasMatch && i < outputColumns.size(); i++) {
       var _ = pinned.loadColumn(context, outputColumns.get(i), /* retains= */ false);
     }
@@ -82,7 +102,8 @@ final class SegmentPreparer {
     for (int block = 0; block * PackedCodes.BLOCK_ROWS < segment.getRowCount(); block++) {
       long matches = matcher.matchBlock(block, RowSet.getFullMask(block, segment.getRowCount()));
       if (matches != 0) {
-        start = end > 0 ? start : block * PackedCodes.BLOCK_ROWS + Long.numberOfTrailingZeros(matches);
+        start =
+            end > 0 ? start : block * PackedCodes.BLOCK_ROWS + Long.numberOfTrailingZeros(matches);
         end = (block + 1) * PackedCodes.BLOCK_ROWS - Long.numberOfLeadingZeros(matches);
       }
     }

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.scan.table.ReadAhead.Demand;
 import com.google.common.collect.Comparators;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.scan.ScanContext;
@@ -10,11 +9,11 @@ import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
+import dev.lockstep.scan.table.ReadAhead.Demand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -25,7 +24,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unread splits of one scan. It expands subtrees and files only when they are reached, so a scan that ends early fetches little, whatever the size of its table. Thread-safe.
+ * The unread splits of one scan. It expands subtrees and files only when they are reached, so a
+ * scan that ends early fetches little, whatever the size of its table. Thread-safe.
  */
 final class SplitQueue {
   private static final int MAX_NODES_PER_READ = 64;
@@ -34,18 +34,18 @@ final class SplitQueue {
   private final TableView view;
   private final DeletionVectors deletions;
   private final List<ColumnRef> outputColumns;
-  
+
   private volatile CompiledFilter filter;
 
   // Guarded by this.
   private final Queue<Split> pending;
-  
+
   private final List<ColumnRef> usedColumns;
   private Predicate<Split> interceptor = _ -> false;
   private Demand demand;
 
-/** Null while all splits have been in memory. */
-private @Nullable ReadAhead readAhead;
+  /** Null while all splits have been in memory. */
+  private @Nullable ReadAhead readAhead;
 
   private long fileCount;
   private long hitCount;
@@ -94,9 +94,16 @@ private @Nullable ReadAhead readAhead;
   synchronized void narrowFilter(CompiledFilter other) {
     filter = filter.intersect(other);
     other.collectColumns(_ -> null, usedColumns);
-if (readAhead != null) { readAhead.recordThreshold(); } }
+    if (readAhead != null) {
+      readAhead.recordThreshold();
+    }
+  }
 
-synchronized void expectFullRead() { if (demand == Demand.INCREMENTAL && readAhead == null) { demand = Demand.FULL; } }
+  synchronized void expectFullRead() {
+    if (demand == Demand.INCREMENTAL && readAhead == null) {
+      demand = Demand.FULL;
+    }
+  }
 
   /** Returns the output columns and those of the filter. */
   synchronized List<ColumnRef> listUsedColumns() {
@@ -138,11 +145,15 @@ synchronized void expectFullRead() { if (demand == Demand.INCREMENTAL && readAhe
       CompletableFuture<Boolean> completion;
       synchronized (this) {
         SegmentSplit split = findLocalSegment(mayBlock);
-        if (readAhead == null) { return split; }
-if (split != null || !mayBlock || readAhead.isEmpty()) {
-readAhead.notifyWaiter(); // More splits may be ready, or the scan may have ended.
-return split; }
-completion = readAhead.addWaiter(); }
+        if (readAhead == null) {
+          return split;
+        }
+        if (split != null || !mayBlock || readAhead.isEmpty()) {
+          readAhead.notifyWaiter(); // More splits may be ready, or the scan may have ended.
+          return split;
+        }
+        completion = readAhead.addWaiter();
+      }
       var _ = context.await(completion);
     }
   }
@@ -154,56 +165,76 @@ completion = readAhead.addWaiter(); }
           return segment;
         }
         case ScanEntry entry -> addSplits(entry.loadSplits(context, view.getSchema()));
-case Subtree subtree -> addNode(loadNode(subtree));
-} }
-return null;
-}
+        case Subtree subtree -> addNode(loadNode(subtree));
+      }
+    }
+    return null;
+  }
 
-private void addSplits(List<Split> splits) {
-for (int i = splits.size() - 1; i >= 0; i--) { pending.add(splits.get(i)); }
-}
+  private void addSplits(List<Split> splits) {
+    for (int i = splits.size() - 1; i >= 0; i--) {
+      pending.add(splits.get(i));
+    }
+  }
 
-/** Fills the read-ahead window, and returns a split that is on the node. */
-private @Nullable Split pollLocalSplit(boolean mayBlock) {
-while (true) {
-if (!pending.isEmpty() && (readAhead == null || !readAhead.isFull())) {
-Split split = pending.remove();
-if (!isSelected(split)) { continue; }
-List<FileRange> required = listRequiredRanges(split);
-Split narrowed = split;
-if (!required.isEmpty() && split instanceof SegmentSplit whole && whole.segment().isInLargeFile()) {
-narrowed = getReadAhead().findSlice(whole);
-required = narrowed.equals(whole) ? required : listRequiredRanges(narrowed);
-}
-List<FileRange> remote = view.getStore().selectRemoteRanges(context, required);
-if (!mayBlock && !hasLoads() && (!remote.isEmpty() || isUnreadNode(split))) {
-pending.add(split);
-return null;
-}
-fileCount += split instanceof ScanEntry ? 1 : 0;
-hitCount += split instanceof SegmentSplit && remote.isEmpty() ? 1 : 0;
-if (narrowed.getRowCount() > 0 && !startLoad(narrowed, !required.isEmpty(), remote)) { return narrowed; }
-continue;
-}
-ReadAhead.Result result = readAhead == null ? null : readAhead.pollResult();
-if (result == null) { return null; }
-if (result.isExpansion()) { addSplits(result.splits()); }
-else if (!result.splits().isEmpty() && filter.mayMatch(result.splits().getFirst())) { return result.splits().getFirst(); }
-}
-}
+  /** Fills the read-ahead window, and returns a split that is on the node. */
+  private @Nullable Split pollLocalSplit(boolean mayBlock) {
+    while (true) {
+      if (!pending.isEmpty() && (readAhead == null || !readAhead.isFull(filter))) {
+        Split split = pending.remove();
+        if (!isSelected(split)) {
+          continue;
+        }
+        List<FileRange> required = listRequiredRanges(split);
+        Split narrowed = split;
+        if (!required.isEmpty()
+            && split instanceof SegmentSplit whole
+            && whole.segment().isInLargeFile()) {
+          narrowed = getReadAhead().findSlice(whole);
+          required = narrowed.equals(whole) ? required : listRequiredRanges(narrowed);
+        }
+        List<FileRange> remote = view.getStore().selectRemoteRanges(context, required);
+        if (!mayBlock && !hasLoads() && (!remote.isEmpty() || isUnreadNode(split))) {
+          pending.add(split);
+          return null;
+        }
+        fileCount += split instanceof ScanEntry ? 1 : 0;
+        hitCount += split instanceof SegmentSplit && remote.isEmpty() ? 1 : 0;
+        if (narrowed.getRowCount() > 0 && !startLoad(narrowed, !required.isEmpty(), remote)) {
+          return narrowed;
+        }
+        continue;
+      }
+      ReadAhead.Result result = readAhead == null ? null : readAhead.pollResult();
+      if (result == null) {
+        return null;
+      }
+      if (result.isExpansion()) {
+        addSplits(result.splits());
+      } else if (!result.splits().isEmpty() && filter.mayMatch(result.splits().getFirst())) {
+        return result.splits().getFirst();
+      }
+    }
+  }
 
-private boolean hasLoads() { return readAhead != null && !readAhead.isEmpty(); }
+  private boolean hasLoads() {
+    return readAhead != null && !readAhead.isEmpty();
+  }
 
-private ReadAhead getReadAhead() {
-if (readAhead == null) {
-readAhead = new ReadAhead(this, context, view, new SegmentPreparer(context, view, deletions, outputColumns, filter), demand);
-}
-return readAhead;
-}
+  private ReadAhead getReadAhead() {
+    if (readAhead == null) {
+      readAhead =
+          new ReadAhead(
+              this,
+              context,
+              view,
+              new SegmentPreparer(context, view, deletions, outputColumns, filter),
+              demand);
+    }
+    return readAhead;
+  }
 
-
-
-private boolean isSelected(Split split) {
+  private boolean isSelected(Split split) {
     if (!filter.mayMatch(split)) {
       return false;
     }
@@ -219,38 +250,49 @@ private boolean isSelected(Split split) {
   }
 
   /** Also counts a use of the columns that are decoded. */
-private List<FileRange> listRequiredRanges(Split split) {
-return switch (split) {
-case SegmentSplit(_, Segment segment) when segment.getRowCount() > 0 && !segment.touchColumns(usedColumns) -> segment.listRequiredRanges(listRequiredColumns(segment));
-case ScanEntry entry -> entry.getHandle().listRequiredRanges();
-case SegmentSplit _, Subtree _ -> List.of();
-};
-}
+  private List<FileRange> listRequiredRanges(Split split) {
+    return switch (split) {
+      case SegmentSplit(_, Segment segment)
+          when segment.getRowCount() > 0 && !segment.touchColumns(usedColumns) ->
+          segment.listRequiredRanges(listRequiredColumns(segment));
+      case ScanEntry entry -> entry.getHandle().listRequiredRanges();
+      case SegmentSplit _, Subtree _ -> List.of();
+    };
+  }
 
-private List<ColumnRef> listRequiredColumns(Segment segment) {
-List<ColumnRef> columns = new ArrayList<>(outputColumns);
-filter.collectColumns(segment, columns);
-return columns;
-}
+  private List<ColumnRef> listRequiredColumns(Segment segment) {
+    List<ColumnRef> columns = new ArrayList<>(outputColumns);
+    filter.collectColumns(segment, columns);
+    return columns;
+  }
 
-/** Hands {@code split} to the read-ahead, or returns false if the reader takes it at once. */
-private boolean startLoad(Split split, boolean needsDecoding, List<FileRange> remote) {
-boolean decodesAhead = needsDecoding && demand != Demand.INCREMENTAL && ReadAhead.isInLargeFile(split);
-if (remote.isEmpty() && !decodesAhead) {
-if (demand != Demand.ORDERED || !hasLoads()) { return false; }
-getReadAhead().addLocalSplit(split);
-return true;
-}
-ScanEntry entry = split instanceof SegmentSplit segment ? segment.entry() : (ScanEntry) split;
-if (deletions.areAllDeleted(entry, split)
-  || (decodesAhead && split instanceof SegmentSplit segment && getReadAhead().tryStartDecoding(segment, listRequiredColumns(segment.segment()), remote, filter))) { return true; }
-// The segment of a small file that was fetched is no hit.
-hitCount -= split instanceof ScanEntry && !ReadAhead.isInLargeFile(split) ? 1 : 0;
-getReadAhead().startFetch(split, remote);
-return true;
-}
+  /** Hands {@code split} to the read-ahead, or returns false if the reader takes it at once. */
+  private boolean startLoad(Split split, boolean needsDecoding, List<FileRange> remote) {
+    boolean decodesAhead =
+        needsDecoding && demand != Demand.INCREMENTAL && ReadAhead.isInLargeFile(split);
+    if (remote.isEmpty() && !decodesAhead) {
+      if (demand != Demand.ORDERED || !hasLoads()) {
+        return false;
+      }
+      getReadAhead().addLocalSplit(split);
+      return true;
+    }
+    ScanEntry entry = split instanceof SegmentSplit segment ? segment.entry() : (ScanEntry) split;
+    if (deletions.areAllDeleted(entry, split)
+        || (decodesAhead
+            && split instanceof SegmentSplit segment
+            && getReadAhead()
+                .tryStartDecoding(
+                    segment, listRequiredColumns(segment.segment()), remote, filter))) {
+      return true;
+    }
+    // The segment of a small file that was fetched is no hit.
+    hitCount -= split instanceof ScanEntry && !ReadAhead.isInLargeFile(split) ? 1 : 0;
+    getReadAhead().startFetch(split, remote);
+    return true;
+  }
 
-private static boolean isUnreadNode(Split split) {
+  private static boolean isUnreadNode(Split split) {
     return split instanceof Subtree subtree && subtree.slot().peek() == null;
   }
 
@@ -272,7 +314,9 @@ private static boolean isUnreadNode(Split split) {
   synchronized boolean discardSplits() {
     boolean hasPendingSplits = !pending.isEmpty();
     pending.clear();
-    if (readAhead != null) { readAhead.discardLoads(); }
+    if (readAhead != null) {
+      readAhead.discardLoads();
+    }
     return hasPendingSplits;
   }
 

@@ -107,8 +107,11 @@ public final class NodeCommand implements Callable<Integer> {
       description = "The disk space for cached data files.")
   private long cacheBytes;
 
-@Option(names = "--memory-cache-size", converter = ByteSizeConverter.class, description = "The heap for cached data. Default: a third of the heap.")
-private @Nullable Long memoryCacheBytes;
+  @Option(
+      names = "--memory-cache-size",
+      converter = ByteSizeConverter.class,
+      description = "The heap for cached data. Default: a third of the heap.")
+  private @Nullable Long memoryCacheBytes;
 
   @Option(
       names = "--query-memory",

@@ -1,11 +1,11 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.query.QueryEngine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.maintenance.Maintenance;
+import dev.lockstep.query.QueryEngine;
 import dev.lockstep.server.http.ApiException;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
@@ -20,7 +20,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Cache eviction, verification and the preview of cleanup. The last two can run for hours, so they stream NDJSON. */
+/**
+ * Cache eviction, verification and the preview of cleanup. The last two can run for hours, so they
+ * stream NDJSON.
+ */
 final class MaintenanceApi {
   private static final String NDJSON_MEDIA_TYPE = "application/x-ndjson";
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
@@ -29,16 +32,23 @@ final class MaintenanceApi {
 
   private final QueryEngine engine;
 
-MaintenanceApi(Maintenance maintenance, QueryEngine engine) { this.engine = engine;
+  MaintenanceApi(Maintenance maintenance, QueryEngine engine) {
+    this.engine = engine;
     this.maintenance = maintenance;
   }
 
   List<Route> getRoutes() {
     return List.of(
         new Route("POST", "/v1/verify", this::verify),
-        new Route("POST", "/v1/gc", this::previewCleanup), new Route("POST", "/v1/cache/clear", this::clearCaches)); }
+        new Route("POST", "/v1/gc", this::previewCleanup),
+        new Route("POST", "/v1/cache/clear", this::clearCaches));
+  }
 
-private void clearCaches(Exchange exchange) { exchange.getPrincipal().grants().checkAdmin(); engine.clearCaches(); exchange.sendNoContent(); }
+  private void clearCaches(Exchange exchange) {
+    exchange.getPrincipal().grants().checkAdmin();
+    engine.clearCaches();
+    exchange.sendNoContent();
+  }
 
   private void verify(Exchange exchange) throws IOException {
     runTask(exchange, progress -> maintenance.verify(progress::accept));

@@ -1,6 +1,5 @@
 package dev.lockstep.benchmark.targets;
 
-import dev.lockstep.query.QueryResult;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,6 +13,7 @@ import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.query.QueryResult;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;

@@ -1,19 +1,21 @@
 package dev.lockstep.benchmark.targets;
 
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.lockstep.common.LockstepException;
-import java.time.Duration;
-import java.util.List;
-import java.util.regex.Pattern;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.benchmark.data.Statement;
-import java.io.IOException;
-import java.util.Map;
-import org.apache.hc.core5.http.io.entity.EntityUtils;
-import java.io.UncheckedIOException;
-import java.sql.SQLException;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+
 /** Sends single requests to one node, without retries. Thread-safe. */
 public final class NodeClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
@@ -31,12 +33,17 @@ public final class NodeClient implements AutoCloseable {
   }
 
   public Target.QueryResult queryHttpPort(String sql) {
-    return ApiJson.decodeQueryResult(sendRequest("/v1/query", ApiJson.encodeObject(Map.of("sql", sql))));
+    return ApiJson.decodeQueryResult(
+        sendRequest("/v1/query", ApiJson.encodeObject(Map.of("sql", sql))));
   }
 
   public Target.QueryResult queryPostgresPort(String sql) {
     try {
-      return new Target.QueryResult(0, postgres.runTask(connection -> PostgresEndpoint.executePipeline(connection, List.of(Statement.of(sql)))));
+      return new Target.QueryResult(
+          0,
+          postgres.runTask(
+              connection ->
+                  PostgresEndpoint.executePipeline(connection, List.of(Statement.of(sql)))));
     } catch (SQLException e) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, e.toString(), e);
     }
@@ -60,11 +67,19 @@ public final class NodeClient implements AutoCloseable {
 
   private byte[] sendRequest(String path, byte[] body) {
     try {
-      return http.sendRequest(path, Map.of("Authorization", "Bearer " + token), body, TIMEOUT,
+      return http.sendRequest(
+          path,
+          Map.of("Authorization", "Bearer " + token),
+          body,
+          TIMEOUT,
           response -> {
-            byte[] content = response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity());
+            byte[] content =
+                response.getEntity() == null
+                    ? new byte[0]
+                    : EntityUtils.toByteArray(response.getEntity());
             if (response.getCode() / 100 != 2) {
-              throw new IOException("status %d: %s".formatted(response.getCode(), new String(content, UTF_8)));
+              throw new IOException(
+                  "status %d: %s".formatted(response.getCode(), new String(content, UTF_8)));
             }
             return content;
           });

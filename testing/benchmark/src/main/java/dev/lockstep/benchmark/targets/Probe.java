@@ -1,8 +1,9 @@
 package dev.lockstep.benchmark.targets;
 
 import static java.util.Objects.requireNonNull;
-import java.io.UncheckedIOException;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
 
 /**
@@ -25,12 +26,17 @@ public interface Probe {
   Map<String, Double> readValues() throws IOException, InterruptedException;
 
   default double readValue(String series) {
-try { return requireNonNull(readValues().get(series), series); }
-catch (IOException e) { throw new UncheckedIOException(e); }
-catch (InterruptedException e) { Thread.currentThread().interrupt(); throw new IllegalStateException("interrupted while reading series=" + series, e); }
-}
+    try {
+      return requireNonNull(readValues().get(series), series);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while reading series=" + series, e);
+    }
+  }
 
-/** Returns the series of {@code name} that has one label. */
+  /** Returns the series of {@code name} that has one label. */
   static String formatSeries(String name, String label) {
     return name + "{" + label + "}";
   }

@@ -1,16 +1,17 @@
 package dev.lockstep.benchmark.volume;
 
-import dev.lockstep.format.schema.ColumnType;
-import java.math.BigDecimal;
+import static dev.lockstep.benchmark.volume.EventHistory.computeHash;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
-import java.time.temporal.ChronoUnit;
-import dev.lockstep.parquet.ColumnBuffer;
-import java.time.LocalDate;
 import dev.lockstep.benchmark.data.ResultTable;
-import dev.lockstep.format.schema.TypeKind;
-import static dev.lockstep.benchmark.volume.EventHistory.computeHash;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.parquet.ColumnBuffer;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 
 /** The columns of the events table. Each value is generated as an integer code. */
 @SuppressWarnings("ImmutableEnumChecker") // ColumnType is a record of immutable values.
@@ -67,10 +68,13 @@ enum EventColumn {
       case EVENT_TIME -> history.getEpochMillis(row) * 1_000;
       case TENANT_ID -> history.getTenant(vehicle);
       case VEHICLE_ID -> vehicle;
-      case DRIVER_ID -> vehicle % 10 == 0 ? NULL_CODE : 3L * vehicle + history.getRound(row) / 24 % 3;
+      case DRIVER_ID ->
+          vehicle % 10 == 0 ? NULL_CODE : 3L * vehicle + history.getRound(row) / 24 % 3;
       case TRIP_ID -> history.getRound(row) / 6 * history.getVehicleCount() + vehicle;
-      case LATITUDE -> 45_000 + computeHash(history.getTenant(vehicle), 1, 4_000) + computeHash(row, 2, 200);
-      case LONGITUDE -> 5_000 + computeHash(history.getTenant(vehicle), 3, 4_000) + computeHash(row, 4, 200);
+      case LATITUDE ->
+          45_000 + computeHash(history.getTenant(vehicle), 1, 4_000) + computeHash(row, 2, 200);
+      case LONGITUDE ->
+          5_000 + computeHash(history.getTenant(vehicle), 3, 4_000) + computeHash(row, 4, 200);
       case SPEED_KMH -> 500 * computeHash(row, 5, 240);
       case HEADING -> 45 * computeHash(row, 6, 8);
       case DISTANCE_M -> 10 * computeHash(row, 7, 2_000);
@@ -81,9 +85,12 @@ enum EventColumn {
       case SATELLITE_COUNT -> 8 + computeHash(row, 12, 4);
       case IS_IDLE -> computeHash(row, 13, 16) == 0 ? 1 : 0;
       case TOLL -> computeHash(row, 14, 64) == 0 ? 5 * computeHash(row, 15, 200) : NULL_CODE;
-      case FAULT_CODE -> computeHash(row, 16, 500) == 0 ? computeHash(row, 17, sortedLabels.size()) : NULL_CODE;
-      case EVENT_TYPE, ROAD_CLASS -> computeHash(row, 20 + sortedLabels.size(), sortedLabels.size());
-      case REGION, VEHICLE_MODEL, FIRMWARE, NETWORK -> computeHash(history.getTenant(vehicle), 30 + sortedLabels.size(), sortedLabels.size());
+      case FAULT_CODE ->
+          computeHash(row, 16, 500) == 0 ? computeHash(row, 17, sortedLabels.size()) : NULL_CODE;
+      case EVENT_TYPE, ROAD_CLASS ->
+          computeHash(row, 20 + sortedLabels.size(), sortedLabels.size());
+      case REGION, VEHICLE_MODEL, FIRMWARE, NETWORK ->
+          computeHash(history.getTenant(vehicle), 30 + sortedLabels.size(), sortedLabels.size());
     };
   }
 

@@ -1,19 +1,25 @@
 package dev.lockstep.benchmark.volume;
 
-import java.util.random.RandomGenerator;
 import java.time.LocalDate;
+import java.util.random.RandomGenerator;
+
 /** The events of one tenant from {@code firstDay} to before {@code endDay}, which count from 0. */
 record TenantWindow(int tenant, int firstDay, int endDay) {
   /** Picks a tenant in proportion to its rows, and up to {@code dayCount} days. */
   static TenantWindow generateWindow(EventHistory history, int dayCount, RandomGenerator random) {
     int length = Math.min(dayCount, history.getDayCount());
     int firstDay = random.nextInt(history.getDayCount() - length + 1);
-    return new TenantWindow(history.getTenant(random.nextInt(history.getVehicleCount())), firstDay, firstDay + length);
+    return new TenantWindow(
+        history.getTenant(random.nextInt(history.getVehicleCount())), firstDay, firstDay + length);
   }
 
-  LocalDate getStart() { return EventHistory.FIRST_DAY.plusDays(firstDay); }
+  LocalDate getStart() {
+    return EventHistory.FIRST_DAY.plusDays(firstDay);
+  }
 
-  LocalDate getEnd() { return EventHistory.FIRST_DAY.plusDays(endDay); }
+  LocalDate getEnd() {
+    return EventHistory.FIRST_DAY.plusDays(endDay);
+  }
 
   String formatSql(String template) {
     return template
