@@ -110,6 +110,6 @@ public final class EventHistory {
   static long computeHash(long value, int seed, int bound) {
     long hash = (value + ((long) seed << 48)) * 0x9E3779B97F4A7C15L;
     hash = (hash ^ (hash >>> 29)) * 0xBF58476D1CE4E5B9L;
-    return (hash >>> Integer.SIZE) * bound >>> Integer.SIZE;
+    return ((hash >>> Integer.SIZE) * bound) >>> Integer.SIZE;
   }
 }

@@ -119,7 +119,7 @@ record HistoryLoader(
       encoder.writeRowGroup(
           (int) (end - start),
           (values, columnIndex) -> {
-            EventColumn column = EventColumn.values()[columnIndex];
+            EventColumn column = List.of(EventColumn.values()).get(columnIndex);
             for (long row = start; row < end; row++) {
               column.appendValue(column.computeCode(history, row), values);
             }
