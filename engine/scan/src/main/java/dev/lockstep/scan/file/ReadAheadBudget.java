@@ -1,5 +1,7 @@
 package dev.lockstep.scan.file;
 
+import java.time.Duration;
+import dev.lockstep.common.MonotonicClock;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -16,13 +18,21 @@ public final class ReadAheadBudget {
 
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 12;
 
-  private final AtomicLong reservedBytes = new AtomicLong();
-
   /** Nothing preempts a virtual thread, so some carriers stay free for short statements. */
-  private final Semaphore decoders = new Semaphore(CORE_COUNT - CORE_COUNT / 4, true);
+private static final int DECODER_COUNT = CORE_COUNT - CORE_COUNT / 4;
+
+/** Fetching, aggregating and collecting garbage take about three more cores for each that decodes. */
+private static final int PERMITS_BESIDE_SHORT_SCANS = Math.min(8, DECODER_COUNT);
+
+private static final Duration SHORT_SCAN_PERIOD = Duration.ofMillis(100);
+
+private volatile long lastShortScanNanos = MonotonicClock.SYSTEM.getNanos();
+private final AtomicLong reservedBytes = new AtomicLong();
+
+  private final Semaphore decoders = new Semaphore(DECODER_COUNT, true);
 
   /** Keeps the backlog of long scans out of the queue of {@link #decoders}. */
-  private final Semaphore bulkDecoders = new Semaphore(decoders.availablePermits(), true);
+  private final Semaphore bulkDecoders = new Semaphore(DECODER_COUNT, true);
 
   /** Long scans together get at most half of the bytes. */
   public boolean tryReserveBytes(long byteCount, boolean isBulk) {
@@ -37,19 +47,17 @@ public final class ReadAheadBudget {
     reservedBytes.addAndGet(-byteCount);
   }
 
-  /** Waits for a core, and then runs {@code task} on this thread. */
-  public <T> T runDecoder(boolean isBulk, Supplier<T> task) {
-    return isBulk
-        ? runWithPermit(bulkDecoders, () -> runWithPermit(decoders, task))
-        : runWithPermit(decoders, task);
-  }
+  /** Slows long scans for a moment, so that a stream of short ones finds idle cores. */
+public void recordShortScan() { lastShortScanNanos = MonotonicClock.SYSTEM.getNanos(); }
 
-  private static <T> T runWithPermit(Semaphore permits, Supplier<T> task) {
-    permits.acquireUninterruptibly();
-    try {
-      return task.get();
-    } finally {
-      permits.release();
-    }
-  }
+/** Waits for a core, and then runs {@code task} on this thread. */
+public <T> T runDecoder(boolean isBulk, Supplier<T> task) {
+if (!isBulk) { return runWithPermits(decoders, 1, task); }
+int permitCount = MonotonicClock.SYSTEM.hasElapsed(lastShortScanNanos, SHORT_SCAN_PERIOD) ? 1 : PERMITS_BESIDE_SHORT_SCANS;
+return runWithPermits(bulkDecoders, permitCount, () -> runWithPermits(decoders, 1, task));
+}
+
+private static <T> T runWithPermits(Semaphore permits, int permitCount, Supplier<T> task) {
+permits.acquireUninterruptibly(permitCount);
+try { return task.get(); } finally { permits.release(permitCount); } }
 }

@@ -315,8 +315,7 @@ final class SplitQueue {
     boolean hasPendingSplits = !pending.isEmpty();
     pending.clear();
     if (readAhead != null) {
-      readAhead.discardLoads();
-    }
+      readAhead.discardLoads(); } else { view.getStore().getReadAheadBudget().recordShortScan(); }
     return hasPendingSplits;
   }
 
