@@ -28,14 +28,14 @@ public final class VectorDecoder {
   private final int[] indexBuffer;
   private int rowCount;
 
-  private VectorDecoder(ValueConverter converter, int capacity) {
+  private VectorDecoder(ValueConverter converter, long[] values) {
     this.converter = converter;
-    this.values = new long[capacity];
-    this.indexBuffer = new int[Math.min(capacity, INDEX_BUFFER_SIZE)];
+    this.values = values;
+    this.indexBuffer = new int[Math.min(values.length, INDEX_BUFFER_SIZE)];
   }
 
   /**
-   * Decodes {@code rowCount} rows, from row {@code firstRow} of the chunk on.
+   * Fills {@code values}, from row {@code firstRow} of the chunk on.
    *
    * @param content the part of the file from {@code contentOffset} on, which includes the chunk
    * @param scale the scale to which decimals are converted, at least that of the column
@@ -47,14 +47,13 @@ public final class VectorDecoder {
       ParquetColumn column,
       ChunkLocation chunk,
       int scale,
-      long firstRow,
-      int rowCount)
+      long firstRow, long[] values)
       throws IOException {
     ValueConverter converter = new ValueConverter(column, scale);
-    VectorDecoder decoder = new VectorDecoder(converter, rowCount);
+    VectorDecoder decoder = new VectorDecoder(converter, values);
     PageReader pages = new PageReader(ByteSource.ofRange(content, contentOffset), column, chunk);
     long skipCount = firstRow;
-    while (decoder.rowCount < rowCount) {
+    while (decoder.rowCount < values.length) {
       skipCount -= pages.skipDataPages(skipCount);
       Page page = pages.readPage();
       if (page.isDictionary()) {
@@ -110,9 +109,7 @@ public final class VectorDecoder {
 
   private void readIndexes(Page page, int skippedCount, int count) {
     HybridDecoder indexes = new HybridDecoder(page.values(), page.values().get());
-    for (int i = 0; i < skippedCount; i++) {
-      var _ = indexes.readInt();
-    }
+    indexes.skipValues(skippedCount);
     for (int start = 0; start < count; start += indexBuffer.length) {
       int length = Math.min(indexBuffer.length, count - start);
       indexes.readInts(indexBuffer, length);

@@ -42,8 +42,7 @@ public final class PackedCodes {
       long max = Long.MIN_VALUE;
       long nullMask = getNullMask(block);
       int end = Math.min(rowCount, (block + 1) * BLOCK_ROWS);
-      for (int row = block * BLOCK_ROWS; row < end; row++) {
-        if ((nullMask >>> row & 1) == 0) {
+      for (int row = block * BLOCK_ROWS; row < end; row++) { if (nullMask == 0 || (nullMask >>> row & 1) == 0) {
           min = Math.min(min, codes[row]);
           max = Math.max(max, codes[row]);
         }
@@ -100,7 +99,10 @@ public final class PackedCodes {
     return merged;
   }
 
-  int getRowCount() {
+  /** Returns whether it stores its codes in {@code codes} itself. */
+public boolean retainsArray(long[] codes) { return array == codes; }
+
+int getRowCount() {
     return rowCount;
   }
 

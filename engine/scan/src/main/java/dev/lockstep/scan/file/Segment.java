@@ -319,15 +319,10 @@ public final class Segment implements BoundsSource {
 
   private DecodedColumn decodeColumn(int index, int scale, byte[] content, long contentOffset) {
     try {
-      return DecodedColumn.of(
-          VectorDecoder.decodeRows(
-              content,
-              contentOffset,
-              source.columns.get(index),
-              rowGroup.chunks.get(index),
-              scale,
-              firstRow,
-              rowCount));
+      long[] buffer = DecodingBuffers.takeBuffer(rowCount);
+DecodedColumn decoded = DecodedColumn.of(VectorDecoder.decodeRows(content, contentOffset, source.columns.get(index), rowGroup.chunks.get(index), scale, firstRow, buffer));
+if (!decoded.getCodes().retainsArray(buffer)) { DecodingBuffers.releaseBuffer(buffer); }
+return decoded;
     } catch (InvalidInputException e) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
