@@ -120,6 +120,26 @@ class ScanCacheTest extends ScanTestBase {
     assertThat(budget.getUsedBytes()).isEqualTo(100);
   }
 
+  /** A restart begins the period again, but keeps only files that are less than one period old. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, LARGE_ROW_COUNT})
+  void erasesUnreadDataWithinHalfOfTheStatedTime(int rowCount) throws IOException {
+    createFile(rowCount);
+    assertThat(scanRows(Filter.all(), 1, 2)).hasSize(rowCount);
+    scanner.evictIdleState();
+    assertThat(scanner.getMemoryCacheBytes()).isPositive();
+    assertThat(listCacheFiles("default")).isNotEmpty();
+
+    for (int sweep = 1;
+        sweep < Duration.ofHours(12).dividedBy(ScanService.SWEEP_INTERVAL);
+        sweep++) {
+      scanner.evictIdleState();
+    }
+
+    assertThat(scanner.getMemoryCacheBytes()).isZero();
+    assertThat(listCacheFiles("default")).isEmpty();
+  }
+
   @Test
   void usesOfferedFileOnlyIfChecksumMatches() {
     createFile(1);
@@ -217,6 +237,9 @@ class ScanCacheTest extends ScanTestBase {
       assertThat(stalledScans.getLast().readBatch()).isNotNull();
     }
     assertThat(scanRows(selectIds(10_000, 400_000), 2, 4)).hasSize(390_000);
+    Scan fullScan = scanner.openScan(this, createRequest(selectIds(10_000, 400_000), 2, 3));
+    fullScan.expectFullRead();
+    assertThat(readRows(fullScan)).hasSize(390_000);
     long missCount = getCounters().get(Counter.CACHE_MISSES);
     assertThat(scanRows(selectIds(0, 9_000), 1, 2)).isEqualTo(expected);
     assertThat(getCounters().get(Counter.CACHE_MISSES)).isEqualTo(missCount);

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.service;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.lockstep.common.MonotonicClock;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
 
 /** The scanner of one node, with its memory and disk caches. Thread-safe. */
 public final class ScanService implements TableScanner, AutoCloseable {
-  private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
+  public static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
   private static final int MAX_EAGER_FILES_PER_SCAN = 16;
 
   /** Bounds how long deleted rows stay on a node. */
@@ -91,7 +92,8 @@ public final class ScanService implements TableScanner, AutoCloseable {
     }
   }
 
-  private void evictIdleState() {
+  /** Runs every {@link #SWEEP_INTERVAL}. */
+@VisibleForTesting public void evictIdleState() {
     followers
         .values()
         .forEach(follower -> follower.getWatches().values().removeIf(TableWatch::isIdle));

@@ -269,7 +269,7 @@ final class SplitQueue {
   /** Hands {@code split} to the read-ahead, or returns false if the reader takes it at once. */
   private boolean startLoad(Split split, boolean needsDecoding, List<FileRange> remote) {
     boolean decodesAhead =
-        needsDecoding && demand != Demand.INCREMENTAL && ReadAhead.isInLargeFile(split);
+        demand != Demand.INCREMENTAL && ReadAhead.isInLargeFile(split) && (needsDecoding || (split instanceof SegmentSplit(ScanEntry file, Segment rows) && deletions.needsPreparation(file, rows)));
     if (remote.isEmpty() && !decodesAhead) {
       if (demand != Demand.ORDERED || !hasLoads()) {
         return false;

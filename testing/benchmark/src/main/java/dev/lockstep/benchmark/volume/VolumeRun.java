@@ -108,7 +108,7 @@ public final class VolumeRun implements AutoCloseable {
     for (QueryForm form : selectForms(forms.listColdForms())) {
       List<Sample> samples = new ArrayList<>();
       long requiredBytes = 0;
-      for (int index = -WARM_UP_COUNT; index < sampleCount; index++) {
+      for (int index = -Math.min(WARM_UP_COUNT, sampleCount / 2); index < sampleCount; index++) {
         TenantWindow window = TenantWindow.generateWindow(history, form.dayCount(), random);
         node.clearCaches();
         Sample sample = runQuery(form, window);

@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.command;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -121,4 +122,18 @@ class BenchCommandTest {
             Stream.concat(Splitter.on(' ').splitToStream(command), Stream.of(otherArguments))
                 .toArray(String[]::new));
   }
+
+@Test
+void checksEveryVolumePhaseAgainstItsModel(@TempDir Path directory) throws Exception {
+LocalCluster cluster = LocalCluster.start(directory, ClusterOptions.DEFAULTS.withProcessCounts(1, 1, 1).withRetention(Duration.ofSeconds(10))
+  .withNodeOptions(Map.of("disable", "warm_up")).withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-Xms256m", "-Xmx1g")));
+String command = "bench volume %s --days 1 --vehicles %d --samples 1 --forms .* --dir";
+try {
+for (String phase : List.of("load", "cold", "repeat", "scan")) {
+assertThat(execute(command.formatted(phase, 500), directory.toString())).as(output.toString()).isZero();
+}
+assertThat(output.toString()).containsPattern("join +.* java").containsPattern("join/duckdb +.* duckdb");
+assertThat(execute(command.formatted("scan", 525), directory.toString())).as("another model").isOne();
+} finally { cluster.stopAll(); }
+}
 }
