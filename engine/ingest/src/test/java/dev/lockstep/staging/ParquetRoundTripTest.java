@@ -91,7 +91,7 @@ class ParquetRoundTripTest extends StagingTestBase {
     ParquetFooter footer = ParquetFooter.read(content);
     for (ParquetColumn column : footer.getColumns()) {
       ChunkLocation chunk = ChunkLocation.of(footer.getRowGroups().getFirst(), column);
-      var vector = VectorDecoder.decodeRows(content, 0, column, chunk, 0, 0, rows.size());
+      var vector = VectorDecoder.decodeRows(content, 0, column, chunk, 0, 0, new long[rows.size()]);
       assertThat(
               IntStream.range(0, rows.size())
                   .mapToObj(
