@@ -74,14 +74,15 @@ final class HybridDecoder {
   }
 
   void skipValues(int count) {
-for (long remaining = count; remaining > 0; ) {
-var _ = readInt();
-long length = Math.min(remaining - 1, runLength - index);
-index += length;
-remaining -= length + 1;
-} }
+    for (long remaining = count; remaining > 0; ) {
+      var _ = readInt();
+      long length = Math.min(remaining - 1, runLength - index);
+      index += length;
+      remaining -= length + 1;
+    }
+  }
 
-/** Skips at most {@code maxCount} repeats of the last value in its run, and returns how many. */
+  /** Skips at most {@code maxCount} repeats of the last value in its run, and returns how many. */
   int skipRepeats(int maxCount) {
     int count = isRepeated ? (int) Math.min(maxCount, runLength - index) : 0;
     index += count;

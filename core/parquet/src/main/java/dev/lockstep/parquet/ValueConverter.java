@@ -107,9 +107,13 @@ final class ValueConverter {
         target[i] = (int) target[i];
       }
     } else if (page.encoding() == Encoding.PLAIN && type == Type.BOOLEAN) {
-byte[] bits = PageBytes.readBytes(page.values(), Math.ceilDiv(skippedCount + count, Byte.SIZE));
-for (int i = offset, bit = skippedCount; i < end; i++, bit++) { target[i] = (bits[bit >>> 3] >>> (bit & 7)) & 1; }
-} else { Supplier<Object> stored = openValues(page, skippedCount);
+      byte[] bits =
+          PageBytes.readBytes(page.values(), Math.ceilDiv(skippedCount + count, Byte.SIZE));
+      for (int i = offset, bit = skippedCount; i < end; i++, bit++) {
+        target[i] = (bits[bit >>> 3] >>> (bit & 7)) & 1;
+      }
+    } else {
+      Supplier<Object> stored = openValues(page, skippedCount);
       for (int i = offset; i < end; i++) {
         target[i] = convertValue(stored.get());
       }

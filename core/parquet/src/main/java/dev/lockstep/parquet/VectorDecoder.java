@@ -47,7 +47,8 @@ public final class VectorDecoder {
       ParquetColumn column,
       ChunkLocation chunk,
       int scale,
-      long firstRow, long[] values)
+      long firstRow,
+      long[] values)
       throws IOException {
     ValueConverter converter = new ValueConverter(column, scale);
     VectorDecoder decoder = new VectorDecoder(converter, values);

@@ -92,19 +92,22 @@ class LazyScanTest extends ScanTestBase {
   }
 
   @Test
-void countsRowsFromManifestsBesidePendingDelete() {
-var _ = createLongHistory(Filter.all());
-history.writeEntries(history.createDelete(selectIds(0, 104)));
+  void countsRowsFromManifestsBesidePendingDelete() {
+    var _ = createLongHistory(Filter.all());
+    history.writeEntries(history.createDelete(selectIds(0, 104)));
 
-try (Scan scan = scanner.openScan(this, ScanRequest.of(history.openColdTable(store), List.of(), Filter.all()))) {
-assertThat(scan.countRows()).isEqualTo(14_895);
-}
+    try (Scan scan =
+        scanner.openScan(
+            this, ScanRequest.of(history.openColdTable(store), List.of(), Filter.all()))) {
+      assertThat(scan.countRows()).isEqualTo(14_895);
+    }
 
-assertThat(getCounters().get(Counter.CACHE_MISSES)).isOne();
-assertThat(store.getRequestCount()).isLessThan(40);
-}
+    assertThat(getCounters().get(Counter.CACHE_MISSES)).isOne();
+    assertThat(store.getRequestCount()).isLessThan(40);
+  }
 
-@Test void skipsRowGroupsThatPredicateDeletes() {
+  @Test
+  void skipsRowGroupsThatPredicateDeletes() {
     createLargeFile(0);
     history.writeEntries(history.createDelete(selectIds(0, 9L * ROW_GROUP_SIZE - 1)));
     assertThat(scanRows(Filter.all(), 2)).hasSize(ROW_GROUP_SIZE);

@@ -164,7 +164,13 @@ class ScanBenchmark extends ScanTestBase {
       byteCount +=
           DecodedColumn.of(
                   VectorDecoder.decodeRows(
-                      content, 0, column, chunk, column.getScale(), 0, new long[(int) footer.getRowCount()]))
+                      content,
+                      0,
+                      column,
+                      chunk,
+                      column.getScale(),
+                      0,
+                      new long[(int) footer.getRowCount()]))
               .getByteCount();
     }
     return byteCount;

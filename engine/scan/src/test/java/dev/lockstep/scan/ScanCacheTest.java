@@ -16,6 +16,7 @@ import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.cache.CacheSlot;
+import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;

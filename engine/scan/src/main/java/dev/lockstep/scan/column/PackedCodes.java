@@ -42,7 +42,8 @@ public final class PackedCodes {
       long max = Long.MIN_VALUE;
       long nullMask = getNullMask(block);
       int end = Math.min(rowCount, (block + 1) * BLOCK_ROWS);
-      for (int row = block * BLOCK_ROWS; row < end; row++) { if (nullMask == 0 || (nullMask >>> row & 1) == 0) {
+      for (int row = block * BLOCK_ROWS; row < end; row++) {
+        if (nullMask == 0 || (nullMask >>> row & 1) == 0) {
           min = Math.min(min, codes[row]);
           max = Math.max(max, codes[row]);
         }
@@ -100,9 +101,11 @@ public final class PackedCodes {
   }
 
   /** Returns whether it stores its codes in {@code codes} itself. */
-public boolean retainsArray(long[] codes) { return array == codes; }
+  public boolean retainsArray(long[] codes) {
+    return array == codes;
+  }
 
-int getRowCount() {
+  int getRowCount() {
     return rowCount;
   }
 

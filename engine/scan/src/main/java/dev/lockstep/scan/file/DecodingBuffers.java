@@ -1,15 +1,17 @@
 package dev.lockstep.scan.file;
 
-import java.util.concurrent.BlockingDeque;
 import dev.lockstep.parquet.ParquetEncoder;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
+
 /**
  * Reuses the arrays into which row groups are decoded before they are packed. They would be most of
  * the allocation of a cold scan. The last one is most likely in a CPU cache. Thread-safe.
  */
 final class DecodingBuffers {
   private static final int MIN_LENGTH = 16_384;
-  private static final BlockingDeque<long[]> BUFFERS = new LinkedBlockingDeque<>(Runtime.getRuntime().availableProcessors());
+  private static final BlockingDeque<long[]> BUFFERS =
+      new LinkedBlockingDeque<>(Runtime.getRuntime().availableProcessors());
 
   private DecodingBuffers() {}
 

@@ -1,7 +1,7 @@
 package dev.lockstep.scan.file;
 
-import java.time.Duration;
 import dev.lockstep.common.MonotonicClock;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -19,15 +19,17 @@ public final class ReadAheadBudget {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 12;
 
   /** Nothing preempts a virtual thread, so some carriers stay free for short statements. */
-private static final int DECODER_COUNT = CORE_COUNT - CORE_COUNT / 4;
+  private static final int DECODER_COUNT = CORE_COUNT - CORE_COUNT / 4;
 
-/** Fetching, aggregating and collecting garbage take about three more cores for each that decodes. */
-private static final int PERMITS_BESIDE_SHORT_SCANS = Math.min(8, DECODER_COUNT);
+  /**
+   * Fetching, aggregating and collecting garbage take about three more cores for each that decodes.
+   */
+  private static final int PERMITS_BESIDE_SHORT_SCANS = Math.min(8, DECODER_COUNT);
 
-private static final Duration SHORT_SCAN_PERIOD = Duration.ofMillis(100);
+  private static final Duration SHORT_SCAN_PERIOD = Duration.ofMillis(100);
 
-private volatile long lastShortScanNanos = MonotonicClock.SYSTEM.getNanos();
-private final AtomicLong reservedBytes = new AtomicLong();
+  private volatile long lastShortScanNanos = MonotonicClock.SYSTEM.getNanos();
+  private final AtomicLong reservedBytes = new AtomicLong();
 
   private final Semaphore decoders = new Semaphore(DECODER_COUNT, true);
 
@@ -48,16 +50,28 @@ private final AtomicLong reservedBytes = new AtomicLong();
   }
 
   /** Slows long scans for a moment, so that a stream of short ones finds idle cores. */
-public void recordShortScan() { lastShortScanNanos = MonotonicClock.SYSTEM.getNanos(); }
+  public void recordShortScan() {
+    lastShortScanNanos = MonotonicClock.SYSTEM.getNanos();
+  }
 
-/** Waits for a core, and then runs {@code task} on this thread. */
-public <T> T runDecoder(boolean isBulk, Supplier<T> task) {
-if (!isBulk) { return runWithPermits(decoders, 1, task); }
-int permitCount = MonotonicClock.SYSTEM.hasElapsed(lastShortScanNanos, SHORT_SCAN_PERIOD) ? 1 : PERMITS_BESIDE_SHORT_SCANS;
-return runWithPermits(bulkDecoders, permitCount, () -> runWithPermits(decoders, 1, task));
-}
+  /** Waits for a core, and then runs {@code task} on this thread. */
+  public <T> T runDecoder(boolean isBulk, Supplier<T> task) {
+    if (!isBulk) {
+      return runWithPermits(decoders, 1, task);
+    }
+    int permitCount =
+        MonotonicClock.SYSTEM.hasElapsed(lastShortScanNanos, SHORT_SCAN_PERIOD)
+            ? 1
+            : PERMITS_BESIDE_SHORT_SCANS;
+    return runWithPermits(bulkDecoders, permitCount, () -> runWithPermits(decoders, 1, task));
+  }
 
-private static <T> T runWithPermits(Semaphore permits, int permitCount, Supplier<T> task) {
-permits.acquireUninterruptibly(permitCount);
-try { return task.get(); } finally { permits.release(permitCount); } }
+  private static <T> T runWithPermits(Semaphore permits, int permitCount, Supplier<T> task) {
+    permits.acquireUninterruptibly(permitCount);
+    try {
+      return task.get();
+    } finally {
+      permits.release(permitCount);
+    }
+  }
 }

@@ -57,7 +57,10 @@ public final class Segment implements BoundsSource {
       int[] columnIds,
       List<ParquetColumn> columns) {
     int findColumnIndex(int columnId) {
-      return Ints.indexOf(columnIds, columnId);
+      // Ids are consecutive until a column is dropped.
+      return columnId <= columnIds.length && columnIds[columnId - 1] == columnId
+          ? columnId - 1
+          : Ints.indexOf(columnIds, columnId);
     }
   }
 
@@ -320,9 +323,20 @@ public final class Segment implements BoundsSource {
   private DecodedColumn decodeColumn(int index, int scale, byte[] content, long contentOffset) {
     try {
       long[] buffer = DecodingBuffers.takeBuffer(rowCount);
-DecodedColumn decoded = DecodedColumn.of(VectorDecoder.decodeRows(content, contentOffset, source.columns.get(index), rowGroup.chunks.get(index), scale, firstRow, buffer));
-if (!decoded.getCodes().retainsArray(buffer)) { DecodingBuffers.releaseBuffer(buffer); }
-return decoded;
+      DecodedColumn decoded =
+          DecodedColumn.of(
+              VectorDecoder.decodeRows(
+                  content,
+                  contentOffset,
+                  source.columns.get(index),
+                  rowGroup.chunks.get(index),
+                  scale,
+                  firstRow,
+                  buffer));
+      if (!decoded.getCodes().retainsArray(buffer)) {
+        DecodingBuffers.releaseBuffer(buffer);
+      }
+      return decoded;
     } catch (InvalidInputException e) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.filter;
 
 import com.google.common.collect.BoundType;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.TreeRangeSet;
 import dev.lockstep.format.filter.ColumnBounds;

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.filter;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;

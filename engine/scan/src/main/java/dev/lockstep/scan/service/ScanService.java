@@ -93,7 +93,8 @@ public final class ScanService implements TableScanner, AutoCloseable {
   }
 
   /** Runs every {@link #SWEEP_INTERVAL}. */
-@VisibleForTesting public void evictIdleState() {
+  @VisibleForTesting
+  public void evictIdleState() {
     followers
         .values()
         .forEach(follower -> follower.getWatches().values().removeIf(TableWatch::isIdle));

@@ -175,27 +175,45 @@ public final class DeletionVectors {
 
   /** Returns whether bounds prove that all rows of {@code split} are live. */
   boolean areAllLive(Split split) {
-    return !view.mayHaveDeletedRows() || switch (split) {
-case ScanEntry entry -> listOverlappingChanges(entry, entry).isEmpty();
-case SegmentSplit(ScanEntry entry, Segment segment) -> segment.isInLargeFile() && findMemo(entry, segment) == null && listOverlappingChanges(entry, segment).isEmpty();
-case Subtree subtree -> view.getPrimaryKey().isEmpty() && !mayAnyDeleteAffect(subtree);
-}; }
+    return !view.mayHaveDeletedRows()
+        || switch (split) {
+          case ScanEntry entry -> listOverlappingChanges(entry, entry).isEmpty();
+          case SegmentSplit(ScanEntry entry, Segment segment) ->
+              segment.isInLargeFile()
+                  && findMemo(entry, segment) == null
+                  && listOverlappingChanges(entry, segment).isEmpty();
+          case Subtree subtree -> view.getPrimaryKey().isEmpty() && !mayAnyDeleteAffect(subtree);
+        };
+  }
 
-private boolean mayAnyDeleteAffect(Subtree rows) {
-AtomicBoolean mayAffect = new AtomicBoolean();
-view.visitEntries(subtree -> subtree.summary().deleteCount() > 0,
-  change -> { if (change.getEntry().isDelete() && mayDelete(change, rows)) { mayAffect.set(true); } });
-return mayAffect.get();
-}
+  private boolean mayAnyDeleteAffect(Subtree rows) {
+    AtomicBoolean mayAffect = new AtomicBoolean();
+    view.visitEntries(
+        subtree -> subtree.summary().deleteCount() > 0,
+        change -> {
+          if (change.getEntry().isDelete() && mayDelete(change, rows)) {
+            mayAffect.set(true);
+          }
+        });
+    return mayAffect.get();
+  }
 
-/** Returns whether {@link #prepareSegment} would compute the first deletion vector of a segment. */
-boolean needsPreparation(ScanEntry entry, Segment segment) {
-if (!view.mayHaveDeletedRows() || view.getTable().isProvisional() || findMemo(entry, segment) != null) { return false; }
-List<ScanEntry> changes = listOverlappingChanges(entry, segment);
-return !changes.isEmpty() && !isExpensive(changes);
-}
+  /**
+   * Returns whether {@link #prepareSegment} would compute the first deletion vector of a segment.
+   */
+  boolean needsPreparation(ScanEntry entry, Segment segment) {
+    if (!view.mayHaveDeletedRows()
+        || view.getTable().isProvisional()
+        || findMemo(entry, segment) != null) {
+      return false;
+    }
+    List<ScanEntry> changes = listOverlappingChanges(entry, segment);
+    return !changes.isEmpty() && !isExpensive(changes);
+  }
 
-private List<ScanEntry> listOverlappingChanges(ScanEntry entry, BoundsSource rows) { return selectOverlapping(listNewerChanges(entry, rows, null), rows); }
+  private List<ScanEntry> listOverlappingChanges(ScanEntry entry, BoundsSource rows) {
+    return selectOverlapping(listNewerChanges(entry, rows, null), rows);
+  }
 
   private @Nullable Memo findMemo(ScanEntry entry, Segment segment) {
     return segment

@@ -70,7 +70,9 @@ final class SegmentPreparer {
             isBulk,
             () -> isClosed ? Optional.empty() : decodeSegment(split.segment(), filter, chunks));
     // This may wait for the store, and so holds no core.
-    decoded.filter(segment -> deletions.needsPreparation(split.entry(), segment)).ifPresent(segment -> deletions.prepareSegment(split.entry(), segment));
+    decoded
+        .filter(segment -> deletions.needsPreparation(split.entry(), segment))
+        .ifPresent(segment -> deletions.prepareSegment(split.entry(), segment));
     return decoded.stream()
         .<Split>map(segment -> new SegmentSplit(split.entry(), segment))
         .toList();

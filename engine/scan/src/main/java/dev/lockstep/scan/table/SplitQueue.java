@@ -269,7 +269,11 @@ final class SplitQueue {
   /** Hands {@code split} to the read-ahead, or returns false if the reader takes it at once. */
   private boolean startLoad(Split split, boolean needsDecoding, List<FileRange> remote) {
     boolean decodesAhead =
-        demand != Demand.INCREMENTAL && ReadAhead.isInLargeFile(split) && (needsDecoding || (split instanceof SegmentSplit(ScanEntry file, Segment rows) && deletions.needsPreparation(file, rows)));
+        demand != Demand.INCREMENTAL
+            && ReadAhead.isInLargeFile(split)
+            && (needsDecoding
+                || (split instanceof SegmentSplit(ScanEntry file, Segment rows)
+                    && deletions.needsPreparation(file, rows)));
     if (remote.isEmpty() && !decodesAhead) {
       if (demand != Demand.ORDERED || !hasLoads()) {
         return false;
@@ -315,7 +319,10 @@ final class SplitQueue {
     boolean hasPendingSplits = !pending.isEmpty();
     pending.clear();
     if (readAhead != null) {
-      readAhead.discardLoads(); } else { view.getStore().getReadAheadBudget().recordShortScan(); }
+      readAhead.discardLoads();
+    } else {
+      view.getStore().getReadAheadBudget().recordShortScan();
+    }
     return hasPendingSplits;
   }
 

@@ -36,7 +36,7 @@ import org.apache.parquet.format.Util;
  */
 record HistoryLoader(
     Path clusterDirectory, EventHistory history, NodeClient node, PrintWriter output) {
-  private static final int CONCURRENT_COMMIT_COUNT = 6;
+  private static final int CONCURRENT_COMMIT_COUNT = 12;
 
   /** The load waits for compaction above this backlog, which bounds the disk that it needs. */
   private static final int MAX_BACKLOG = 64;

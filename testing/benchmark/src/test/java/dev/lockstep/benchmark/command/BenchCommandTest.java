@@ -1,6 +1,5 @@
 package dev.lockstep.benchmark.command;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,17 +123,31 @@ class BenchCommandTest {
                 .toArray(String[]::new));
   }
 
-@Test
-void checksEveryVolumePhaseAgainstItsModel(@TempDir Path directory) throws Exception {
-LocalCluster cluster = LocalCluster.start(directory, ClusterOptions.DEFAULTS.withProcessCounts(1, 1, 1).withRetention(Duration.ofSeconds(10))
-  .withNodeOptions(Map.of("disable", "warm_up")).withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-Xms256m", "-Xmx1g")));
-String command = "bench volume %s --days 1 --vehicles %d --samples 1 --forms .* --dir";
-try {
-for (String phase : List.of("load", "cold", "repeat", "scan")) {
-assertThat(execute(command.formatted(phase, 500), directory.toString())).as(output.toString()).isZero();
-}
-assertThat(output.toString()).containsPattern("join +.* java").containsPattern("join/duckdb +.* duckdb");
-assertThat(execute(command.formatted("scan", 525), directory.toString())).as("another model").isOne();
-} finally { cluster.stopAll(); }
-}
+  @Test
+  void checksEveryVolumePhaseAgainstItsModel(@TempDir Path directory) throws Exception {
+    LocalCluster cluster =
+        LocalCluster.start(
+            directory,
+            ClusterOptions.DEFAULTS
+                .withProcessCounts(1, 1, 1)
+                .withRetention(Duration.ofSeconds(10))
+                .withNodeOptions(Map.of("disable", "warm_up"))
+                .withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-Xms256m", "-Xmx1g")));
+    String command = "bench volume %s --days 1 --vehicles %d --samples 1 --forms .* --dir";
+    try {
+      for (String phase : List.of("load", "cold", "repeat", "scan")) {
+        assertThat(execute(command.formatted(phase, 500), directory.toString()))
+            .as(output.toString())
+            .isZero();
+      }
+      assertThat(output.toString())
+          .containsPattern("join +.* java")
+          .containsPattern("join/duckdb +.* duckdb");
+      assertThat(execute(command.formatted("scan", 525), directory.toString()))
+          .as("another model")
+          .isOne();
+    } finally {
+      cluster.stopAll();
+    }
+  }
 }
