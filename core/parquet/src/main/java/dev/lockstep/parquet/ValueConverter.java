@@ -110,7 +110,7 @@ final class ValueConverter {
       byte[] bits =
           PageBytes.readBytes(page.values(), Math.ceilDiv(skippedCount + count, Byte.SIZE));
       for (int i = offset, bit = skippedCount; i < end; i++, bit++) {
-        target[i] = (bits[bit >>> 3] >>> (bit & 7)) & 1;
+        target[i] = (bits[bit >>> 3] >>> (bit & 7)) & 1L;
       }
     } else {
       Supplier<Object> stored = openValues(page, skippedCount);

@@ -89,11 +89,12 @@ final class JavaRun {
     if (statement == null) {
       return List.of();
     }
+    JavaRunContext derivation = new JavaRunContext(components, resources, execution, context);
     try {
       List<Filter> filters =
           runOrFallBack(
                   () ->
-                      new FilterDeriver(statement.tables(), statement.parameters(), runContext)
+                      new FilterDeriver(statement.tables(), statement.parameters(), derivation)
                           .deriveFilters(statement.plan().root()))
               .orElse(List.of());
       return Streams.zip(
@@ -102,7 +103,7 @@ final class JavaRun {
               (table, filter) -> new TableScan(table.getName(), table, filter))
           .toList();
     } finally {
-      runContext.releaseMemory();
+      derivation.releaseMemory();
     }
   }
 

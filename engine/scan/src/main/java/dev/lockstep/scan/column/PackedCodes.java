@@ -101,6 +101,7 @@ public final class PackedCodes {
   }
 
   /** Returns whether it stores its codes in {@code codes} itself. */
+  @SuppressWarnings("ReferenceEquality")
   public boolean retainsArray(long[] codes) {
     return array == codes;
   }

@@ -54,15 +54,16 @@ public final class ReadAheadBudget {
     lastShortScanNanos = MonotonicClock.SYSTEM.getNanos();
   }
 
+  public boolean hasRecentShortScan() {
+    return !MonotonicClock.SYSTEM.hasElapsed(lastShortScanNanos, SHORT_SCAN_PERIOD);
+  }
+
   /** Waits for a core, and then runs {@code task} on this thread. */
   public <T> T runDecoder(boolean isBulk, Supplier<T> task) {
     if (!isBulk) {
       return runWithPermits(decoders, 1, task);
     }
-    int permitCount =
-        MonotonicClock.SYSTEM.hasElapsed(lastShortScanNanos, SHORT_SCAN_PERIOD)
-            ? 1
-            : PERMITS_BESIDE_SHORT_SCANS;
+    int permitCount = hasRecentShortScan() ? PERMITS_BESIDE_SHORT_SCANS : 1;
     return runWithPermits(bulkDecoders, permitCount, () -> runWithPermits(decoders, 1, task));
   }
 

@@ -40,7 +40,11 @@ final class ReadAhead {
   private static final long MIN_REORDERED_ROW_COUNT = 1_000_000;
 
   /** A scan that has started this many loads yields to shorter ones. */
-  private static final int MIN_BULK_LOAD_COUNT = Math.max(256, ReadAheadBudget.MAX_REQUEST_COUNT);
+  private static final int MIN_BULK_LOAD_COUNT = 128;
+
+  /** A larger burst of requests would occupy all carrier threads. */
+  private static final int WINDOW_BESIDE_SHORT_SCANS =
+      Math.max(INITIAL_WINDOW, ReadAheadBudget.MAX_REQUEST_COUNT / 16);
 
   /**
    * What a load yields: the unread segments of its file if {@code isExpansion}, and else at most
@@ -126,6 +130,11 @@ final class ReadAhead {
         && filter.mustMatch(loads.getLast().split)) {
       return true;
     }
+    if (isBulk()
+        && loads.size() >= WINDOW_BESIDE_SHORT_SCANS
+        && store.getReadAheadBudget().hasRecentShortScan()) {
+      return true;
+    }
     return loads.size() >= (isHeapExhausted ? Math.min(window, INITIAL_WINDOW) : window)
         || diskBytes > maxDiskBytes;
   }
@@ -173,7 +182,9 @@ final class ReadAhead {
     }
     fetchedBytes += sumLengths(ranges);
     // The rest of a larger scan would only evict its start.
-    boolean writesToDisk = fetchedBytes <= store.getDiskCapacityBytes() / 2;
+    boolean writesToDisk =
+        preparer.mayFitIn(store.getDiskCapacityBytes())
+            && fetchedBytes <= store.getDiskCapacityBytes() / 2;
     addLoad(
         load,
         store

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.column.RowSet;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,10 @@ final class SegmentPreparer {
    */
   private final AtomicLong cacheableBytes;
 
+  /** Assumes one byte for each value in the files and row groups that the filter does not prune. */
+  private final Supplier<Long> estimatedBytes;
+
+  private final long capacityBytes;
   private volatile boolean isClosed;
 
   /** Later filters of the scan must imply {@code filter}. */
@@ -44,14 +50,35 @@ final class SegmentPreparer {
       TableView view,
       DeletionVectors deletions,
       List<ColumnRef> outputColumns,
-      CompiledFilter filter) {
-    long capacityBytes = view.getStore().getMemoryBudget().getCapacityBytes();
+      CompiledFilter filter,
+      boolean isReadInFull) {
+    this.capacityBytes = view.getStore().getMemoryBudget().getCapacityBytes();
     this.context = context;
     this.deletions = deletions;
     this.outputColumns = outputColumns;
     this.budget = view.getStore().getReadAheadBudget();
     this.lookup = view.getRowCount() > capacityBytes / Long.BYTES ? filter.findLookup() : null;
     this.cacheableBytes = new AtomicLong(capacityBytes / 2);
+    this.estimatedBytes =
+        Suppliers.memoize(
+            () ->
+                isReadInFull
+                    ? estimateRowCount(view, filter) * Math.max(1, outputColumns.size())
+                    : 0);
+  }
+
+  private static long estimateRowCount(TableView view, CompiledFilter filter) {
+    AtomicLong rowCount = new AtomicLong();
+    TableView.visitKnownSplits(
+        view.getRoot(), filter, split -> rowCount.addAndGet(split.getRowCount()));
+    return rowCount.get();
+  }
+
+  /**
+   * A scan that does not fit in a cache would only displace other data, a part on each repetition.
+   */
+  boolean mayFitIn(long cacheBytes) {
+    return estimatedBytes.get() <= cacheBytes;
   }
 
   /**
@@ -94,7 +121,9 @@ final class SegmentPreparer {
     for (int i = 0; hasMatch && i < outputColumns.size(); i++) {
       var _ = pinned.loadColumn(context, outputColumns.get(i), /* retains= */ false);
     }
-    cacheableBytes.addAndGet(-pinned.finishDecoding(/* caches= */ cacheableBytes.get() > 0));
+    boolean caches =
+        cacheableBytes.get() > 0 && (!pinned.isRowGroupOfLargeFile() || mayFitIn(capacityBytes));
+    cacheableBytes.addAndGet(-pinned.finishDecoding(caches));
     return hasMatch ? Optional.of(pinned) : Optional.empty();
   }
 

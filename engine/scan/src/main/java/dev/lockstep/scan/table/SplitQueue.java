@@ -228,7 +228,8 @@ final class SplitQueue {
               this,
               context,
               view,
-              new SegmentPreparer(context, view, deletions, outputColumns, filter),
+              new SegmentPreparer(
+                  context, view, deletions, outputColumns, filter, demand == Demand.FULL),
               demand);
     }
     return readAhead;
