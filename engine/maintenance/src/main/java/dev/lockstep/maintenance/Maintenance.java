@@ -77,6 +77,11 @@ public final class Maintenance implements AutoCloseable {
     maintenance.startLoop(
         "cleanup", cleanupInterval, duties::isCollector, maintenance.collector::runStep);
     maintenance.startLoop(
+        "ledger metric",
+        cleanupInterval,
+        () -> !duties.isCollector(),
+        () -> metrics.ledgerObjectCount.set(0));
+    maintenance.startLoop(
         "orphan scan",
         maintenance::getOrphanScanInterval,
         duties::isCollector,

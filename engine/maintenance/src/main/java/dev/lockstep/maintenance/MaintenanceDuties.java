@@ -3,8 +3,10 @@ package dev.lockstep.maintenance;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /**
  * Divides maintenance among nodes. Two nodes that claim the same duty waste work but do no harm,
@@ -44,4 +46,11 @@ public interface MaintenanceDuties {
    * that no query waits for them. It may block for a bounded time.
    */
   default void preloadFiles(TableName table, List<DataFile> files) {}
+
+  /**
+   * Asks a node that queries {@code table} which column its scans look up. It may block briefly.
+   */
+  default OptionalInt findLookupColumn(Table table) {
+    return OptionalInt.empty();
+  }
 }

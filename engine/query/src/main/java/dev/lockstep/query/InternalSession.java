@@ -49,9 +49,6 @@ public interface InternalSession extends AutoCloseable {
    */
   String bindFiles(List<Column> columns, Collection<FileEntry> entries);
 
-  /** Returns the order of rows that suits the schema of {@code table} and its recent scans. */
-  List<Column> getSortColumns(Table table);
-
   /** Validates an untrusted SELECT and returns it as a subquery with its own column names. */
   String bindSelect(String sql, List<? extends @Nullable Object> parameters);
 

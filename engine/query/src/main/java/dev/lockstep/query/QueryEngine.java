@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,12 @@ public interface QueryEngine extends AutoCloseable {
    * Returns whether {@code file} is small and now on this node, so that a scan needs no request.
    */
   boolean isCached(DataFile file);
+
+  /**
+   * Returns the id of the column that most recent scans of a table compare with constants, 0 if
+   * most compare none, or empty if there is no majority.
+   */
+  OptionalInt findLookupColumn(long tableId);
 
   /**
    * Prepares those of {@code tables} that were queried recently for reads at {@code snapshot}.

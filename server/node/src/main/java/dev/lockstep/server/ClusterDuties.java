@@ -1,19 +1,23 @@
 package dev.lockstep.server;
 
 import dev.lockstep.cluster.feed.FilePusher;
+import dev.lockstep.cluster.feed.LookupColumnClient;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Derives this node's share of maintenance from the cluster view. */
-record ClusterDuties(Membership membership, FilePusher filePusher) implements MaintenanceDuties {
+record ClusterDuties(Membership membership, FilePusher filePusher, LookupColumnClient lookups)
+    implements MaintenanceDuties {
   @Override
   public boolean isCollector() {
     return isSelf(membership.getView().findCollector());
@@ -37,6 +41,11 @@ record ClusterDuties(Membership membership, FilePusher filePusher) implements Ma
   @Override
   public void preloadFiles(TableName table, List<DataFile> files) {
     filePusher.preloadFiles(table, files);
+  }
+
+  @Override
+  public OptionalInt findLookupColumn(Table table) {
+    return lookups.findColumn(table);
   }
 
   private boolean isSelf(Optional<Member> member) {

@@ -8,6 +8,7 @@ import dev.lockstep.cluster.feed.FeedFollower;
 import dev.lockstep.cluster.feed.FeedPublisher;
 import dev.lockstep.cluster.feed.FilePusher;
 import dev.lockstep.cluster.feed.FilePushingStore;
+import dev.lockstep.cluster.feed.LookupColumnClient;
 import dev.lockstep.cluster.feed.Pusher;
 import dev.lockstep.cluster.feed.RecentPacks;
 import dev.lockstep.cluster.feed.SequencerRangeReader;
@@ -184,8 +185,8 @@ final class NodeAssembly {
                     SCHEDULER),
                 engine,
                 createEmptyDirectory("compaction"),
-                new ClusterDuties(membership, filePusher)));
-    Admission admission = new Admission(engine.getMemoryBudget());
+new ClusterDuties(membership, filePusher, new LookupColumnClient(membership::getView, rpcClient))));
+Admission admission = new Admission(engine.getMemoryBudget());
 
     TokenStore tokens =
         shutdown.add(
@@ -287,6 +288,7 @@ final class NodeAssembly {
     FeedFollower feed = new FeedFollower(heads, nodeCache, rpcClient, this::findFeedSource, CLOCK);
     feed.register(rpcServer, engine::prefetch);
     LongAdder receivedFileCount = new LongAdder();
+    LookupColumnClient.registerHandler(rpcServer, engine::findLookupColumn);
     FilePusher.registerPreloader(rpcServer, engine::preloadFiles);
     FilePusher.registerReceiver(
         rpcServer,

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -84,6 +85,12 @@ public final class DatasetCompactor {
             .expireAfterWrite(ERASURE_CHECK_INTERVAL)
             .build();
     this.claims = new InputClaims(scheduler);
+    SortOrders sortOrders =
+        new SortOrders(
+            table -> {
+              OptionalInt local = engine.findLookupColumn(table.getId());
+              return local.isPresent() ? local : duties.findLookupColumn(table);
+            });
     this.runner =
         new PlanRunner(
             context,
@@ -93,6 +100,7 @@ public final class DatasetCompactor {
             metrics,
             weights,
             new MergeMemory(Runtime.getRuntime().maxMemory() / 8),
+            sortOrders,
             claims);
   }
 

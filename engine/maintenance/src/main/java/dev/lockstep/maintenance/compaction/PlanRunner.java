@@ -49,6 +49,7 @@ record PlanRunner(
     MaintenanceMetrics metrics,
     FileWeights weights,
     MergeMemory memory,
+    SortOrders sortOrders,
     InputClaims claims) {
   private static final Logger LOG = LoggerFactory.getLogger(PlanRunner.class);
   private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(30);
@@ -147,7 +148,15 @@ record PlanRunner(
       List<Change.Compact> changes = new ArrayList<>();
       for (CompactionPlan.Merge merge : plan.merges()) {
         List<EntryContent> outputs =
-            new TableRewriter(plan, merge, weights, memory, session, stager).writeOutputs();
+            new TableRewriter(
+                    plan,
+                    merge,
+                    sortOrders.chooseColumns(plan.table(), merge.inputs()),
+                    weights,
+                    memory,
+                    session,
+                    stager)
+                .writeOutputs();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
       }
       if (!plan.retiredDeletes().isEmpty()) {

@@ -44,6 +44,7 @@ final class TableRewriter {
   TableRewriter(
       CompactionPlan plan,
       CompactionPlan.Merge merge,
+      List<Column> sortColumns,
       FileWeights weights,
       MergeMemory memory,
       InternalSession session,
@@ -56,7 +57,7 @@ final class TableRewriter {
     this.stager = stager;
     this.table = plan.table();
     this.schema = ImportIds.extendSchema(table.getSchema(), merge.inputs());
-    this.sortColumns = session.getSortColumns(table);
+    this.sortColumns = sortColumns;
     this.inputRowCount =
         merge.inputs().stream().map(FileWeights::getFile).mapToLong(DataFile::rowCount).sum();
     this.inputDecodedBytes = merge.inputs().stream().mapToLong(weights::getDecodedBytes).sum();

@@ -24,6 +24,7 @@ import dev.lockstep.staging.Stager;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -89,7 +90,7 @@ class ConvergenceTest {
     assertThat(countDueFiles()).isZero();
     assertThat(listFiles()).hasSizeBetween(8, 17);
     assertDisjoint(listFiles(), TIME);
-    assertSortedByCustomer();
+    assertSorted(CUSTOMER);
     assertThat((double) getWrittenBytes() / loadedBytes).isLessThan(1.1);
   }
 
@@ -131,6 +132,25 @@ class ConvergenceTest {
     }
     assertThat(maxBytes).isLessThan(2 * initialBytes);
     assertThat(getWrittenBytes()).isLessThan(5 * loadedBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sortsByColumnThatPartitionsCommitsOrElseByTime(boolean isPartitioned) {
+    createTable(List.of(), List.of());
+    for (long writer = 0; writer < 4; writer++) {
+      List<List<Object>> rows = new ArrayList<>();
+      for (long id = writer; id < 400; id += 4) {
+        rows.add(List.of(id, id % (isPartitioned ? 8 : 7), START_TIME.plusSeconds(id), ""));
+        expectedRows.put(id, rows.getLast());
+      }
+      warehouse.writeRows(table, rows);
+    }
+
+    compactTable(-1);
+
+    assertThat(listFiles()).hasSize(1);
+    assertSorted(isPartitioned ? CUSTOMER : ID);
   }
 
   @Test
@@ -254,7 +274,7 @@ class ConvergenceTest {
     compactTable(-1);
 
     assertThat(warehouse.metrics.compactedEntryCount.sum()).isEqualTo(3);
-    assertSortedByCustomer();
+    assertSorted(CUSTOMER);
   }
 
   @Test
@@ -381,11 +401,11 @@ class ConvergenceTest {
     }
   }
 
-  private void assertSortedByCustomer() {
+  private void assertSorted(int columnId) {
     QueryContext context = QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL);
     for (FileEntry entry : warehouse.getTable(table).listEntries(Filter.all())) {
       try (InternalSession session = warehouse.engine.openSession(context)) {
-        String sql = "SELECT c2 FROM " + session.bindFiles(COLUMNS, List.of(entry));
+        String sql = "SELECT c" + columnId + " FROM " + session.bindFiles(COLUMNS, List.of(entry));
         assertThat(session.query(sql).readAllRows().stream().map(row -> (Long) row.getFirst()))
             .isSorted();
       }

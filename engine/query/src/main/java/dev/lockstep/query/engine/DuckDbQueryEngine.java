@@ -43,6 +43,7 @@ import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
@@ -259,6 +260,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
   @Override
   public void clearCaches() {
     components.scanner().clearCaches();
+  }
+
+  @Override
+  public OptionalInt findLookupColumn(long tableId) {
+    return components.scanner().findLookupColumn(tableId);
   }
 
   @Override

@@ -67,11 +67,6 @@ final class Session implements InternalSession {
     return sources.openScan(createRequest(table, entries));
   }
 
-  @Override
-  public List<Column> getSortColumns(Table table) {
-    return components.scanner().getSortColumns(table);
-  }
-
   private static ScanRequest createRequest(Table table, Collection<FileEntry> entries) {
     return ScanRequest.of(
             table, ImportIds.extendSchema(table.getSchema(), entries).columns(), Filter.all())

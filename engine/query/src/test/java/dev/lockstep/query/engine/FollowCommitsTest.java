@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,21 +19,16 @@ import org.junit.jupiter.api.Test;
 
 class FollowCommitsTest extends EngineTestBase {
   @Test
-  void sortsByTheColumnThatMostScansLookUp() {
+  void findsTheColumnThatMostScansLookUp() {
     warehouse.createTable("f.t", "tenant INTEGER, created TIMESTAMP");
-    assertThat(getSortColumnNames()).containsExactly("created");
+    long tableId = warehouse.getTable("f.t").getId();
+    assertThat(engine.findLookupColumn(tableId)).isEmpty();
 
     IntStream.range(0, 10).forEach(i -> query("FROM f.t WHERE tenant IN (?, 11)", i));
-    assertThat(getSortColumnNames()).containsExactly("tenant", "created");
+    assertThat(engine.findLookupColumn(tableId)).hasValue(1);
 
-    IntStream.range(0, 10).forEach(i -> query("FROM f.t WHERE tenant > ?", i));
-    assertThat(getSortColumnNames()).containsExactly("created");
-  }
-
-  private List<String> getSortColumnNames() {
-    try (InternalSession session = engine.openSession(createContext())) {
-      return session.getSortColumns(warehouse.getTable("f.t")).stream().map(Column::name).toList();
-    }
+    IntStream.range(0, 20).forEach(i -> query("FROM f.t WHERE tenant > ?", i));
+    assertThat(engine.findLookupColumn(tableId)).hasValue(0);
   }
 
   @Test

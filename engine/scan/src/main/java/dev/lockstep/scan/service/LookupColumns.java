@@ -3,12 +3,10 @@ package dev.lockstep.scan.service;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.OptionalInt;
 
 /**
  * Learns which column most scans of a table compare with constants, such as a tenant, so that rows
@@ -36,20 +34,12 @@ public final class LookupColumns {
     votesByTableId.asMap().merge(table.getId(), new Vote(findLookup(filter), 1), Vote::add);
   }
 
-  /** Returns the order for rewritten rows. A declared clustering or primary key always decides. */
-  List<Column> getSortColumns(Table table) {
-    TableSchema schema = table.getSchema();
-    Vote vote = votesByTableId.getIfPresent(table.getId());
-    if (vote == null
-        || vote.lead() < MIN_LEAD
-        || !schema.clustering().isEmpty()
-        || schema.hasPrimaryKey()) {
-      return schema.getSortColumns();
-    }
-    return Stream.concat(
-            vote.columnId().flatMap(schema::findColumn).stream(), schema.getSortColumns().stream())
-        .distinct()
-        .toList();
+  /** Returns the id of the column, 0 if most scans have no lookup, or empty without a majority. */
+  OptionalInt findColumn(long tableId) {
+    Vote vote = votesByTableId.getIfPresent(tableId);
+    return vote == null || vote.lead() < MIN_LEAD
+        ? OptionalInt.empty()
+        : OptionalInt.of(vote.columnId().orElse(0));
   }
 
   /** Returns the id of a column that {@code filter} restricts to single values. */

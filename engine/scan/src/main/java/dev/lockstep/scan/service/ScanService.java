@@ -35,6 +35,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -253,9 +254,8 @@ public final class ScanService implements TableScanner, AutoCloseable {
         : Optional.ofNullable(followers.get(Identifiers.normalize(dataset)));
   }
 
-  /** Returns the order of rows that suits the schema of {@code table} and its recent scans. */
-  public List<Column> getSortColumns(Table table) {
-    return lookupColumns.getSortColumns(table);
+  public OptionalInt findLookupColumn(long tableId) {
+    return lookupColumns.findColumn(tableId);
   }
 
   public boolean hasBackgroundWork() {
