@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestBody {
   private static final long MAX_BYTES_TO_KEEP_ALIVE = 1 << 20;
   private static final Duration MAX_LINGER_TIME = Duration.ofSeconds(10);
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+  
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final ServerRequest request;
@@ -104,12 +104,7 @@ final class RequestBody {
   private final class ConnectionStream extends FilterInputStream {
     private final HelidonSocket socket = CurrentConnection.getContext().serverSocket();
 
-    private final DataReader connection = CurrentConnection.getContext().dataReader();
-    private final long contentLength =
-        request.headers().contains(HeaderNames.TRANSFER_ENCODING)
-            ? -1
-            : request.headers().contentLength().orElse(-1);
-    private long position;
+    
 
     ConnectionStream(InputStream input) {
       super(input);
@@ -117,32 +112,20 @@ final class RequestBody {
 
     @Override
     public int read(byte[] buffer, int offset, int length) {
-      CompletableFuture<Boolean> hasTimedOut = new CompletableFuture<>();
-      // A timer wakes another thread, so a read that cannot block gets none.
-      if (contentLength < 0 || (position < contentLength && connection.available() == 0)) {
-        // Helidon's server ignores its read timeout option. Only closing the socket ends a read.
-        var _ =
-            hasTimedOut
-                .completeOnTimeout(true, READ_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                .thenAccept(this::closeIfTimedOut);
-      }
-      try {
+      ReadTimeouts.startRead(socket);
+try {
         int byteCount = super.read(buffer, offset, length);
         isExhausted = byteCount < 0;
-        position += Math.max(0, byteCount);
+        
         return byteCount;
       } catch (IOException | RuntimeException e) {
         throw new LockstepException(
             ErrorCode.INVALID_REQUEST, "the request body is incomplete or malformed", e);
       } finally {
-        hasTimedOut.complete(false);
+        ReadTimeouts.finishRead(socket);
       }
     }
 
-    private void closeIfTimedOut(boolean hasTimedOut) {
-      if (hasTimedOut) {
-        socket.close();
-      }
-    }
+    
   }
 }
