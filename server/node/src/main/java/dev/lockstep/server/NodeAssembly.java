@@ -185,8 +185,11 @@ final class NodeAssembly {
                     SCHEDULER),
                 engine,
                 createEmptyDirectory("compaction"),
-new ClusterDuties(membership, filePusher, new LookupColumnClient(membership::getView, rpcClient))));
-Admission admission = new Admission(engine.getMemoryBudget());
+                new ClusterDuties(
+                    membership,
+                    filePusher,
+                    new LookupColumnClient(membership::getView, rpcClient))));
+    Admission admission = new Admission(engine.getMemoryBudget());
 
     TokenStore tokens =
         shutdown.add(

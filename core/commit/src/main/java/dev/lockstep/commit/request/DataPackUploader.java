@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,15 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   /** Returns whether a sequencer with {@code intentCount} open intents offers to store a pack. */
   public static boolean offersAttachment(int intentCount) {
     return intentCount <= MAX_INTENTS_FOR_ATTACHMENT;
+  }
+
+  /** Returns whether an object is a metadata pack, or a data pack that is too large to attach. */
+  public static boolean isSentTwice(String key, long sizeBytes) {
+    return key.startsWith(PackId.ROOT)
+        || (sizeBytes > MAX_ATTACHED_PACK_BYTES
+            && StagingPrefix.findOwner(key)
+                .filter(owner -> owner.getDataPackKey().equals(key))
+                .isPresent());
   }
 
   /** On the writer: attaches a small {@code pack} if the sequencer offered that, or uploads it. */

@@ -2,7 +2,6 @@ package dev.lockstep.server.http;
 
 import dev.lockstep.common.MonotonicClock;
 import io.helidon.common.socket.HelidonSocket;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +18,8 @@ final class ReadTimeouts {
 
   static {
     var _ =
-        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("read-timeouts").daemon().factory())
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("read-timeouts").daemon().factory())
             .scheduleWithFixedDelay(ReadTimeouts::closeExpiredSockets, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -36,7 +36,8 @@ final class ReadTimeouts {
   private static void closeExpiredSockets() {
     START_NANOS.forEach(
         (socket, startNanos) -> {
-          if (MonotonicClock.SYSTEM.hasElapsed(startNanos, TIMEOUT) && START_NANOS.remove(socket, startNanos)) {
+          if (MonotonicClock.SYSTEM.hasElapsed(startNanos, TIMEOUT)
+              && START_NANOS.remove(socket, startNanos)) {
             // Closing a TLS socket writes to it, which can block or fail.
             Thread.startVirtualThread(socket::close);
           }

@@ -5,9 +5,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.service.Limits;
-import io.helidon.common.buffers.DataReader;
 import io.helidon.common.socket.HelidonSocket;
-import io.helidon.http.HeaderNames;
 import io.helidon.http.HeaderValues;
 import io.helidon.webserver.CloseConnectionException;
 import io.helidon.webserver.http.ServerRequest;
@@ -15,15 +13,13 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a request, and what happens to its unread rest after an error. */
 final class RequestBody {
   private static final long MAX_BYTES_TO_KEEP_ALIVE = 1 << 20;
   private static final Duration MAX_LINGER_TIME = Duration.ofSeconds(10);
-  
+
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final ServerRequest request;
@@ -104,8 +100,6 @@ final class RequestBody {
   private final class ConnectionStream extends FilterInputStream {
     private final HelidonSocket socket = CurrentConnection.getContext().serverSocket();
 
-    
-
     ConnectionStream(InputStream input) {
       super(input);
     }
@@ -113,10 +107,10 @@ final class RequestBody {
     @Override
     public int read(byte[] buffer, int offset, int length) {
       ReadTimeouts.startRead(socket);
-try {
+      try {
         int byteCount = super.read(buffer, offset, length);
         isExhausted = byteCount < 0;
-        
+
         return byteCount;
       } catch (IOException | RuntimeException e) {
         throw new LockstepException(
@@ -125,7 +119,5 @@ try {
         ReadTimeouts.finishRead(socket);
       }
     }
-
-    
   }
 }

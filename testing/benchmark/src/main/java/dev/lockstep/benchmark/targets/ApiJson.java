@@ -1,9 +1,9 @@
 package dev.lockstep.benchmark.targets;
-import com.fasterxml.jackson.core.io.SerializedString;
-import com.fasterxml.jackson.core.StreamWriteFeature;
-import com.fasterxml.jackson.core.JsonFactory;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -34,8 +34,9 @@ import java.util.stream.Stream;
 final class ApiJson {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-  private static final JsonFactory ROW_FACTORY = JsonFactory.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build();
-private static final int ESTIMATED_BYTES_PER_ROW = 200;
+  private static final JsonFactory ROW_FACTORY =
+      JsonFactory.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build();
+  private static final int ESTIMATED_BYTES_PER_ROW = 200;
 
   private ApiJson() {}
 
@@ -73,7 +74,9 @@ private static final int ESTIMATED_BYTES_PER_ROW = 200;
   static byte[] encodeCommit(Commit commit) {
     ByteArrayOutputStream output =
         new ByteArrayOutputStream(commit.countRows() * ESTIMATED_BYTES_PER_ROW);
-    try (JsonGenerator json = ROW_FACTORY.createGenerator(output)) { json.writeStartObject(); if (commit.baseVersion().isPresent()) {
+    try (JsonGenerator json = ROW_FACTORY.createGenerator(output)) {
+      json.writeStartObject();
+      if (commit.baseVersion().isPresent()) {
         json.writeNumberField("base_version", commit.baseVersion().getAsLong());
       } else if (!commit.operations().stream().allMatch(Operation.Append.class::isInstance)) {
         json.writeStringField("base_version", "latest");
@@ -164,7 +167,8 @@ private static final int ESTIMATED_BYTES_PER_ROW = 200;
     }
     if (!operation.rows().isEmpty()) {
       json.writeArrayFieldStart("rows");
-List<SerializedString> names = shape.columns().stream().map(column -> new SerializedString(column.name())).toList();
+      List<SerializedString> names =
+          shape.columns().stream().map(column -> new SerializedString(column.name())).toList();
       for (Row row : operation.rows()) {
         writeRow(json, shape, names, row);
       }
@@ -173,9 +177,13 @@ List<SerializedString> names = shape.columns().stream().map(column -> new Serial
     json.writeEndObject();
   }
 
-  private static void writeRow(JsonGenerator json, TableShape shape, List<SerializedString> names, Row row) throws IOException {
+  private static void writeRow(
+      JsonGenerator json, TableShape shape, List<SerializedString> names, Row row)
+      throws IOException {
     json.writeStartObject();
-    for (int index = 0; index < names.size(); index++) { json.writeFieldName(names.get(index)); switch (shape.columns().get(index).getValue(row)) {
+    for (int index = 0; index < names.size(); index++) {
+      json.writeFieldName(names.get(index));
+      switch (shape.columns().get(index).getValue(row)) {
         case ResultTable.Null _ -> json.writeNull();
         case Double number -> json.writeNumber(number);
         case BigDecimal decimal -> json.writeString(decimal.toPlainString());
