@@ -5,6 +5,7 @@ import dev.lockstep.cluster.feed.LookupColumnClient;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -16,7 +17,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 
 /** Derives this node's share of maintenance from the cluster view. */
-record ClusterDuties(Membership membership, FilePusher filePusher, LookupColumnClient lookups)
+record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpcClient)
     implements MaintenanceDuties {
   @Override
   public boolean isCollector() {
@@ -45,7 +46,7 @@ record ClusterDuties(Membership membership, FilePusher filePusher, LookupColumnC
 
   @Override
   public OptionalInt findLookupColumn(Table table) {
-    return lookups.findColumn(table);
+    return new LookupColumnClient(membership::getView, rpcClient).findColumn(table);
   }
 
   private boolean isSelf(Optional<Member> member) {

@@ -185,10 +185,7 @@ final class NodeAssembly {
                     SCHEDULER),
                 engine,
                 createEmptyDirectory("compaction"),
-                new ClusterDuties(
-                    membership,
-                    filePusher,
-                    new LookupColumnClient(membership::getView, rpcClient))));
+                new ClusterDuties(membership, filePusher, rpcClient)));
     Admission admission = new Admission(engine.getMemoryBudget());
 
     TokenStore tokens =
