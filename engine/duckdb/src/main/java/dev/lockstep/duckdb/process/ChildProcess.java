@@ -53,6 +53,7 @@ public final class ChildProcess {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-CreateCoredumpOnCrash",
           "-XX:-UsePerfData",
+          "-XX:TrimNativeHeapInterval=60000",
           "-XX:CICompilerCount=2",
           // The driver converts nested timestamps through the default time zone.
           "-Duser.timezone=UTC");
