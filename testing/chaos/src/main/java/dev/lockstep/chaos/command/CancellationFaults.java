@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.cli.cluster.ClusterFile.ProcessInfo;
 import dev.lockstep.client.LockstepClient;
+import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -55,6 +56,7 @@ final class CancellationFaults {
   private final RandomGenerator random;
   private final Cause cause;
   private final String dataset;
+  private final List<Duration> delays = new ArrayList<>();
 
   CancellationFaults(ClusterAdmin admin, RandomGenerator random, Cause cause) {
     this.admin = admin;
@@ -69,7 +71,6 @@ final class CancellationFaults {
     // A query of a table is forwarded to a replica.
     String routedQuery = JAVA_QUERY + " WHERE i > (SELECT count(*) FROM " + table + ")";
     String insert = "INSERT INTO " + table + " " + DUCKDB_QUERY;
-    List<Duration> delays = new ArrayList<>();
     try (LockstepClient client = admin.createClient()) {
       client.runTransaction(
           dataset + "/create",
@@ -78,13 +79,13 @@ final class CancellationFaults {
             transaction.executeSql("CREATE TABLE " + table + " (body VARCHAR)");
           });
       for (Channel channel : List.of(Channel.JSON, Channel.ARROW, Channel.POSTGRES)) {
-        delays.add(stopStatement(channel, routedQuery));
-        delays.add(stopStatement(channel, DUCKDB_QUERY));
+        stopStatement(channel, routedQuery);
+        stopStatement(channel, DUCKDB_QUERY);
       }
-      delays.add(stopStatement(Channel.POSTGRES, insert));
+      stopStatement(Channel.POSTGRES, insert);
       // A commit request has no timeout field.
       if (cause != Cause.TIMEOUT) {
-        delays.add(stopStatement(Channel.COMMIT, insert));
+        stopStatement(Channel.COMMIT, insert);
       }
       client.runTransaction(
           dataset + "/drop",
@@ -94,10 +95,22 @@ final class CancellationFaults {
         .formatted(delays.size(), Collections.max(delays).toMillis());
   }
 
+  private void stopStatement(Channel channel, String sql)
+      throws IOException, InterruptedException, SQLException {
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    while (!tryStopStatement(channel, sql)) {
+      checkState(
+          !MonotonicClock.SYSTEM.hasElapsed(startNanos, Polling.ADMISSION_TIMEOUT),
+          "no node admits sql=%s",
+          sql);
+    }
+  }
+
   /**
-   * Returns the time from the cause until no node runs the statement and its client has an error.
+   * Records the time from the cause until no node runs the statement and its client has an error.
+   * Returns false if the node was too busy to run it.
    */
-  private Duration stopStatement(Channel channel, String sql)
+  private boolean tryStopStatement(Channel channel, String sql)
       throws IOException, InterruptedException, SQLException {
     ProcessInfo node = admin.pickNode(random);
     JsonNode token = admin.createToken(requireNonNull(node.url()), dataset);
@@ -111,8 +124,8 @@ final class CancellationFaults {
           START_TIMEOUT,
           () -> outcome.isDone() || findId(token).isPresent());
       Thread.sleep(RUN_TIME);
-      if (outcome.isDone() && containsPattern(outcome.resultNow(), "OVERLOADED|^53000")) {
-        return Duration.ZERO;
+      if (statement.wasRefused()) {
+        return false;
       }
       switch (cause) {
         case DISCONNECT -> statement.close();
@@ -135,7 +148,8 @@ final class CancellationFaults {
           "%s ended with %s",
           description,
           outcome.resultNow());
-      return delay;
+      delays.add(delay);
+      return true;
     } finally {
       statement.close();
       if (cause != Cause.REVOCATION) {

@@ -30,7 +30,7 @@ import java.util.random.RandomGenerator;
 /** The requests that inject faults and observe the cluster. They are not part of the history. */
 final class ClusterAdmin implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(2);
+  static final Duration QUERY_TIMEOUT = Duration.ofMinutes(2);
   private static final JsonMapper MAPPER = new JsonMapper();
 
   private final HttpClient http = createHttpClient();

@@ -35,26 +35,7 @@ record LifecycleFaults(LocalCluster cluster, ClusterAdmin admin, Duration durati
   String terminateNode(String name) throws IOException, InterruptedException, SQLException {
     ProcessInfo node = getProcess(name);
     URI url = requireNonNull(node.url());
-    HttpRequest request =
-        ClusterAdmin.createRequest(
-                "POST",
-                url.resolve("/v1/query"),
-                admin.getCluster().token(),
-                Map.of(
-                    "sql",
-                    CancellationFaults.DUCKDB_QUERY,
-                    "timeout_ms",
-                    DRAINED_QUERY_TIME.toMillis()))
-            .build();
-    try (RunningStatement query = RunningStatement.startOverHttp(request, admin, url)) {
-      Polling.waitUntil(
-          "the query starts",
-          DRAINED_QUERY_TIME,
-          () ->
-              admin
-                  .sendRequest("GET", url.resolve("/v1/queries"), Map.of())
-                  .findValuesAsText("sql")
-                  .contains(CancellationFaults.DUCKDB_QUERY));
+    try (RunningStatement query = startQuery(url)) {
       ProcessHandle.of(node.pid()).orElseThrow().destroy();
       Duration delay =
           Polling.waitUntil(
@@ -141,6 +122,45 @@ record LifecycleFaults(LocalCluster cluster, ClusterAdmin admin, Duration durati
     }
     checkState(!restore.detail().contains("Warning"), "%s", restore);
     return restore.detail().lines().collect(joining(" "));
+  }
+
+  /** Returns a query that {@code url} has admitted. */
+  private RunningStatement startQuery(URI url)
+      throws IOException, InterruptedException, SQLException {
+    HttpRequest request =
+        ClusterAdmin.createRequest(
+                "POST",
+                url.resolve("/v1/query"),
+                admin.getCluster().token(),
+                Map.of(
+                    "sql",
+                    CancellationFaults.DUCKDB_QUERY,
+                    "timeout_ms",
+                    DRAINED_QUERY_TIME.toMillis()))
+            .build();
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    while (true) {
+      RunningStatement query = RunningStatement.startOverHttp(request, admin, url);
+      Polling.waitUntil(
+          "the query starts",
+          DRAINED_QUERY_TIME,
+          () ->
+              query.getOutcome().isDone()
+                  || admin
+                      .sendRequest("GET", url.resolve("/v1/queries"), Map.of())
+                      .findValuesAsText("sql")
+                      .contains(CancellationFaults.DUCKDB_QUERY));
+      // A statement is listed while it is queued, and may still be refused.
+      Thread.sleep(Duration.ofSeconds(1));
+      if (!query.wasRefused()) {
+        return query;
+      }
+      query.close();
+      checkState(
+          !MonotonicClock.SYSTEM.hasElapsed(startNanos, Polling.ADMISSION_TIMEOUT),
+          "%s admits no query",
+          url);
+    }
   }
 
   private ProcessInfo getProcess(String name) {

@@ -9,6 +9,9 @@ import java.time.Duration;
 
 /** Waits for a state of the cluster. */
 final class Polling {
+  /** How long to resend an input that an overloaded node refuses without running it. */
+  static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(1);
+
   private static final int MAX_POLL_COUNT = 500;
 
   @FunctionalInterface

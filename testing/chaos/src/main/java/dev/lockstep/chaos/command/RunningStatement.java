@@ -20,6 +20,11 @@ interface RunningStatement extends AutoCloseable {
   /** Returns the error that ends the statement, or else its result. */
   Future<String> getOutcome();
 
+  default boolean wasRefused() {
+    return getOutcome().isDone()
+        && getOutcome().resultNow().matches("(?s)53000 .*|.*\"OVERLOADED\".*");
+  }
+
   /** Cancels the statement as its interface does. {@code id} is that of {@code /v1/queries}. */
   void cancelStatement(String id) throws IOException, InterruptedException, SQLException;
 
