@@ -135,30 +135,19 @@ public final class CodeRanges {
     if (bitmap == null) {
       return findOverlap(code, code) >= 0;
     }
-    return testBit(bitmap, code - lowers[0], uppers[count - 1] - lowers[0]) != 0;
+    return testBit(bitmap, code - lowers[0], getSpan()) != 0;
   }
 
   /** Returns 1 if {@code index} is from 0 to {@code maxIndex} and its bit is set, or else 0. */
-  private static long testBit(long[] words, long index, long maxIndex) {
+  static long testBit(long[] words, long index, long maxIndex) {
     long inside = ~(index | (maxIndex - index)) >> 63;
     return words[(int) (index & inside) >>> 6] >>> index & inside & 1;
   }
 
-  /** Returns the mask of those of the first {@code codeCount} of {@code codes} that it contains. */
-  long matchCodes(long[] codes, int codeCount) {
-    long[] words = bitmap;
-    long least = lowers[0];
-    long span = uppers[count - 1] - least;
-    long matches = 0;
-    for (int i = codeCount - 1; i >= 0; i--) {
-      matches =
-          matches << 1
-              | (words != null
-                  ? testBit(words, codes[i] - least, span)
-                  : contains(codes[i]) ? 1 : 0);
-    }
-    return matches;
-  }
+  long @Nullable [] getBitmap() { return bitmap; }
+
+/** Returns the distance from the least code to the greatest. */
+long getSpan() { return uppers[count - 1] - lowers[0]; }
 
   long getLower(int index) {
     return lowers[index];

@@ -217,10 +217,8 @@ public final class PackedCodes {
 
   /**
    * Returns the rows among {@code candidates} of a block whose codes lie in {@code ranges}.
-   *
-   * @param buffer has room for the codes of a block
    */
-  public long matchBlock(int block, long candidates, CodeRanges ranges, long[] buffer) {
+  public long matchBlock(int block, long candidates, CodeRanges ranges) {
     long min = blockBounds[2 * block];
     long max = blockBounds[2 * block + 1];
     int rangeIndex = ranges.findOverlap(min, max);
@@ -241,28 +239,46 @@ public final class PackedCodes {
       }
       return rows;
     }
-    int count = Math.min(BLOCK_ROWS, rowCount - firstRow);
-    copyRun(firstRow, count, buffer, 0);
-    boolean isOnlyRange = upper >= max || ranges.findOverlap(upper + 1, max) < 0;
-    return rows
-        & (isOnlyRange
-            ? matchRange(buffer, count, lower, upper)
-            : ranges.matchCodes(buffer, count));
-  }
+    int lastRow = Math.min(firstRow + BLOCK_ROWS, rowCount) - 1;
+boolean isOnlyRange = upper >= max || ranges.findOverlap(upper + 1, max) < 0;
+return rows & (isOnlyRange ? matchRange(firstRow, lastRow, Math.max(lower, min), Math.min(upper, max)) : matchRanges(firstRow, lastRow, ranges));
+}
 
-  /**
-   * Has no branch that depends on the data: the sign of {@code borrow} is an unsigned comparison.
-   */
-  private static long matchRange(long[] codes, int count, long lower, long upper) {
-    long span = upper - lower;
-    long misses = 0;
-    for (int i = count - 1; i >= 0; i--) {
-      long distance = codes[i] - lower;
-      long borrow = (~span & distance) | ((~span | distance) & (span - distance));
-      misses = misses << 1 | borrow >>> 63;
-    }
-    return ~misses;
-  }
+/** Has no branch that depends on the data. The range lies within the bounds of the column. */
+private long matchRange(int firstRow, int lastRow, long lower, long upper) {
+int low = (int) (lower - base);
+int high = (int) (upper - base);
+long misses = 0;
+if (array instanceof byte[] bytes) {
+for (int row = lastRow; row >= firstRow; row--) { int distance = bytes[row] & 0xFF; misses = 2 * misses + (((distance - low) | (high - distance)) >>> 31); }
+} else if (array instanceof char[] chars) {
+for (int row = lastRow; row >= firstRow; row--) { int distance = chars[row]; misses = 2 * misses + (((distance - low) | (high - distance)) >>> 31); }
+} else if (array instanceof int[] ints) {
+for (int row = lastRow; row >= firstRow; row--) { int distance = ints[row]; misses = 2 * misses + (((distance - low) | (high - distance)) >>> 31); }
+} else if (array instanceof long[] longs) {
+long span = upper - lower;
+for (int row = lastRow; row >= firstRow; row--) {
+long distance = longs[row] - lower;
+// The borrow of an unsigned subtraction.
+misses = 2 * misses + (((~span & distance) | ((~span | distance) & (span - distance))) >>> 63);
+} }
+return ~misses;
+}
+
+private long matchRanges(int firstRow, int lastRow, CodeRanges ranges) {
+long[] words = ranges.getBitmap();
+long offset = base - ranges.getLower(0);
+long maxIndex = ranges.getSpan();
+long matches = 0;
+if (words != null && array instanceof byte[] bytes) {
+for (int row = lastRow; row >= firstRow; row--) { matches = 2 * matches + CodeRanges.testBit(words, offset + (bytes[row] & 0xFF), maxIndex); }
+} else if (words != null && array instanceof char[] chars) {
+for (int row = lastRow; row >= firstRow; row--) { matches = 2 * matches + CodeRanges.testBit(words, offset + chars[row], maxIndex); }
+} else {
+for (int row = lastRow; row >= firstRow; row--) { matches = 2 * matches + (ranges.contains(getCode(row)) ? 1 : 0); }
+}
+return matches;
+}
 
   long getByteCount() {
     long width =

@@ -251,13 +251,12 @@ final class ColumnFilter implements CompiledFilter {
         : new CodeMatcher(
             decoded.getCodes(),
             codes,
-            matchesNull,
-            new long[Math.min(PackedCodes.BLOCK_ROWS, segment.getRowCount())]);
+            matchesNull);
   }
 
-  @SuppressWarnings("ArrayRecordComponent")
+  
   private record CodeMatcher(
-      PackedCodes codes, CodeRanges ranges, boolean matchesNull, long[] buffer)
+      PackedCodes codes, CodeRanges ranges, boolean matchesNull)
       implements RowMatcher {
     @Override
     public boolean mayMatchGroup(int group) {
@@ -266,7 +265,7 @@ final class ColumnFilter implements CompiledFilter {
 
     @Override
     public long matchBlock(int block, long candidates) {
-      return codes.matchBlock(block, candidates, ranges, buffer)
+      return codes.matchBlock(block, candidates, ranges)
           | (matchesNull ? candidates & codes.getNullMask(block) : 0);
     }
   }
