@@ -1,7 +1,7 @@
 package dev.lockstep.executor.expression;
 
-import dev.lockstep.executor.rows.Selections;
 import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.executor.rows.Selections;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
@@ -76,8 +76,8 @@ final class Conditionals {
     private final List<Operand> operands;
     private final boolean hasConditions;
 
-/** Whether it chooses between two longs that can both be computed for every row. */
-private final boolean isBlend;
+    /** Whether it chooses between two longs that can both be computed for every row. */
+    private final boolean isBlend;
 
     private final Layout layout;
     private final Vector result;
@@ -88,15 +88,24 @@ private final boolean isBlend;
       operands = call.arguments().stream().map(argument -> new Operand(argument, context)).toList();
       hasConditions = call.name().equals("case");
       layout = call.type().getLayout();
-isBlend = hasConditions && operands.size() == 3 && layout == Layout.LONGS && !call.type().isWide() && !call.canFail();
+      isBlend =
+          hasConditions
+              && operands.size() == 3
+              && layout == Layout.LONGS
+              && !call.type().isWide()
+              && !call.canFail();
       result = new Vector(layout);
     }
 
     @Override
     public Vector evaluate(Batch batch) {
       result.reset(layout, batch.rowCount());
-if (isBlend) { blendBranches(batch); return result; }
-undecided.selectAll(batch.rowCount()); chosen.ensureCapacity(batch.rowCount());
+      if (isBlend) {
+        blendBranches(batch);
+        return result;
+      }
+      undecided.selectAll(batch.rowCount());
+      chosen.ensureCapacity(batch.rowCount());
       for (int i = 0; i < operands.size() - 1 && undecided.count > 0; i += hasConditions ? 2 : 1) {
         Vector tested = operands.get(i).evaluate(batch, undecided);
         chooseRows(tested);
@@ -116,20 +125,23 @@ undecided.selectAll(batch.rowCount()); chosen.ensureCapacity(batch.rowCount());
     }
 
     private void blendBranches(Batch batch) {
-Vector condition = operands.get(0).evaluator.evaluate(batch);
-Vector value = operands.get(1).evaluator.evaluate(batch);
-result.resize(0);
-result.appendRange(operands.get(2).evaluator.evaluate(batch), 0, batch.rowCount());
-chosen.ensureCapacity(batch.rowCount());
-chosen.count = Selections.selectTrueRows(condition, 0, batch.rowCount(), chosen.indexes);
-copyRows(value, chosen.indexes, result, chosen);
-if (result.mayHaveNulls() && !value.mayHaveNulls()) {
-boolean[] nulls = result.getWritableNulls();
-int[] rows = chosen.indexes;
-for (int i = 0, count = chosen.count; i < count; i++) { nulls[rows[i]] = false; }
-} }
+      Vector condition = operands.get(0).evaluator.evaluate(batch);
+      Vector value = operands.get(1).evaluator.evaluate(batch);
+      result.resize(0);
+      result.appendRange(operands.get(2).evaluator.evaluate(batch), 0, batch.rowCount());
+      chosen.ensureCapacity(batch.rowCount());
+      chosen.count = Selections.selectTrueRows(condition, 0, batch.rowCount(), chosen.indexes);
+      copyRows(value, chosen.indexes, result, chosen);
+      if (result.mayHaveNulls() && !value.mayHaveNulls()) {
+        boolean[] nulls = result.getWritableNulls();
+        int[] rows = chosen.indexes;
+        for (int i = 0, count = chosen.count; i < count; i++) {
+          nulls[rows[i]] = false;
+        }
+      }
+    }
 
-private void chooseRows(Vector tested) {
+    private void chooseRows(Vector tested) {
       int[] rows = undecided.indexes;
       int[] chosenRows = chosen.indexes;
       long[] values = hasConditions ? tested.getLongs() : null;

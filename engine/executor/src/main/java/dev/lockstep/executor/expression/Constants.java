@@ -57,6 +57,12 @@ public final class Constants {
   }
 
   public static Constant cast(Constant constant, ValueType type) {
+    if (constant.type().equals(ValueType.VARCHAR)
+        && constant.value() instanceof String text
+        && type.isTemporal()) {
+      return new Constant(
+          TextParsers.getParser(type).apply(text), type); // Most statements have two.
+    }
     return constant.value() == null
             || Casts.keepsRepresentation(constant.type(), type)
             || constant.type().equals(type)

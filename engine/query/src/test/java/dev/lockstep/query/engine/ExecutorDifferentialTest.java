@@ -41,7 +41,8 @@ final class ExecutorDifferentialTest {
   private static final int MAX_DIFFERENCE_COUNT = 10;
 
   // After one run at each version, a shape ends at either limit.
-  private static final long MAX_CPU_NANOS_PER_SHAPE = 700_000_000;
+  private static final long MAX_CPU_NANOS_PER_SHAPE =
+      Long.getLong("executor.shapeMillis", 700) * 1_000_000;
   private static final int MAX_PLANS_PER_SHAPE = 6;
 
   private static final Pattern PLACEHOLDER = Pattern.compile("@(\\w+)@");

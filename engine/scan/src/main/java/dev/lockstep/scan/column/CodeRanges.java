@@ -144,10 +144,14 @@ public final class CodeRanges {
     return words[(int) (index & inside) >>> 6] >>> index & inside & 1;
   }
 
-  long @Nullable [] getBitmap() { return bitmap; }
+  long @Nullable [] getBitmap() {
+    return bitmap;
+  }
 
-/** Returns the distance from the least code to the greatest. */
-long getSpan() { return uppers[count - 1] - lowers[0]; }
+  /** Returns the distance from the least code to the greatest. */
+  long getSpan() {
+    return uppers[count - 1] - lowers[0];
+  }
 
   long getLower(int index) {
     return lowers[index];

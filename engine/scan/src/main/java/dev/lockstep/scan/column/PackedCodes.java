@@ -215,9 +215,7 @@ public final class PackedCodes {
     return ranges.findOverlap(groupBounds[2 * group], groupBounds[2 * group + 1]) >= 0;
   }
 
-  /**
-   * Returns the rows among {@code candidates} of a block whose codes lie in {@code ranges}.
-   */
+  /** Returns the rows among {@code candidates} of a block whose codes lie in {@code ranges}. */
   public long matchBlock(int block, long candidates, CodeRanges ranges) {
     long min = blockBounds[2 * block];
     long max = blockBounds[2 * block + 1];
@@ -240,45 +238,65 @@ public final class PackedCodes {
       return rows;
     }
     int lastRow = Math.min(firstRow + BLOCK_ROWS, rowCount) - 1;
-boolean isOnlyRange = upper >= max || ranges.findOverlap(upper + 1, max) < 0;
-return rows & (isOnlyRange ? matchRange(firstRow, lastRow, Math.max(lower, min), Math.min(upper, max)) : matchRanges(firstRow, lastRow, ranges));
-}
+    boolean isOnlyRange = upper >= max || ranges.findOverlap(upper + 1, max) < 0;
+    return rows
+        & (isOnlyRange
+            ? matchRange(firstRow, lastRow, Math.max(lower, min), Math.min(upper, max))
+            : matchRanges(firstRow, lastRow, ranges));
+  }
 
-/** Has no branch that depends on the data. The range lies within the bounds of the column. */
-private long matchRange(int firstRow, int lastRow, long lower, long upper) {
-int low = (int) (lower - base);
-int high = (int) (upper - base);
-long misses = 0;
-if (array instanceof byte[] bytes) {
-for (int row = lastRow; row >= firstRow; row--) { int distance = bytes[row] & 0xFF; misses = 2 * misses + (((distance - low) | (high - distance)) >>> 31); }
-} else if (array instanceof char[] chars) {
-for (int row = lastRow; row >= firstRow; row--) { int distance = chars[row]; misses = 2 * misses + (((distance - low) | (high - distance)) >>> 31); }
-} else if (array instanceof int[] ints) {
-for (int row = lastRow; row >= firstRow; row--) { int distance = ints[row]; misses = 2 * misses + (((distance - low) | (high - distance)) >>> 31); }
-} else if (array instanceof long[] longs) {
-long span = upper - lower;
-for (int row = lastRow; row >= firstRow; row--) {
-long distance = longs[row] - lower;
-// The borrow of an unsigned subtraction.
-misses = 2 * misses + (((~span & distance) | ((~span | distance) & (span - distance))) >>> 63);
-} }
-return ~misses;
-}
+  /** Has no branch that depends on the data. The range lies within the bounds of the column. */
+  private long matchRange(int firstRow, int lastRow, long lower, long upper) {
+    int low = (int) (lower - base);
+    int high = (int) (upper - base);
+    long misses = 0;
+    if (array instanceof byte[] bytes) {
+      for (int row = lastRow; row >= firstRow; row--) {
+        int distance = bytes[row] & 0xFF;
+        misses = 2 * misses + (((distance - low) | (high - distance)) >>> 31);
+      }
+    } else if (array instanceof char[] chars) {
+      for (int row = lastRow; row >= firstRow; row--) {
+        int distance = chars[row];
+        misses = 2 * misses + (((distance - low) | (high - distance)) >>> 31);
+      }
+    } else if (array instanceof int[] ints) {
+      for (int row = lastRow; row >= firstRow; row--) {
+        int distance = ints[row];
+        misses = 2 * misses + (((distance - low) | (high - distance)) >>> 31);
+      }
+    } else if (array instanceof long[] longs) {
+      long span = upper - lower;
+      for (int row = lastRow; row >= firstRow; row--) {
+        long distance = longs[row] - lower;
+        // The borrow of an unsigned subtraction.
+        misses =
+            2 * misses + (((~span & distance) | ((~span | distance) & (span - distance))) >>> 63);
+      }
+    }
+    return ~misses;
+  }
 
-private long matchRanges(int firstRow, int lastRow, CodeRanges ranges) {
-long[] words = ranges.getBitmap();
-long offset = base - ranges.getLower(0);
-long maxIndex = ranges.getSpan();
-long matches = 0;
-if (words != null && array instanceof byte[] bytes) {
-for (int row = lastRow; row >= firstRow; row--) { matches = 2 * matches + CodeRanges.testBit(words, offset + (bytes[row] & 0xFF), maxIndex); }
-} else if (words != null && array instanceof char[] chars) {
-for (int row = lastRow; row >= firstRow; row--) { matches = 2 * matches + CodeRanges.testBit(words, offset + chars[row], maxIndex); }
-} else {
-for (int row = lastRow; row >= firstRow; row--) { matches = 2 * matches + (ranges.contains(getCode(row)) ? 1 : 0); }
-}
-return matches;
-}
+  private long matchRanges(int firstRow, int lastRow, CodeRanges ranges) {
+    long[] words = ranges.getBitmap();
+    long offset = base - ranges.getLower(0);
+    long maxIndex = ranges.getSpan();
+    long matches = 0;
+    if (words != null && array instanceof byte[] bytes) {
+      for (int row = lastRow; row >= firstRow; row--) {
+        matches = 2 * matches + CodeRanges.testBit(words, offset + (bytes[row] & 0xFF), maxIndex);
+      }
+    } else if (words != null && array instanceof char[] chars) {
+      for (int row = lastRow; row >= firstRow; row--) {
+        matches = 2 * matches + CodeRanges.testBit(words, offset + chars[row], maxIndex);
+      }
+    } else {
+      for (int row = lastRow; row >= firstRow; row--) {
+        matches = 2 * matches + (ranges.contains(getCode(row)) ? 1 : 0);
+      }
+    }
+    return matches;
+  }
 
   long getByteCount() {
     long width =

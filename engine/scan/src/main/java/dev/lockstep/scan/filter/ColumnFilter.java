@@ -248,15 +248,10 @@ final class ColumnFilter implements CompiledFilter {
         decoded instanceof DictionaryColumn dictionary ? dictionary.findCodes(ranges) : plainCodes;
     return decoded.getCodes().isCoveredBy(codes)
         ? RowMatcher.Constant.ALL
-        : new CodeMatcher(
-            decoded.getCodes(),
-            codes,
-            matchesNull);
+        : new CodeMatcher(decoded.getCodes(), codes, matchesNull);
   }
 
-  
-  private record CodeMatcher(
-      PackedCodes codes, CodeRanges ranges, boolean matchesNull)
+  private record CodeMatcher(PackedCodes codes, CodeRanges ranges, boolean matchesNull)
       implements RowMatcher {
     @Override
     public boolean mayMatchGroup(int group) {
