@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import com.google.common.collect.Sets;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.OutcomeUpdate;
@@ -18,9 +17,10 @@ import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.format.table.TableChange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +43,7 @@ final class BatchBuilder {
   private final Reservations reservations;
   private final Publisher publisher;
 
-  private final RecentChanges recentChanges;
+  private final WriteLog writeLog;
   private final CallerRunsPool pool;
   private Batch batch = new Batch();
   private HeadEditor editor;
@@ -56,9 +56,9 @@ final class BatchBuilder {
       long epoch,
       OutcomeWriter outcomeWriter,
       Reservations reservations,
-      RecentChanges recentChanges,
+      WriteLog writeLog,
       Publisher publisher) {
-    this.recentChanges = recentChanges;
+    this.writeLog = writeLog;
     this.context = context;
     this.epoch = epoch;
     this.outcomeWriter = outcomeWriter;
@@ -111,9 +111,8 @@ final class BatchBuilder {
     List<Submission> accepted = new ArrayList<>();
     long version;
     try {
-      for (Submission submission : screenConcurrently(group)) {
-        OpenIntent intent = submission.intent;
-        if (intent.startCommitting()) {
+      for (Submission submission : group) {
+        if (!isUndecided(getCommit(submission)) && submission.intent.startCommitting()) {
           accepted.add(submission);
         }
       }
@@ -132,26 +131,9 @@ final class BatchBuilder {
       return group;
     }
     for (Submission submission : accepted) {
-      submission.answerWith(recordCommit(submission.intent, version++));
+      submission.answerWith(recordCommit(submission.intent, getCommit(submission), version++));
     }
     return group.stream().filter(submission -> !accepted.contains(submission)).toList();
-  }
-
-  /** Returns the members of {@code group} that have no row conflict. */
-  private List<Submission> screenConcurrently(List<Submission> group) {
-    Set<Submission> undecided = Sets.newConcurrentHashSet();
-    pool.runAll(
-        group.stream()
-            .filter(submission -> !getCommit(submission).changeSet().readSet().reads().isEmpty())
-            .<Runnable>map(
-                submission ->
-                    () -> {
-                      if (isUndecided(getCommit(submission))) {
-                        undecided.add(submission);
-                      }
-                    })
-            .toList());
-    return group.stream().filter(submission -> !undecided.contains(submission)).toList();
   }
 
   private static Proposal.Commit getCommit(Submission submission) {
@@ -167,11 +149,28 @@ final class BatchBuilder {
   }
 
   private boolean isUndecided(Proposal.Commit commit) {
+    if (commit.probes() == null) {
+      return isUndecidedByManifests(commit);
+    }
+    for (WriteLog.Probe probe : commit.probes()) {
+      Optional<List<TableChange>> candidates =
+          writeLog.findConflictCandidates(probe, commit.screenedVersion(), Long.MAX_VALUE);
+      if (candidates.isEmpty()) {
+        return isUndecidedByManifests(commit);
+      }
+      if (!candidates.get().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isUndecidedByManifests(Proposal.Commit commit) {
     return !ConflictScreen.findUndecided(
             editor.getSnapshot(commit.nodeSource()),
             commit.changeSet(),
             commit.screenedVersion(),
-            recentChanges.createSource(commit.changeSet(), ChangeSource.MANIFESTS))
+            ChangeSource.MANIFESTS)
         .isEmpty();
   }
 
@@ -230,10 +229,12 @@ final class BatchBuilder {
           ? recordConflict(intent, e.getMessage())
           : discardAttempt(intent, Responses.createError(e.getCode(), e.getMessage()));
     }
-    return recordCommit(intent, version);
+    return recordCommit(intent, commit, version);
   }
 
-  private CompletableFuture<SequencerResponse> recordCommit(OpenIntent intent, long version) {
+  private CompletableFuture<SequencerResponse> recordCommit(
+      OpenIntent intent, Proposal.Commit commit, long version) {
+    writeLog.addCommit(version, commit.changeSet());
     latestPublication = batch.getPublication();
     return recordOutcome(intent, new Outcome.Committed(version));
   }

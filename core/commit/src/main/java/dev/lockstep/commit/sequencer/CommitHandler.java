@@ -11,7 +11,6 @@ import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.pack.NodeCache;
@@ -19,7 +18,9 @@ import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,10 +48,10 @@ final class CommitHandler {
       SerialSection serialSection,
       Publisher publisher,
       Reservations reservations,
-      RecentChanges recentChanges) {
+      WriteLog writeLog) {
     this.nodeCache = context.nodeCache();
     this.throttle = context.hooks().throttle();
-    this.screen = new PublishedScreen(nodeCache, recentChanges, context.scheduler());
+    this.screen = new PublishedScreen(nodeCache, writeLog, context.scheduler());
     this.intents = intents;
     this.serialSection = serialSection;
     this.publisher = publisher;
@@ -90,15 +91,22 @@ final class CommitHandler {
   private SequencerResponse screenAndSubmit(
       OpenIntent intent, ChangeSet changeSet, SubmitRequest request) {
     RootPointer published = publisher.getPublishedPointer();
-    if (!request.hasScreenedVersion()
-        && request.getValidatedVersion() == changeSet.readSet().baseVersion()) {
-      checkThrottle(published, changeSet);
+    List<WriteLog.Probe> probes;
+    try {
+      probes =
+          admitChanges(
+              Snapshot.open(nodeCache.getCachedOnlyReader(), published), changeSet, request);
+    } catch (NodeNotCachedException _) {
+      // The lookups would fetch one table at a time.
+      Snapshot snapshot = Snapshot.open(nodeCache, published);
+      snapshot.prefetchTables(changeSet.listUsedTables());
+      probes = admitChanges(snapshot, changeSet, request);
     }
-    return switch (screen.checkReads(published, changeSet, getCheckedVersion(request))) {
+    return switch (screen.checkReads(published, changeSet, probes, getCheckedVersion(request))) {
       case Verdict.Clear(long version) ->
           request.getIsUploading()
               ? Responses.createScreened(version)
-              : submitCommit(intent, changeSet, request, version);
+              : submitCommit(intent, changeSet, probes, request, version);
       case Verdict.Conflict(String message) -> submitConflict(intent, changeSet, request, message);
       case Verdict.Undecided undecided -> {
         reservations.recordRound(intent.getIntent(), changeSet, request.getValidatedVersion());
@@ -107,24 +115,29 @@ final class CommitHandler {
     };
   }
 
-  private void checkThrottle(RootPointer published, ChangeSet changeSet) {
-    try {
-      throttle.checkWrite(Snapshot.open(nodeCache.getCachedOnlyReader(), published), changeSet);
-    } catch (NodeNotCachedException _) {
-      // The throttle would fetch one table at a time.
-      Snapshot snapshot = Snapshot.open(nodeCache, published);
-      snapshot.prefetchTables(changeSet.listTargets().stream().map(TableTarget::name).toList());
-      throttle.checkWrite(snapshot, changeSet);
+  /**
+   * Throttles the first request of an attempt, and returns {@link PublishedScreen#createProbes}.
+   */
+  private @Nullable List<WriteLog.Probe> admitChanges(
+      Snapshot published, ChangeSet changeSet, SubmitRequest request) {
+    if (!request.hasScreenedVersion()
+        && request.getValidatedVersion() == changeSet.readSet().baseVersion()) {
+      throttle.checkWrite(published, changeSet);
     }
+    return screen.createProbes(published, changeSet).orElse(null);
   }
 
   private SequencerResponse submitCommit(
-      OpenIntent intent, ChangeSet changeSet, SubmitRequest request, long screenedVersion) {
-    SequencerResponse response = proposeCommit(intent, changeSet, request, screenedVersion);
+      OpenIntent intent,
+      ChangeSet changeSet,
+      @Nullable List<WriteLog.Probe> probes,
+      SubmitRequest request,
+      long screenedVersion) {
+    SequencerResponse response = proposeCommit(intent, changeSet, probes, request, screenedVersion);
     if (response.hasNeedsValidation()) {
       // The commits that left it undecided have been published since, so they can prove a conflict.
       RootPointer published = RootPointer.fromBytes(response.getNeedsValidation());
-      return switch (screen.checkReads(published, changeSet, screenedVersion)) {
+      return switch (screen.checkReads(published, changeSet, probes, screenedVersion)) {
         case Verdict.Conflict(String message) ->
             submitConflict(intent, changeSet, request, message);
         case Verdict.Undecided undecided -> createNeedsValidation(published, undecided);
@@ -143,7 +156,11 @@ final class CommitHandler {
   }
 
   private SequencerResponse proposeCommit(
-      OpenIntent intent, ChangeSet changeSet, SubmitRequest request, long screenedVersion) {
+      OpenIntent intent,
+      ChangeSet changeSet,
+      @Nullable List<WriteLog.Probe> probes,
+      SubmitRequest request,
+      long screenedVersion) {
     AttachedPack attachedPack =
         request.hasDataPack()
             ? new AttachedPack(
@@ -162,6 +179,7 @@ final class CommitHandler {
             intent,
             new Proposal.Commit(
                 changeSet,
+                probes,
                 request.getValidatedVersion(),
                 screenedVersion,
                 request.getRecordsSchemaConflict(),

@@ -4,6 +4,7 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.pack.NodeReader;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ sealed interface Proposal {
   /**
    * Applies {@code changeSet} unless it conflicts.
    *
+   * @param probes null if only the manifests can screen its reads
    * @param screenedVersion no row conflicts up to this version; at least {@code validatedVersion}
    * @param attachedPack null if the writer has stored the data pack
    * @param nodeSource normally reads only the cache, so that a miss stalls nobody else
@@ -19,6 +21,7 @@ sealed interface Proposal {
    */
   record Commit(
       ChangeSet changeSet,
+      @Nullable List<WriteLog.Probe> probes,
       long validatedVersion,
       long screenedVersion,
       boolean recordsSchemaConflict,

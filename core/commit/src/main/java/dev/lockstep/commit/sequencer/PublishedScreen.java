@@ -1,5 +1,10 @@
 package dev.lockstep.commit.sequencer;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.lockstep.commit.request.ChangeLoader;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -18,11 +23,10 @@ import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the reads of a commit against the metadata of published versions, so that the serial
@@ -39,6 +43,9 @@ final class PublishedScreen {
     record Undecided(List<TableRead> reads) implements Verdict {}
   }
 
+  /** A base with more changes is checked by its writer. */
+  private static final int MAX_CHANGES_PER_TABLE = 4096;
+
   /** Bounds the uncached history that the sequencer reads for a commit that was checked before. */
   private static final int MAX_VERSIONS_SINCE_CHECK = 8;
 
@@ -47,23 +54,48 @@ final class PublishedScreen {
 
   private final NodeCache nodeCache;
   private final Scheduler scheduler;
-  private final RecentChanges recentChanges;
+  private final WriteLog writeLog;
   private final Map<Long, CompletableFuture<Boolean>> loadsByTableId = new ConcurrentHashMap<>();
 
-  PublishedScreen(NodeCache nodeCache, RecentChanges recentChanges, Scheduler scheduler) {
+  PublishedScreen(NodeCache nodeCache, WriteLog writeLog, Scheduler scheduler) {
     this.nodeCache = nodeCache;
     this.scheduler = scheduler;
-    this.recentChanges = recentChanges;
+    this.writeLog = writeLog;
+  }
+
+  /**
+   * Returns a probe for each row read, or empty if {@code published} lacks a table that was read.
+   */
+  Optional<List<WriteLog.Probe>> createProbes(Snapshot published, ChangeSet changeSet) {
+    List<WriteLog.Probe> probes = new ArrayList<>();
+    for (TableRead read : changeSet.readSet().reads()) {
+      Optional<Table> table = findTable(published, read);
+      if (table.isEmpty()) {
+        return Optional.empty();
+      }
+      if (read.coversRows()) {
+        probes.add(WriteLog.Probe.create(changeSet, read, table.get()));
+      }
+    }
+    return Optional.of(probes);
   }
 
   /** Checks the versions after {@code checkedVersion}, up to {@code published}. */
-  Verdict checkReads(RootPointer published, ChangeSet changeSet, long checkedVersion) {
+  Verdict checkReads(
+      RootPointer published,
+      ChangeSet changeSet,
+      @Nullable List<WriteLog.Probe> probes,
+      long checkedVersion) {
     List<TableRead> reads = changeSet.readSet().reads();
     if (reads.isEmpty() || checkedVersion >= published.version()) {
       return new Verdict.Clear(checkedVersion);
     }
     try {
-      return checkCached(published, changeSet, checkedVersion);
+      Optional<Verdict> verdict =
+          probes == null
+              ? Optional.empty()
+              : checkLog(published, changeSet, probes, checkedVersion);
+      return verdict.orElseGet(() -> checkCached(published, changeSet, checkedVersion));
     } catch (NodeNotCachedException _) {
       Snapshot.open(nodeCache, published)
           .prefetchTables(reads.stream().map(read -> read.target().name()).toList());
@@ -85,16 +117,40 @@ final class PublishedScreen {
         (deadline.hasPassed() ? nodeCache.getCachedOnlyReader() : nodeCache).readNodes(refs);
   }
 
+  private Optional<Verdict> checkLog(
+      RootPointer published,
+      ChangeSet changeSet,
+      List<WriteLog.Probe> probes,
+      long checkedVersion) {
+    List<TableRead> undecided = new ArrayList<>();
+    ListMultimap<Long, TableChange> candidatesByTableId = ArrayListMultimap.create();
+    for (WriteLog.Probe probe : probes) {
+      Optional<List<TableChange>> candidates =
+          writeLog.findConflictCandidates(probe, checkedVersion, published.version());
+      if (candidates.isEmpty()) {
+        return Optional.empty();
+      }
+      if (candidatesByTableId.putAll(probe.read().target().tableId(), candidates.get())) {
+        undecided.add(probe.read());
+      }
+    }
+    if (undecided.isEmpty()) {
+      return Optional.of(new Verdict.Clear(published.version()));
+    }
+    Snapshot snapshot = Snapshot.open(nodeCache.getCachedOnlyReader(), published);
+    ChangeSource source = (table, _) -> Optional.of(candidatesByTableId.get(table.getId()));
+    return hasAllTables(snapshot, changeSet)
+        ? Optional.of(createVerdict(snapshot, changeSet, checkedVersion, undecided, source))
+        : Optional.empty();
+  }
+
   private Verdict checkCached(RootPointer published, ChangeSet changeSet, long checkedVersion) {
     Snapshot snapshot = Snapshot.open(nodeCache.getCachedOnlyReader(), published);
-    ChangeSource source = recentChanges.createSource(changeSet, PublishedScreen::listCached);
+    ChangeSource source =
+        (table, version) -> table.listChangesSince(version, MAX_CHANGES_PER_TABLE);
     List<TableRead> undecided =
         ConflictScreen.findUndecided(snapshot, changeSet, checkedVersion, source);
     return createVerdict(snapshot, changeSet, checkedVersion, undecided, source);
-  }
-
-  private static Optional<List<TableChange>> listCached(Table table, long version) {
-    return table.listChangesSince(version, RecentChanges.MAX_CHANGES_PER_TABLE);
   }
 
   private Verdict checkUncached(RootPointer published, ChangeSet changeSet, long checkedVersion) {
@@ -102,12 +158,7 @@ final class PublishedScreen {
     Snapshot snapshot = Snapshot.open(reader, published);
     ChangeLoader loader =
         new ChangeLoader(() -> new VersionIndex(reader, Head.read(reader, published)), scheduler);
-    ChangeSource loadingSource =
-        recentChanges.createSource(
-            changeSet,
-            (table, version) ->
-                loader.loadChanges(table, version, RecentChanges.MAX_CHANGES_PER_TABLE));
-    ChangeSource source = (table, version) -> loadChanges(loadingSource, table, version);
+    ChangeSource source = (table, version) -> loadChanges(loader, table, version);
     List<TableRead> undecided =
         scheduler.filterConcurrently(
             changeSet.readSet().reads(),
@@ -116,17 +167,16 @@ final class PublishedScreen {
   }
 
   /** One load of a table runs at a time, because all its writers need nearly the same changes. */
-  private Optional<List<TableChange>> loadChanges(ChangeSource source, Table table, long version) {
+  private Optional<List<TableChange>> loadChanges(ChangeLoader loader, Table table, long version) {
     CompletableFuture<Boolean> load = new CompletableFuture<>();
-    for (CompletableFuture<Boolean> running = loadsByTableId.putIfAbsent(table.getId(), load);
-        running != null;
-        running = loadsByTableId.putIfAbsent(table.getId(), load)) {
-      var _ = scheduler.getResult(running);
-    }
+    CompletableFuture<Boolean> previous = loadsByTableId.put(table.getId(), load);
     try {
-      return source.listChanges(table, version);
+      if (previous != null) {
+        var _ = scheduler.getResult(previous);
+      }
+      return loader.loadChanges(table, version, MAX_CHANGES_PER_TABLE);
     } finally {
-      var _ = loadsByTableId.remove(table.getId());
+      loadsByTableId.remove(table.getId(), load);
       load.complete(true);
     }
   }
@@ -151,13 +201,13 @@ final class PublishedScreen {
 
   /** The screen skips a table that has another name now, but a later rename can bring it back. */
   private static boolean hasAllTables(Snapshot snapshot, ChangeSet changeSet) {
-    return changeSet.readSet().reads().stream().allMatch(read -> hasTable(snapshot, read));
+    return changeSet.readSet().reads().stream()
+        .allMatch(read -> findTable(snapshot, read).isPresent());
   }
 
-  private static boolean hasTable(Snapshot snapshot, TableRead read) {
+  private static Optional<Table> findTable(Snapshot snapshot, TableRead read) {
     return snapshot
         .findTable(read.target().name())
-        .filter(table -> table.getId() == read.target().tableId())
-        .isPresent();
+        .filter(table -> table.getId() == read.target().tableId());
   }
 }

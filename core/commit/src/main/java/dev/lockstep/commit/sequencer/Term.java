@@ -88,11 +88,11 @@ final class Term {
     scheduler.getResult(newerPack).ifPresent(pack -> refuseOldCatalog(fence, pack));
 
     Reservations reservations = new Reservations(scheduler);
-    RecentChanges recentChanges = new RecentChanges(scheduler);
+    WriteLog writeLog = new WriteLog(root.pointer().version(), scheduler);
     Publisher publisher = new Publisher(context, fence, root, intents, outcomes);
     BatchBuilder builder =
         new BatchBuilder(
-            context, fence.getEpoch(), outcomeWriter, reservations, recentChanges, publisher);
+            context, fence.getEpoch(), outcomeWriter, reservations, writeLog, publisher);
     fence.startDedicatedTask("publication", publisher::runPublications);
     // From here on, the object store alone shows that earlier epochs' unpublished packs are void.
     CompletableFuture<RootPointer> firstPublication = builder.sealPack();
@@ -100,7 +100,7 @@ final class Term {
 
     SerialSection serial = new SerialSection(fence, builder, publisher, reservations, scheduler);
     CommitHandler commitHandler =
-        new CommitHandler(context, intents, serial, publisher, reservations, recentChanges);
+        new CommitHandler(context, intents, serial, publisher, reservations, writeLog);
     Term term = new Term(fence, intents, serial, commitHandler, publisher, scheduler);
     IntentRecovery recovery =
         new IntentRecovery(context, fence, intents, request -> term.handleRequest(request.build()));

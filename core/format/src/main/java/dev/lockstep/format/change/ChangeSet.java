@@ -6,6 +6,7 @@ import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -45,15 +46,21 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
             change -> change instanceof Change.WriteRows || change instanceof Change.Compact)) {
       return Optional.empty();
     }
-    Stream<String> tableDatasets =
-        Stream.concat(listTargets().stream(), readSet.reads().stream().map(TableRead::target))
-            .map(target -> target.name().dataset());
+    Stream<String> tableDatasets = listUsedTables().stream().map(TableName::dataset);
     return Optional.of(
         Stream.concat(
                 tableDatasets,
                 readSet.definitions().stream().flatMap(read -> read.findDataset().stream()))
             .map(Identifiers::normalize)
             .collect(Collectors.toSet()));
+  }
+
+  /** Returns the tables that it changes or has read. */
+  public List<TableName> listUsedTables() {
+    return Stream.concat(listTargets().stream(), readSet.reads().stream().map(TableRead::target))
+        .map(TableTarget::name)
+        .distinct()
+        .toList();
   }
 
   /** Returns the row writes to the table {@code tableId}, in order. */

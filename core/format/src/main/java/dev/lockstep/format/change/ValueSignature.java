@@ -54,7 +54,7 @@ public record ValueSignature(int columnId, long bits0, long bits1, long bits2, l
       Filter rows =
           entry.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)
               ? predicate.filter()
-              : entry.content().getBounds().toFilter(List.of(columnId));
+              : entry.content().getBounds().selectColumn(columnId).toFilter(List.of(columnId));
       signature = signature.union(computeForFilter(rows, columnId));
     }
     return signature;

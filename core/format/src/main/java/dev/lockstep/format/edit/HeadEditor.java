@@ -7,8 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.ConflictScreen;
-import dev.lockstep.format.change.TableRead;
-import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.ledger.LedgerEditor;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
@@ -117,14 +115,7 @@ public final class HeadEditor {
   public static void warmUp(
       NodeReader reader, RootPointer base, ChangeSet changeSet, long validatedVersion) {
     Snapshot snapshot = Snapshot.open(reader, base);
-    List<TableName> names =
-        Stream.concat(
-                changeSet.listTargets().stream(),
-                changeSet.readSet().reads().stream().map(TableRead::target))
-            .map(TableTarget::name)
-            .distinct()
-            .toList();
-    snapshot.prefetchTables(names);
+    snapshot.prefetchTables(changeSet.listUsedTables());
     snapshot.prefetchTables(
         changeSet.readSet().definitions().stream()
             .flatMap(

@@ -126,6 +126,18 @@ public final class Bounds {
     }
   }
 
+  /** Returns the bounds of one column. It retains no decoded form, which would be promoted. */
+  public Bounds selectColumn(int selectedId) {
+    Map<Integer, ColumnBounds> selected = new HashMap<>();
+    forEachColumn(
+        (columnId, bounds) -> {
+          if (columnId == selectedId) {
+            selected.put(columnId, bounds);
+          }
+        });
+    return new Bounds(selected);
+  }
+
   /** Returns bounds that cover the rows of both. */
   public Bounds union(Bounds other) {
     return unionAll(List.of(this, other));

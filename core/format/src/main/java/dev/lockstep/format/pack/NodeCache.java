@@ -45,7 +45,7 @@ public final class NodeCache implements NodeReader {
   public NodeCache(RangeReader rangeReader, long maxHeapBytes) {
     this.rangeReader = rangeReader;
     this.maxNodeBytes = maxHeapBytes / 8 * 7;
-    this.ring = new NodeRing((int) Math.min(maxHeapBytes / 16, MAX_RING_BYTES));
+    this.ring = new NodeRing((int) Math.min(maxHeapBytes / 8, MAX_RING_BYTES));
   }
 
   /** Keeps nodes readable, beyond the reach of eviction, while their pack is not yet stored. */
