@@ -35,6 +35,7 @@ final class WarmUp implements AutoCloseable {
 
   private static final int MAX_SYNTHETIC_ROUNDS = 200;
   private static final int MAX_SYNTHETIC_TERMS = 32;
+  private static final int MAX_REAL_COMMITS_PER_TERM = 50;
 
   /** Applies once the cluster answers queries. One core needs minutes for all rounds. */
   private static final Duration MAX_SYNTHETIC_TIME = Duration.ofSeconds(25);
@@ -90,7 +91,13 @@ final class WarmUp implements AutoCloseable {
       for (int count = 0;
           count < MAX_SYNTHETIC_TERMS && !deadline.hasPassed() && stopSignal.getCount() > 0;
           count++) {
+        long version = services.commits().getHeadTracker().readAtLeast(0).version();
         var _ = SyntheticSequencerLoad.runTerm();
+        if (services.commits().isSequencer()
+            && services.commits().getHeadTracker().readAtLeast(0).version() - version
+                > MAX_REAL_COMMITS_PER_TERM) {
+          return;
+        }
       }
     }
   }

@@ -1,8 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.lockstep.commit.request.ChangeLoader;
@@ -25,7 +22,10 @@ import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +95,9 @@ final class PublishedScreen {
           probes == null
               ? Optional.empty()
               : checkLog(published, changeSet, probes, checkedVersion);
-      return verdict.orElseGet(() -> checkCached(published, changeSet, checkedVersion));
+      return verdict.isPresent()
+          ? verdict.get()
+          : checkCached(published, changeSet, checkedVersion);
     } catch (NodeNotCachedException _) {
       Snapshot.open(nodeCache, published)
           .prefetchTables(reads.stream().map(read -> read.target().name()).toList());
