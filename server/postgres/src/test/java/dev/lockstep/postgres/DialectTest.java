@@ -37,6 +37,10 @@ class DialectTest extends EndpointTestBase {
           SELECT * FROM (SELECT 5 a) l ANTI JOIN (SELECT 6 a) r USING (a) ==> 5
           SELECT sum(b) FROM (SELECT 1 a, 2 b UNION ALL BY NAME SELECT 3 b, 4 a) ==> 5
           SELECT x FROM (SELECT 'x' k, 3 v) PIVOT (sum(v) FOR k IN ('x')) ==> 3
+          SELECT x FROM (SELECT 'x' k, v / 2.0 AS v FROM (SELECT 3 v)) PIVOT (sum(v) FOR k IN ('x')) ==> 1.5
+          SELECT sum(b) FROM (SELECT avg(3) b UNION ALL BY NAME SELECT 4 b) ==> 7
+          SELECT median(a / 8.0), arg_max(a / 8.0, a), list_sum(list(a / 8.0)) FROM (SELECT 4 a) ==> 0.5|0.5|0.5
+          SELECT {'r': a / 8.0}.r, [x + 1 FOR x IN [r]][1] FROM (SELECT a, a / 8.0 AS r FROM (SELECT 4 a)) ==> 0.5|1.5
           SELECT count(*) FROM range(10) USING SAMPLE 3 ROWS ==> 3
           SELECT arg_max(a, a), median(a), try(1 // 0), 1 IN [1, 2] FROM (SELECT 4 a) ==> 4|4|null|t
           """)
@@ -56,6 +60,8 @@ class DialectTest extends EndpointTestBase {
           split_part(code, '-', 2), regexp_replace(code, '[0-9]', '#', 'g') FROM t ==> 12|a-##
           payload->>'level', payload->'gps'->>'lat', payload#>>'{gps,lat}' FROM t ==> 3|52.50|52.50
           to_char(price, 'FM9,990.00'), to_char(speed, 'FM990.0') FROM t ==> 1,234.50|52.1
+          round(100 * (avg(price) / 1234 - 1), 6), sum(price / 3), floor(max(price) / 12.5) FROM t ==> 0.040519|411.5|98
+          round(avg(speed)::numeric, 1), json_build_object('p', max(price)) FROM t ==> 52.1|{"p" : 1234.50}
           to_char(ts, 'YYYY-MM-DD'), extract(hour FROM ts) FROM t ==> 2026-03-01|6
           count(*), count(ts) FROM generate_series('2026-03-01'::timestamptz, '2026-03-03', '1 day') AS g (day) LEFT JOIN t ON date_trunc('day', ts) = day ==> 3|1
           """)

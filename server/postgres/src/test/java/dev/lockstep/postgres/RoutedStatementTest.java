@@ -1,5 +1,6 @@
 package dev.lockstep.postgres;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,7 +67,25 @@ class RoutedStatementTest extends EndpointTestBase {
   }
 
   @Test
-  void validatesTheRoutedReadsOfATransactionThatWrites() throws SQLException {
+  void keepsTheLatestVersionThatTheReplicaOfTheFirstQueryHasRead() throws SQLException {
+    try (Connection reader = connect("")) {
+      // With its schema cached, this node opens no snapshot for the query.
+      List<String> expected = query(reader, COUNT_SQL);
+      reader.setAutoCommit(false);
+      assertThat(query(reader, COUNT_SQL)).isEqualTo(expected);
+      execute("INSERT INTO events VALUES (3)");
+
+      assertThat(query(reader, COUNT_SQL)).isEqualTo(expected);
+      execute(reader, "INSERT INTO events VALUES (4)");
+      assertThat(query(reader, "SELECT sum(id) FROM events")).containsExactly("7");
+      assertSqlState("40001", reader::commit);
+
+      query(reader, COUNT_SQL);
+      assertSqlState("25001", () -> execute(reader, "SET lockstep.version = " + firstVersion));
+    }
+  }
+
+  @Test void validatesTheRoutedReadsOfATransactionThatWrites() throws SQLException {
     try (Connection reader = connect("")) {
       reader.setAutoCommit(false);
       long statementCount = countLocalStatements();

@@ -1,5 +1,6 @@
 package dev.lockstep.query.bind;
 
+import java.util.Optional;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
@@ -111,14 +112,20 @@ public final class StatementBinder {
   }
 
   public List<ResultColumn> describeRelation(TableName name) {
-    Table table =
-        canRead(name.dataset(), context) ? context.snapshot().findTable(name).orElse(null) : null;
-    if (table != null) {
-      return ResultColumn.listColumns(table.getSchema());
+    Optional<List<ResultColumn>> columns = describeTable(context, name);
+    if (columns.isPresent()) {
+      return columns.get();
     }
     BoundStatement query = bind(parse("SELECT * FROM " + name.toSql()), List.of());
     return compiler.describeView(
         execution, "(" + query.renderer().render(BoundScan::renderEmpty) + ")");
+  }
+
+  /** Returns the columns of {@code name} if it is a readable table. */
+  public static Optional<List<ResultColumn>> describeTable(QueryContext context, TableName name) {
+    return canRead(name.dataset(), context)
+        ? context.snapshot().findTable(name).map(table -> ResultColumn.listColumns(table.getSchema()))
+        : Optional.empty();
   }
 
   private BoundStatement.Renderer bindTemplate(

@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import com.google.common.base.CharMatcher;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
@@ -182,6 +183,10 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   @Override
   public List<ResultColumn> describeRelation(QueryContext context, TableName name) {
+    Optional<List<ResultColumn>> columns = StatementBinder.describeTable(context, name);
+    if (columns.isPresent()) {
+      return columns.get();
+    }
     try (Execution execution = components.openExecution(context)) {
       return components.compiler().createBinder(execution, context).describeRelation(name);
     }
@@ -189,6 +194,15 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   @Override
   public StatementDescription describe(QueryContext context, String sql) {
+    // Some drivers describe every statement, and a cached plan has its columns.
+    if (CharMatcher.anyOf("$?").matchesNoneOf(sql) && Explain.parse(sql).isEmpty()) {
+      try (LazyExecution execution = new LazyExecution(components, context)) {
+        Optional<StatementDescription> description = new JavaRun(components, executorResources, execution, context, sql, List.of()).describeStatement();
+        if (description.isPresent()) {
+          return description.get();
+        }
+      }
+    }
     try (Execution execution = components.openExecution(context)) {
       Optional<Explain> explain = Explain.parse(sql);
       StatementBinder binder = components.compiler().createBinder(execution, context);

@@ -1,5 +1,8 @@
 package dev.lockstep.query.engine;
 
+import com.google.common.collect.Lists;
+import dev.lockstep.query.StatementDescription;
+import java.util.Set;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import com.google.common.collect.Iterables;
@@ -115,6 +118,12 @@ final class JavaRun {
             return running.listScans();
           }
         });
+  }
+
+  /** Returns the description of a statement without parameters, or empty if it has no plan. */
+  Optional<StatementDescription> describeStatement() {
+    return runOrFallBack(this::planStatement)
+        .map(statement -> new StatementDescription(statement.plan().columns(), List.of(), Set.copyOf(Lists.transform(statement.tables(), Table::getName))));
   }
 
   /** Returns the result, or empty if DuckDB must run the statement. */

@@ -81,7 +81,7 @@ final class Calls {
           FunctionRules.findRule(call.name())
               .orElse(Call::render)
               .translate(
-                  FunctionRules.acceptsUnscaledNumeric(call.name()) ? call : replaceKeys(call));
+                  replaceKeys(call));
     };
   }
 
@@ -97,6 +97,9 @@ final class Calls {
   }
 
   private static Call replaceKeys(Call call) {
+    if (call.arguments().stream().noneMatch(value -> value.getType().holdsNumericKeys()) || FunctionRules.acceptsUnscaledNumeric(call.name())) {
+      return call;
+    }
     return new Call(
         call.context(),
         call.name(),

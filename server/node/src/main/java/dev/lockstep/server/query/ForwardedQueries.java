@@ -51,7 +51,7 @@ final class ForwardedQueries {
     }
     return switch (request.source()) {
       case ReadSource.Selected(VersionSelector selector) -> encodeSelector(selector, query).build();
-      case ReadSource.Leased(long version, NodeRef root) ->
+      case ReadSource.Leased(long version, NodeRef root, _) ->
           query.setVersion(version).addAllLeasedRoot(NodeRef.encode(root)).build();
       case ReadSource.Uncommitted _ ->
           throw new IllegalArgumentException("uncommitted writes cannot be forwarded");
@@ -73,7 +73,7 @@ final class ForwardedQueries {
             .toList(),
         root == null
             ? new ReadSource.Selected(decodeSelector(query))
-            : new ReadSource.Leased(query.getVersion(), root),
+            : new ReadSource.Leased(query.getVersion(), root, null),
         query.getFormat(),
         query.hasDefaultDataset() ? query.getDefaultDataset() : null,
         query.hasTimeoutMillis() ? Duration.ofMillis(query.getTimeoutMillis()) : null,

@@ -1,5 +1,6 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.format.pack.NodeRef;
 import com.google.common.collect.Lists;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -68,7 +69,7 @@ public final class ForwardedQueryHandler {
         var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId());
         PageSource page = executor.openPage(caller, request, datasets)) {
       BatchOutput output = new BatchOutput(page, sink);
-      if (request.format() == ResultFormat.ROWS) {
+      if (request.format() == ResultFormat.ROWS) { output.batch.addAllRoot(NodeRef.encode(page.getRoot()));
         writeRows(page, CodedOutputStream.newInstance(output, BUFFER_BYTES));
       } else {
         page.writeResults(output);

@@ -1,5 +1,6 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.format.pack.NodeRef;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -187,8 +188,9 @@ public final class LocalExecutor {
           : requireNonNull(context).snapshot().getVersion();
     }
 
-    @Override
-    public Duration getSnapshotTime() {
+    @Override public NodeRef getRoot() { return requireNonNull(context).snapshot().getRootRef(); }
+
+ @Override public Duration getSnapshotTime() {
       return snapshotTime;
     }
 

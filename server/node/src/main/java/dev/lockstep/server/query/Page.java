@@ -35,7 +35,12 @@ public final class Page implements AutoCloseable {
     return source.getVersion();
   }
 
-  /** Returns the name of the executing node. */
+  /** Returns the version that a page of rows reads. Before it is used, it needs a lease. */
+  public ReadSource.Leased getReadSource() {
+    return new ReadSource.Leased(getVersion(), source.getRoot(), getNodeName());
+  }
+
+ /** Returns the name of the executing node. */
   public String getNodeName() {
     return statement.getNodeName();
   }

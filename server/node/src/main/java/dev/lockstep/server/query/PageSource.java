@@ -1,5 +1,6 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.sql.ResultColumn;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 interface PageSource extends AutoCloseable {
   long getVersion();
 
-  Duration getSnapshotTime();
+  NodeRef getRoot();
+
+ Duration getSnapshotTime();
 
   void writeResults(OutputStream output) throws IOException;
 

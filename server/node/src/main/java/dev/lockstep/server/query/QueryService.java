@@ -130,6 +130,9 @@ public final class QueryService {
         // Overloaded replicas that exchanged their pages would only add the cost of forwarding.
         List<Member> replicas =
             router.rankReplicas(dataset, executor.isBusy() && !refusals.hasRecentRefusal());
+        if (request.source() instanceof ReadSource.Leased leased) {
+          replicas = replicas.stream().sorted(Comparator.comparing(replica -> !replica.name().equals(leased.resolverName()))).toList();
+        }
         if (warmer.isWarming(dataset)) {
           replicas = replicas.stream().sorted(Comparator.comparing(router::isSelf)).toList();
         }

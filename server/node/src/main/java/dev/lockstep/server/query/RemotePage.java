@@ -1,5 +1,6 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.format.pack.NodeRef;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -94,8 +95,9 @@ final class RemotePage implements PageSource {
     return batch.getVersion();
   }
 
-  @Override
-  public Duration getSnapshotTime() {
+  @Override public NodeRef getRoot() { return requireNonNull(NodeRef.decode(batch.getRootList())); }
+
+ @Override public Duration getSnapshotTime() {
     return Duration.ofNanos(batch.getSnapshotNanos());
   }
 

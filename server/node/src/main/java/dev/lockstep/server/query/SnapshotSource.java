@@ -42,7 +42,7 @@ public final class SnapshotSource {
     return resolver.translateFailure(version, failure);
   }
 
-  Snapshot openLeased(ReadSource.Leased source) {
+  public Snapshot openLeased(ReadSource.Leased source) {
     return feed.addHints(Snapshot.open(reader, source.version(), source.root()));
   }
 

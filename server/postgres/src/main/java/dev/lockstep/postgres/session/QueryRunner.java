@@ -109,7 +109,8 @@ final class QueryRunner {
             schemas);
     try {
       Page page = services.queries().openPage(createCaller(cancellation), request);
-      settings.recordVersion(Setting.READ_VERSION, page.getVersion());
+      block.adoptVersion(page);
+ settings.recordVersion(Setting.READ_VERSION, page.getVersion());
       return new Rows(page.readColumns(), page::readRow, page::close).restoreResult(translation);
     } catch (LockstepException e) {
       block.recordFailedRead(translation.sql());
@@ -143,8 +144,7 @@ final class QueryRunner {
       Cancellation cancellation) {
     return switch (command) {
       case Command.Query _ -> {
-        block.openTransaction(selector);
-        yield openInTransaction(statement, cancellation);
+        block.selectVersion(selector); yield openInTransaction(statement, cancellation);
       }
       case Command.SystemQuery(CatalogQuery query) -> {
         block.openTransaction(selector);
@@ -190,7 +190,7 @@ final class QueryRunner {
           statement,
           () -> openContext(cancellation),
           (translation, schemas) -> {
-            opened.add(openPage(translation, source, schemas, cancellation));
+            opened.add(openPage(translation, block.getReadSource(), schemas, cancellation));
             block.recordRead(translation.sql());
           });
     } catch (RuntimeException e) {
@@ -316,7 +316,7 @@ final class QueryRunner {
       ParsedStatement statement,
       Cancellation cancellation,
       Function<QueryContext, StatementDescription> describer) {
-    if (block.findTransaction().isPresent()) {
+    if (block.hasVersion()) {
       return describer.apply(openContext(cancellation));
     }
     try (LazyContext context = new LazyContext(statement.getSelector(), cancellation)) {
@@ -372,7 +372,7 @@ final class QueryRunner {
     ReadSource getReadSource() {
       boolean isRetry = pageCount++ > 0;
       return isRetry && opened != null
-          ? new ReadSource.Leased(opened.snapshot().getVersion(), opened.snapshot().getRootRef())
+          ? new ReadSource.Leased(opened.snapshot().getVersion(), opened.snapshot().getRootRef(), null)
           : new ReadSource.Selected(selector);
     }
 

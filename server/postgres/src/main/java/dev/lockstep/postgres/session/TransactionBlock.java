@@ -1,5 +1,8 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.commit.retention.VersionSet;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.server.query.Page;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -69,7 +72,8 @@ final class TransactionBlock {
   private final Set<RoutedRead> routedReads = new HashSet<>();
   private long routedReadLength;
   private State state = State.IDLE;
-  private @Nullable Transaction transaction;
+  private ReadSource.@Nullable Leased base;
+ private @Nullable Transaction transaction;
   private boolean hasWritten;
 
   TransactionBlock(
@@ -113,7 +117,7 @@ final class TransactionBlock {
   /** Throws if the transaction has already used the value of {@code setting}. */
   void checkAssignable(Setting setting) {
     boolean selectsVersion = setting.isVersionSelector();
-    if ((selectsVersion && transaction != null)
+    if ((selectsVersion && base != null)
         || (setting == Setting.IDEMPOTENCY_KEY && hasWritten)) {
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
           "%s must be set before the first %s of a transaction",
@@ -142,8 +146,8 @@ final class TransactionBlock {
     }
   }
 
-  Optional<Transaction> findTransaction() {
-    return Optional.ofNullable(transaction);
+  boolean hasVersion() {
+    return base != null;
   }
 
   Transaction openTransaction() {
@@ -156,23 +160,49 @@ final class TransactionBlock {
    * @param selector from the comments of a statement; {@code Latest} if they have none
    */
   Transaction openTransaction(VersionSelector selector) {
-    if (transaction != null) {
-      checkSelectsVersion(selector, transaction.getBaseVersion());
-    } else {
-      beginImplicit();
-      SnapshotSource.OpenSnapshot opened =
-          services.snapshots().openSnapshot(settings.mergeSelector(selector), List.of());
-      cleanups.push(opened::close);
-      // Readers of one tag could otherwise keep all later versions from expiring, for ever.
-      if (!isReadOnly() && !(settings.mergeSelector(selector) instanceof VersionSelector.Tagged)) {
-        holdHistory(opened.snapshot().getVersion());
-      }
-      transaction =
-          services.transactions().begin(opened.snapshot(), principal.getDatasetRights(), null);
+    selectVersion(selector);
+    if (transaction == null) {
+      Snapshot snapshot = services.snapshots().openLeased(base == null ? openVersion(selector) : base);
+      transaction = services.transactions().begin(snapshot, principal.getDatasetRights(), null);
       cleanups.push(transaction::close);
-      settings.recordVersion(Setting.READ_VERSION, transaction.getBaseVersion());
     }
     return transaction;
+  }
+
+  /**
+   * Applies the {@code selector} of a statement. The latest version is left to the replica that runs
+   * the first query, which learns the state of its dataset in the same request to the witnesses.
+   */
+  void selectVersion(VersionSelector selector) {
+    beginImplicit();
+    if (base != null) {
+      checkSelectsVersion(selector, base.version());
+    } else if (!savepoints.isEmpty() || !(settings.mergeSelector(selector) instanceof VersionSelector.Latest)) {
+      // After a savepoint, the transaction outlives a query that fails without naming its version.
+      var _ = openVersion(selector);
+    }
+  }
+
+  private ReadSource.Leased openVersion(VersionSelector commentSelector) {
+    VersionSelector selector = settings.mergeSelector(commentSelector);
+    SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, List.of());
+    cleanups.push(opened::close);
+    // Readers of one tag could otherwise keep all later versions from expiring, for ever.
+    if (!isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
+      holdHistory(opened.snapshot().getVersion());
+    }
+    base = new ReadSource.Leased(opened.snapshot().getVersion(), opened.snapshot().getRootRef(), null);
+    settings.recordVersion(Setting.READ_VERSION, base.version());
+    return base;
+  }
+
+  /** Takes the version of {@code page}, if that is the first query. */
+  void adoptVersion(Page page) {
+    if (base == null && state != State.IDLE) {
+      base = page.getReadSource();
+      VersionSet versions = isReadOnly() ? VersionSet.of(base.version()) : VersionSet.from(base.version());
+      cleanups.push(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
+    }
   }
 
   private void checkSelectsVersion(VersionSelector selector, long version) {
@@ -187,11 +217,10 @@ final class TransactionBlock {
 
   /** Returns what a query reads. Until the first write, any node can read it. */
   ReadSource getReadSource() {
-    Transaction current = openTransaction();
-    return hasWritten
-        ? new ReadSource.Uncommitted(current)
-        : new ReadSource.Leased(
-            current.getBaseVersion(), current.getQueryContext().snapshot().getRootRef());
+    if (hasWritten) {
+      return new ReadSource.Uncommitted(openTransaction());
+    }
+    return base != null ? base : new ReadSource.Selected(new VersionSelector.Latest());
   }
 
   /** Makes a later commit depend on what {@code sql} reads from {@link #getReadSource}. */
@@ -246,9 +275,7 @@ final class TransactionBlock {
 
   /** Returns the error to report for {@code failure} of a statement. */
   RuntimeException translateFailure(RuntimeException failure) {
-    return transaction == null
-        ? failure
-        : services.resolver().translateFailure(transaction.getBaseVersion(), failure);
+    return base == null ? failure : services.resolver().translateFailure(base.version(), failure);
   }
 
   /** Commits. The transaction has ended afterwards, even if this throws. */
@@ -310,7 +337,7 @@ final class TransactionBlock {
     savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
     Savepoint savepoint = savepoints.getLast();
     objects.removePortals(portal -> !savepoint.portals().contains(portal));
-    findTransaction().ifPresent(current -> current.rollBackTo(savepoint.writes()));
+    Optional.ofNullable(transaction).ifPresent(current -> current.rollBackTo(savepoint.writes()));
     savepoint.settingsRestorer().run();
     state = State.EXPLICIT;
   }
@@ -354,7 +381,7 @@ final class TransactionBlock {
 
   private void endTransaction(boolean isCommitted) {
     state = State.IDLE;
-    transaction = null;
+    base = null; transaction = null;
     hasWritten = false;
     clearRoutedReads();
     settings.endTransaction(isCommitted);
