@@ -62,6 +62,7 @@ class DialectTest extends EndpointTestBase {
           to_char(price, 'FM9,990.00'), to_char(speed, 'FM990.0') FROM t ==> 1,234.50|52.1
           round(100 * (avg(price) / 1234 - 1), 6), sum(price / 3), floor(max(price) / 12.5) FROM t ==> 0.040519|411.5|98
           round(avg(speed)::numeric, 1), json_build_object('p', max(price)) FROM t ==> 52.1|{"p" : 1234.50}
+          floor(extract(epoch FROM ts) / 86400) * 86400 FROM t ==> 1772323200
           to_char(ts, 'YYYY-MM-DD'), extract(hour FROM ts) FROM t ==> 2026-03-01|6
           count(*), count(ts) FROM generate_series('2026-03-01'::timestamptz, '2026-03-03', '1 day') AS g (day) LEFT JOIN t ON date_trunc('day', ts) = day ==> 3|1
           """)

@@ -211,7 +211,7 @@ public final class Numerics {
     }
     return context.format(
         type,
-        "CASE WHEN %1$s BETWEEN 0 AND %2$s THEN CAST(CAST(floor(%1$s) AS BIGINT) // %3$s AS DECIMAL(38,0)) ELSE %4$s END",
+        "CASE WHEN %1$s >= 0 AND %1$s <= %2$s THEN CAST(CAST(floor(%1$s) AS BIGINT) // %3$s AS DECIMAL(38,0)) ELSE %4$s END",
         context.castToNumeric(dividend),
         Expression.ofInteger(LongMath.pow(10, integerDigits)),
         Expression.ofInteger(divisor.get().intValue()),
