@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import re
 import statistics
 from contextlib import ExitStack
 from functools import partial
@@ -35,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--candidate", type=Path, default=ROOT / "bin" / "lockstep")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=1, help="for each statement and round")
-    parser.add_argument("--filter", default="", help="a part of the names of the statements")
+    parser.add_argument("--filter", default="", help="regular expression for the names")
     return parser.parse_args()
 
 
@@ -64,7 +65,7 @@ def main() -> None:
         print("| Statement | Baseline, ms | Candidate, ms | Ratio | Worst round |")
         print("|---|--:|--:|--:|--:|")
         for name, (sql, accept) in STATEMENTS.items():
-            if arguments.filter in name:
+            if re.search(arguments.filter, name):
                 request = ("/v1/query", {"sql": sql}, accept)
                 actions = [partial(cluster.send_request, *request) for cluster in clusters]
                 # The first two rounds warm up.

@@ -18,7 +18,7 @@ final class SourceFeeder implements AutoCloseable {
   private static final int FIRST_MESSAGE_ROWS = 1024;
 
   private static final int MAX_MESSAGE_ROWS = 64 << 10;
-  private static final int TARGET_MESSAGE_BYTES = 192 << 10;
+  private static final int TARGET_MESSAGE_BYTES = MessageChannel.BULK_MESSAGE_BYTES * 3 / 4;
 
   private final Execution execution;
   private final Map<Long, Pass> passes = new HashMap<>();

@@ -1,5 +1,9 @@
 package dev.lockstep.duckdb.child;
 
+import dev.lockstep.duckdb.protocol.MessageChannel;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.protocol.Message;
 import dev.lockstep.duckdb.protocol.MessageType;
@@ -19,13 +23,17 @@ import org.duckdb.DuckDBResultSet;
 /** Sends a result as the parts of an Arrow IPC stream, without the end marker. */
 final class ArrowExporter implements WritableByteChannel {
   private static final long BATCH_ROW_COUNT = 16_384;
-  private static final int PART_BYTES = 256 << 10;
+  private static final int PART_BYTES = MessageChannel.BULK_MESSAGE_BYTES;
+ private static final int MAX_PENDING_PARTS = 4;
 
   /** A smaller part is sent after this long, so that a slow result still streams. */
   private static final Duration MAX_PART_DELAY = Duration.ofMillis(50);
 
   private final Response response;
-  private final Message part = new Message(MessageType.PART);
+  /** Each completes with its part, whose buffer is then free. */
+  private final Deque<CompletableFuture<Message>> pendingParts = new ArrayDeque<>();
+
+  private Message part = new Message(MessageType.PART);
   private long partStartNanos = MonotonicClock.SYSTEM.getNanos();
 
   ArrowExporter(Response response) {
@@ -69,7 +77,9 @@ final class ArrowExporter implements WritableByteChannel {
   }
 
   private void sendPart() throws IOException {
-    response.exchangeMessage(part);
+    Message full = part;
+    pendingParts.add(response.startExchange(full).thenApply(_ -> full));
+    part = pendingParts.size() < MAX_PENDING_PARTS ? new Message(MessageType.PART) : Response.awaitExchange(pendingParts.remove());
     part.clear();
     partStartNanos = MonotonicClock.SYSTEM.getNanos();
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb.child;
 
+import java.util.concurrent.CompletableFuture;
 import dev.lockstep.duckdb.protocol.Message;
 import dev.lockstep.duckdb.protocol.MessageType;
 import dev.lockstep.duckdb.protocol.VectorLayout;
@@ -27,7 +28,9 @@ final class SourceReader {
   private final List<ColumnType> types;
   private final Message pull;
   private @Nullable Message chunks;
-  private boolean ended;
+  private @Nullable CompletableFuture<Message> nextChunks;
+ private int messageCount;
+ private boolean ended;
 
   SourceReader(Response response, RowSourceFunction.Source source, List<Integer> columnIndexes) {
     this.response = response;
@@ -42,7 +45,7 @@ final class SourceReader {
   /** Returns the number of rows written to {@code output}, which is 0 at the end. */
   int readChunk(DuckDBDataChunkWriter output) throws IOException {
     while (!ended) {
-      Message input = chunks == null ? response.exchangeMessage(pull) : chunks;
+      Message input = chunks == null ? readMessage() : chunks;
       int rowCount = input.readInt();
       ended = rowCount == VectorLayout.END_OF_SOURCE;
       chunks = rowCount > 0 ? input : null;
@@ -54,6 +57,15 @@ final class SourceReader {
       }
     }
     return 0;
+  }
+
+  /** From the second message on, the next one is transferred while DuckDB processes this one. */
+  private Message readMessage() throws IOException {
+    Message message = nextChunks == null ? response.exchangeMessage(pull) : Response.awaitExchange(nextChunks);
+    ByteBuffer buffer = message.getBuffer();
+    boolean isLast = buffer.getInt(buffer.limit() - Integer.BYTES) == VectorLayout.END_OF_SOURCE;
+    nextChunks = ++messageCount > 1 && !isLast ? response.startExchange(pull) : null;
+    return message;
   }
 
   private static void readVector(
@@ -89,8 +101,11 @@ final class SourceReader {
     short[] codes = new short[rowCount];
     buffer.asShortBuffer().get(codes);
     buffer.position(buffer.position() + rowCount * Short.BYTES);
+    long[] values = new long[2 * rowCount];
     for (int row = 0; row < codes.length; row++) {
-      words.put(2 * row, entries[2 * codes[row]]).put(2 * row + 1, entries[2 * codes[row] + 1]);
+      values[2 * row] = entries[2 * codes[row]];
+      values[2 * row + 1] = entries[2 * codes[row] + 1];
     }
+    words.put(0, values);
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb.protocol;
 
+import java.net.StandardSocketOptions;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,15 +10,19 @@ import java.nio.channels.SocketChannel;
 
 /** Messages on a blocking socket. One thread at a time uses it; any thread may close it. */
 public final class MessageChannel implements AutoCloseable {
+  /** Fits in the send buffer that Linux allows by default, and is no humongous object for G1. */
+  public static final int BULK_MESSAGE_BYTES = 384 << 10;
+
   /** The JDK copies each transfer through a direct buffer of its size, which the thread keeps. */
-  private static final int MAX_TRANSFER_BYTES = 256 << 10;
+  private static final int MAX_TRANSFER_BYTES = BULK_MESSAGE_BYTES;
 
   private final SocketChannel socket;
 
   /** Receives a small message with one system call. */
   private final ByteBuffer prefix = ByteBuffer.allocate(16 << 10).order(ByteOrder.nativeOrder());
 
-  public MessageChannel(SocketChannel socket) {
+  public MessageChannel(SocketChannel socket) throws IOException {
+ socket.setOption(StandardSocketOptions.SO_SNDBUF, 2 * BULK_MESSAGE_BYTES);
     this.socket = socket;
   }
 
