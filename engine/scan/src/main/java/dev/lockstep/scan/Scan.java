@@ -3,6 +3,7 @@ package dev.lockstep.scan;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.scan.vector.BatchSource;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,5 +50,6 @@ public interface Scan extends BatchSource {
    *
    * @param paths supplies unused paths, whose files the caller deletes
    */
-  List<ParquetSplit> extractParquetSplits(Supplier<Path> paths, long maxBytes);
+  List<ParquetSplit> extractParquetSplits(
+      Supplier<Path> paths, long maxBytes, RecentCopies recentCopies);
 }

@@ -14,6 +14,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.ParquetDecoder;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.storage.RequestType;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -154,7 +155,9 @@ class LazyScanTest extends ScanTestBase {
     try (Scan scan = scanner.openScan(this, createRequest(Filter.all(), 2))) {
       List<ParquetSplit> splits =
           scan.extractParquetSplits(
-              () -> directory.resolve(UUID.randomUUID().toString()), 7L * CHUNK_BYTES / 2);
+              () -> directory.resolve(UUID.randomUUID().toString()),
+              7L * CHUNK_BYTES / 2,
+              new RecentCopies(directory, 0));
       assertThat(splits).extracting(ParquetSplit::rowCount).containsExactly(3 * ROW_GROUP_SIZE);
       assertThat(splits.getFirst().deletedRows().stream()).containsExactly(3, 4);
       byte[] content = Files.readAllBytes(splits.getFirst().path());

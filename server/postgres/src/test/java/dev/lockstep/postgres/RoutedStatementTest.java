@@ -1,6 +1,5 @@
 package dev.lockstep.postgres;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
@@ -85,7 +85,8 @@ class RoutedStatementTest extends EndpointTestBase {
     }
   }
 
-  @Test void validatesTheRoutedReadsOfATransactionThatWrites() throws SQLException {
+  @Test
+  void validatesTheRoutedReadsOfATransactionThatWrites() throws SQLException {
     try (Connection reader = connect("")) {
       reader.setAutoCommit(false);
       long statementCount = countLocalStatements();

@@ -196,9 +196,12 @@ public final class SnapshotResolver implements AutoCloseable {
     return holdVersions(versions, Duration.ZERO);
   }
 
-  /** Keeps {@code versions}, the first of which was the latest at most {@code age} ago. Does no I/O. */
+  /**
+   * Keeps {@code versions}, the first of which was the latest at most {@code age} ago. Does no I/O.
+   */
   public VersionLease holdVersions(VersionSet versions, Duration age) {
-    VersionLease lease = new VersionLease(versions, scheduler.getNanos() - age.toNanos(), leases::remove);
+    VersionLease lease =
+        new VersionLease(versions, scheduler.getNanos() - age.toNanos(), leases::remove);
     leases.add(lease);
     return lease;
   }

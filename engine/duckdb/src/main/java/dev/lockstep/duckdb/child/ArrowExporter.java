@@ -1,11 +1,8 @@
 package dev.lockstep.duckdb.child;
 
-import dev.lockstep.duckdb.protocol.MessageChannel;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.protocol.Message;
+import dev.lockstep.duckdb.protocol.MessageChannel;
 import dev.lockstep.duckdb.protocol.MessageType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +11,9 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ipc.ArrowReader;
@@ -24,12 +24,13 @@ import org.duckdb.DuckDBResultSet;
 final class ArrowExporter implements WritableByteChannel {
   private static final long BATCH_ROW_COUNT = 16_384;
   private static final int PART_BYTES = MessageChannel.BULK_MESSAGE_BYTES;
- private static final int MAX_PENDING_PARTS = 4;
+  private static final int MAX_PENDING_PARTS = 4;
 
   /** A smaller part is sent after this long, so that a slow result still streams. */
   private static final Duration MAX_PART_DELAY = Duration.ofMillis(50);
 
   private final Response response;
+
   /** Each completes with its part, whose buffer is then free. */
   private final Deque<CompletableFuture<Message>> pendingParts = new ArrayDeque<>();
 
@@ -79,7 +80,10 @@ final class ArrowExporter implements WritableByteChannel {
   private void sendPart() throws IOException {
     Message full = part;
     pendingParts.add(response.startExchange(full).thenApply(_ -> full));
-    part = pendingParts.size() < MAX_PENDING_PARTS ? new Message(MessageType.PART) : Response.awaitExchange(pendingParts.remove());
+    part =
+        pendingParts.size() < MAX_PENDING_PARTS
+            ? new Message(MessageType.PART)
+            : Response.awaitExchange(pendingParts.remove());
     part.clear();
     partStartNanos = MonotonicClock.SYSTEM.getNanos();
   }

@@ -8,9 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+
 /**
- * The use of a socket during one request, which DuckDB's threads share. Exchanges run in the order of
- * the calls.
+ * The use of a socket during one request, which DuckDB's threads share. Exchanges run in the order
+ * of the calls.
  */
 final class Response implements AutoCloseable {
   private static final Executor TRANSFER_THREADS =

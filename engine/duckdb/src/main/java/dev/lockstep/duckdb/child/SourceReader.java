@@ -1,6 +1,5 @@
 package dev.lockstep.duckdb.child;
 
-import java.util.concurrent.CompletableFuture;
 import dev.lockstep.duckdb.protocol.Message;
 import dev.lockstep.duckdb.protocol.MessageType;
 import dev.lockstep.duckdb.protocol.VectorLayout;
@@ -10,6 +9,7 @@ import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.duckdb.DuckDBDataChunkWriter;
 import org.duckdb.DuckDBWritableVector;
@@ -29,8 +29,8 @@ final class SourceReader {
   private final Message pull;
   private @Nullable Message chunks;
   private @Nullable CompletableFuture<Message> nextChunks;
- private int messageCount;
- private boolean ended;
+  private int messageCount;
+  private boolean ended;
 
   SourceReader(Response response, RowSourceFunction.Source source, List<Integer> columnIndexes) {
     this.response = response;
@@ -61,7 +61,8 @@ final class SourceReader {
 
   /** From the second message on, the next one is transferred while DuckDB processes this one. */
   private Message readMessage() throws IOException {
-    Message message = nextChunks == null ? response.exchangeMessage(pull) : Response.awaitExchange(nextChunks);
+    Message message =
+        nextChunks == null ? response.exchangeMessage(pull) : Response.awaitExchange(nextChunks);
     ByteBuffer buffer = message.getBuffer();
     boolean isLast = buffer.getInt(buffer.limit() - Integer.BYTES) == VectorLayout.END_OF_SOURCE;
     nextChunks = ++messageCount > 1 && !isLast ? response.startExchange(pull) : null;

@@ -1,9 +1,9 @@
 package dev.lockstep.duckdb.protocol;
 
-import java.net.StandardSocketOptions;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SocketChannel;
@@ -22,7 +22,7 @@ public final class MessageChannel implements AutoCloseable {
   private final ByteBuffer prefix = ByteBuffer.allocate(16 << 10).order(ByteOrder.nativeOrder());
 
   public MessageChannel(SocketChannel socket) throws IOException {
- socket.setOption(StandardSocketOptions.SO_SNDBUF, 2 * BULK_MESSAGE_BYTES);
+    socket.setOption(StandardSocketOptions.SO_SNDBUF, 2 * BULK_MESSAGE_BYTES);
     this.socket = socket;
   }
 

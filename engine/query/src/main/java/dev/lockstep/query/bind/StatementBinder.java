@@ -1,6 +1,5 @@
 package dev.lockstep.query.bind;
 
-import java.util.Optional;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
@@ -28,6 +27,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +124,10 @@ public final class StatementBinder {
   /** Returns the columns of {@code name} if it is a readable table. */
   public static Optional<List<ResultColumn>> describeTable(QueryContext context, TableName name) {
     return canRead(name.dataset(), context)
-        ? context.snapshot().findTable(name).map(table -> ResultColumn.listColumns(table.getSchema()))
+        ? context
+            .snapshot()
+            .findTable(name)
+            .map(table -> ResultColumn.listColumns(table.getSchema()))
         : Optional.empty();
   }
 

@@ -1,8 +1,8 @@
 package dev.lockstep.query.engine;
 
-import com.google.common.base.CharMatcher;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.common.MemoryBudget;
@@ -197,7 +197,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
     // Some drivers describe every statement, and a cached plan has its columns.
     if (CharMatcher.anyOf("$?").matchesNoneOf(sql) && Explain.parse(sql).isEmpty()) {
       try (LazyExecution execution = new LazyExecution(components, context)) {
-        Optional<StatementDescription> description = new JavaRun(components, executorResources, execution, context, sql, List.of()).describeStatement();
+        Optional<StatementDescription> description =
+            new JavaRun(components, executorResources, execution, context, sql, List.of())
+                .describeStatement();
         if (description.isPresent()) {
           return description.get();
         }

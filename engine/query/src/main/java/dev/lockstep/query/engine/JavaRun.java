@@ -1,11 +1,9 @@
 package dev.lockstep.query.engine;
 
-import com.google.common.collect.Lists;
-import dev.lockstep.query.StatementDescription;
-import java.util.Set;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
@@ -18,6 +16,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
+import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.PlannedStatement;
 import dev.lockstep.query.sql.StatementParser;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -123,7 +123,12 @@ final class JavaRun {
   /** Returns the description of a statement without parameters, or empty if it has no plan. */
   Optional<StatementDescription> describeStatement() {
     return runOrFallBack(this::planStatement)
-        .map(statement -> new StatementDescription(statement.plan().columns(), List.of(), Set.copyOf(Lists.transform(statement.tables(), Table::getName))));
+        .map(
+            statement ->
+                new StatementDescription(
+                    statement.plan().columns(),
+                    List.of(),
+                    Set.copyOf(Lists.transform(statement.tables(), Table::getName))));
   }
 
   /** Returns the result, or empty if DuckDB must run the statement. */

@@ -66,9 +66,9 @@ final class ParquetSources {
     List<ParquetSplit> splits =
         scan.extractParquetSplits(
             () -> directory.resolve(fileCount.incrementAndGet() + ".parquet"),
-            reservation.getBytes());
-    List<BasicFileAttributes> attributes =
-        splits.stream().map(ParquetSources::readAttributes).toList();
+            reservation.getBytes(),
+            files.getRecentCopies());
+    List<BasicFileAttributes> attributes = splits.stream().map(this::readAttributes).toList();
     reservation.shrinkTo(attributes.stream().mapToLong(BasicFileAttributes::size).sum());
     AtomicBoolean isFirstPart = new AtomicBoolean(true);
     execution.addInputCheck(
@@ -117,13 +117,12 @@ final class ParquetSources {
                 new RowSource(DELETED_ROWS, deletedCount, _ -> new DeletedRows(splits))));
   }
 
-  private static void checkUnchanged(
-      List<ParquetSplit> splits, List<BasicFileAttributes> expected) {
+  private void checkUnchanged(List<ParquetSplit> splits, List<BasicFileAttributes> expected) {
     for (int i = 0; i < splits.size(); i++) {
       BasicFileAttributes actual = readAttributes(splits.get(i));
       if (actual.size() != expected.get(i).size()
           || !actual.lastModifiedTime().equals(expected.get(i).lastModifiedTime())) {
-        throw createDamageError(null);
+        throw reportDamage(null);
       }
     }
   }
@@ -137,22 +136,24 @@ final class ParquetSources {
         checksum.update(buffer.flip());
       }
     } catch (IOException e) {
-      throw createDamageError(e);
+      throw reportDamage(e);
     }
     if ((int) checksum.getValue() != split.checksum()) {
-      throw createDamageError(null);
+      throw reportDamage(null);
     }
   }
 
-  private static BasicFileAttributes readAttributes(ParquetSplit split) {
+  private BasicFileAttributes readAttributes(ParquetSplit split) {
     try {
       return Files.readAttributes(split.path(), BasicFileAttributes.class);
     } catch (IOException e) {
-      throw createDamageError(e);
+      throw reportDamage(e);
     }
   }
 
-  private static LockstepException createDamageError(@Nullable IOException cause) {
+  /** Also keeps the retry from using the damaged file. */
+  private LockstepException reportDamage(@Nullable IOException cause) {
+    files.getRecentCopies().clear();
     return new LockstepException(
         ErrorCode.UNAVAILABLE,
         "a local file was damaged while the statement read it; retry the statement",

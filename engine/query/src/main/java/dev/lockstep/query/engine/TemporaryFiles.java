@@ -4,6 +4,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.scan.file.RecentCopies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,12 +22,19 @@ final class TemporaryFiles {
   private final Path directory;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Queue<CompletableFuture<?>> deletions = new ConcurrentLinkedQueue<>();
+  private final RecentCopies recentCopies;
   private long freeBytes;
 
-  /** {@code capacityBytes} bounds the sum of all reservations. */
+  /** {@code capacityBytes} bounds the sum of all reservations and of the recent copies. */
   TemporaryFiles(Path directory, long capacityBytes) {
     this.directory = directory;
-    this.freeBytes = capacityBytes;
+    long recentBytes = capacityBytes / 8;
+    this.recentCopies = new RecentCopies(directory, recentBytes);
+    this.freeBytes = capacityBytes - recentBytes;
+  }
+
+  RecentCopies getRecentCopies() {
+    return recentCopies;
   }
 
   Path createPath(Execution execution) {
@@ -57,8 +65,9 @@ final class TemporaryFiles {
     return path;
   }
 
-  /** Waits until the directories of the executions that have ended are deleted. */
+  /** Deletes the recent copies, and waits for the directories of the executions that have ended. */
   void awaitDeletions() {
+    recentCopies.clear();
     deletions.forEach(CompletableFuture::join);
   }
 

@@ -72,6 +72,24 @@ final class ScanSourcesTest extends EngineTestBase {
   }
 
   @Test
+  void appliesLaterDeletesToReusedParquetFiles() throws IOException {
+    createLargeTable();
+    String sql = "SELECT [count(*) FILTER (id = 7)] FROM f.t";
+    assertThat(query(sql)).isEqualTo("[%d]", FILE_COUNT);
+    delete("f.t", "id = 7");
+
+    assertThat(query(sql)).isEqualTo("[0]");
+    try (var files = Files.list(directory.resolve("engine-0/query-cache/temporary"))) {
+      // All entries are one stored file, which only the first statement has copied.
+      assertThat(
+              files
+                  .map(path -> path.getFileName().toString())
+                  .filter(name -> name.endsWith(".copy")))
+          .containsExactly("1.copy");
+    }
+  }
+
+  @Test
   void writesNoParquetFileForALimitOrALookup() throws IOException {
     createLargeTable();
     try (InternalSession session = engine.openSession(createContext())) {
@@ -96,6 +114,7 @@ final class ScanSourcesTest extends EngineTestBase {
 
       assertFails(ErrorCode.UNAVAILABLE, () -> session.query(sql));
     }
+    assertThat(query("SELECT [bit_xor(padding) IS NOT NULL] FROM f.t")).isEqualTo("[true]");
     engine.close();
     assertThat(directory.resolve("engine-0/query-cache/temporary")).isEmptyDirectory();
   }

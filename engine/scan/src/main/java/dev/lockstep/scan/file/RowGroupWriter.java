@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -35,9 +36,11 @@ public final class RowGroupWriter {
 
   private final ScanContext context;
   private final List<Integer> columnIds;
+  private final RecentCopies recentCopies;
   private @Nullable FileFooter lastFooter;
 
-  public RowGroupWriter(ScanContext context, List<ColumnRef> columns) {
+  public RowGroupWriter(ScanContext context, List<ColumnRef> columns, RecentCopies recentCopies) {
+    this.recentCopies = recentCopies;
     this.context = context;
     this.columnIds = columns.stream().map(ColumnRef::id).distinct().sorted().toList();
   }
@@ -62,10 +65,7 @@ public final class RowGroupWriter {
   public ParquetSplit writeSplit(List<Segment> segments, BitSet deletedRows, Path path)
       throws IOException {
     Segment.Source source = segments.getFirst().getSource();
-    if (lastFooter == null || !lastFooter.file().location().equals(source.file().location())) {
-      lastFooter = FileFooter.read(source.store(), context, source.file());
-    }
-    List<RowGroup> originals = lastFooter.footer().getRowGroups();
+
     List<Integer> indexes = listColumnIndexes(segments.getFirst());
     List<SchemaElement> schema = new ArrayList<>();
     schema.add(new SchemaElement("schema").setNum_children(indexes.size()));
@@ -81,7 +81,34 @@ public final class RowGroupWriter {
               .setField_id(id));
     }
     int rowCount = segments.stream().mapToInt(Segment::getRowCount).sum();
-    FileMetaData metadata = new FileMetaData(1, schema, rowCount, new ArrayList<>());
+    RecentCopies.Key key =
+        new RecentCopies.Key(
+            source.file().location(),
+            segments.stream().map(Segment::getRowGroupIndex).toList(),
+            indexes,
+            schema.toString());
+    OptionalInt recentChecksum = recentCopies.linkCopy(key, path);
+    int checksum = recentChecksum.orElse(0);
+    if (recentChecksum.isEmpty()) {
+      checksum =
+          writeFile(
+              segments, indexes, new FileMetaData(1, schema, rowCount, new ArrayList<>()), path);
+      recentCopies.addCopy(key, path, checksum);
+    }
+    Set<Integer> storedIds =
+        ImmutableSortedSet.copyOf(Lists.transform(indexes, index -> source.columnIds()[index]));
+    return new ParquetSplit(path, storedIds, key.layout(), rowCount, deletedRows, checksum);
+  }
+
+  /** Returns the CRC-32C of the file. */
+  private int writeFile(
+      List<Segment> segments, List<Integer> indexes, FileMetaData metadata, Path path)
+      throws IOException {
+    Segment.Source source = segments.getFirst().getSource();
+    if (lastFooter == null || !lastFooter.file().location().equals(source.file().location())) {
+      lastFooter = FileFooter.read(source.store(), context, source.file());
+    }
+    List<RowGroup> originals = lastFooter.footer().getRowGroups();
     CRC32C checksum = new CRC32C();
     try (CountingOutputStream output =
         new CountingOutputStream(
@@ -93,10 +120,7 @@ public final class RowGroupWriter {
       }
       writeFooter(metadata, output);
     }
-    Set<Integer> presentIds =
-        ImmutableSortedSet.copyOf(Lists.transform(indexes, index -> source.columnIds()[index]));
-    return new ParquetSplit(
-        path, presentIds, schema.toString(), rowCount, deletedRows, (int) checksum.getValue());
+    return (int) checksum.getValue();
   }
 
   private RowGroup copyRowGroup(

@@ -15,6 +15,7 @@ import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.scan.file.RowGroupWriter;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.RowMatcher;
@@ -206,8 +207,9 @@ public final class LiveRowScan implements Scan {
   }
 
   @Override
-  public List<ParquetSplit> extractParquetSplits(Supplier<Path> paths, long maxBytes) {
-    RowGroupWriter writer = new RowGroupWriter(context, queue.listUsedColumns());
+  public List<ParquetSplit> extractParquetSplits(
+      Supplier<Path> paths, long maxBytes, RecentCopies recentCopies) {
+    RowGroupWriter writer = new RowGroupWriter(context, queue.listUsedColumns(), recentCopies);
     List<ParquetSplit> extracted = new ArrayList<>();
     List<SegmentSplit> polled = new ArrayList<>();
     // Read-ahead interleaves the row groups of different files.

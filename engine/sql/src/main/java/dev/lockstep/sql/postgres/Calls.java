@@ -78,10 +78,7 @@ final class Calls {
       }
       case "generate_series" -> SetFunctions.translateSeries(call);
       default ->
-          FunctionRules.findRule(call.name())
-              .orElse(Call::render)
-              .translate(
-                  replaceKeys(call));
+          FunctionRules.findRule(call.name()).orElse(Call::render).translate(replaceKeys(call));
     };
   }
 
@@ -97,7 +94,8 @@ final class Calls {
   }
 
   private static Call replaceKeys(Call call) {
-    if (call.arguments().stream().noneMatch(value -> value.getType().holdsNumericKeys()) || FunctionRules.acceptsUnscaledNumeric(call.name())) {
+    if (call.arguments().stream().noneMatch(value -> value.getType().holdsNumericKeys())
+        || FunctionRules.acceptsUnscaledNumeric(call.name())) {
       return call;
     }
     return new Call(

@@ -1,6 +1,5 @@
 package dev.lockstep.server.query;
 
-import dev.lockstep.format.pack.NodeRef;
 import com.google.common.collect.Lists;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -11,6 +10,7 @@ import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ResultBatch;
@@ -69,7 +69,8 @@ public final class ForwardedQueryHandler {
         var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId());
         PageSource page = executor.openPage(caller, request, datasets)) {
       BatchOutput output = new BatchOutput(page, sink);
-      if (request.format() == ResultFormat.ROWS) { output.batch.addAllRoot(NodeRef.encode(page.getRoot()));
+      if (request.format() == ResultFormat.ROWS) {
+        output.batch.addAllRoot(NodeRef.encode(page.getRoot()));
         writeRows(page, CodedOutputStream.newInstance(output, BUFFER_BYTES));
       } else {
         page.writeResults(output);

@@ -1,6 +1,5 @@
 package dev.lockstep.server.query;
 
-import dev.lockstep.format.pack.NodeRef;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -9,6 +8,7 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
@@ -188,9 +188,13 @@ public final class LocalExecutor {
           : requireNonNull(context).snapshot().getVersion();
     }
 
-    @Override public NodeRef getRoot() { return requireNonNull(context).snapshot().getRootRef(); }
+    @Override
+    public NodeRef getRoot() {
+      return requireNonNull(context).snapshot().getRootRef();
+    }
 
- @Override public Duration getSnapshotTime() {
+    @Override
+    public Duration getSnapshotTime() {
       return snapshotTime;
     }
 

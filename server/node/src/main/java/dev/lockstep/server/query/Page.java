@@ -40,7 +40,7 @@ public final class Page implements AutoCloseable {
     return new ReadSource.Leased(getVersion(), source.getRoot(), getNodeName());
   }
 
- /** Returns the name of the executing node. */
+  /** Returns the name of the executing node. */
   public String getNodeName() {
     return statement.getNodeName();
   }

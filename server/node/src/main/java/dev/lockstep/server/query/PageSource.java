@@ -14,7 +14,7 @@ interface PageSource extends AutoCloseable {
 
   NodeRef getRoot();
 
- Duration getSnapshotTime();
+  Duration getSnapshotTime();
 
   void writeResults(OutputStream output) throws IOException;
 

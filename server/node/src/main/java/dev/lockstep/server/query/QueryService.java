@@ -131,7 +131,12 @@ public final class QueryService {
         List<Member> replicas =
             router.rankReplicas(dataset, executor.isBusy() && !refusals.hasRecentRefusal());
         if (request.source() instanceof ReadSource.Leased leased) {
-          replicas = replicas.stream().sorted(Comparator.comparing(replica -> !replica.name().equals(leased.resolverName()))).toList();
+          replicas =
+              replicas.stream()
+                  .sorted(
+                      Comparator.comparing(
+                          replica -> !replica.name().equals(leased.resolverName())))
+                  .toList();
         }
         if (warmer.isWarming(dataset)) {
           replicas = replicas.stream().sorted(Comparator.comparing(router::isSelf)).toList();

@@ -1,9 +1,9 @@
 package dev.lockstep.server.query;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.transaction.Transaction;
+import org.jspecify.annotations.Nullable;
 
 /** What the statements of a page read. */
 public sealed interface ReadSource {

@@ -1,6 +1,5 @@
 package dev.lockstep.server.query;
 
-import dev.lockstep.format.pack.NodeRef;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,6 +9,7 @@ import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.routing.QueryRouter;
 import dev.lockstep.cluster.rpc.ResponseStream;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.proto.ResultBatch;
 import dev.lockstep.sql.ResultColumn;
@@ -95,9 +95,13 @@ final class RemotePage implements PageSource {
     return batch.getVersion();
   }
 
-  @Override public NodeRef getRoot() { return requireNonNull(NodeRef.decode(batch.getRootList())); }
+  @Override
+  public NodeRef getRoot() {
+    return requireNonNull(NodeRef.decode(batch.getRootList()));
+  }
 
- @Override public Duration getSnapshotTime() {
+  @Override
+  public Duration getSnapshotTime() {
     return Duration.ofNanos(batch.getSnapshotNanos());
   }
 

@@ -110,7 +110,7 @@ final class QueryRunner {
     try {
       Page page = services.queries().openPage(createCaller(cancellation), request);
       block.adoptVersion(page);
- settings.recordVersion(Setting.READ_VERSION, page.getVersion());
+      settings.recordVersion(Setting.READ_VERSION, page.getVersion());
       return new Rows(page.readColumns(), page::readRow, page::close).restoreResult(translation);
     } catch (LockstepException e) {
       block.recordFailedRead(translation.sql());
@@ -144,7 +144,8 @@ final class QueryRunner {
       Cancellation cancellation) {
     return switch (command) {
       case Command.Query _ -> {
-        block.selectVersion(selector); yield openInTransaction(statement, cancellation);
+        block.selectVersion(selector);
+        yield openInTransaction(statement, cancellation);
       }
       case Command.SystemQuery(CatalogQuery query) -> {
         block.openTransaction(selector);
@@ -372,7 +373,8 @@ final class QueryRunner {
     ReadSource getReadSource() {
       boolean isRetry = pageCount++ > 0;
       return isRetry && opened != null
-          ? new ReadSource.Leased(opened.snapshot().getVersion(), opened.snapshot().getRootRef(), null)
+          ? new ReadSource.Leased(
+              opened.snapshot().getVersion(), opened.snapshot().getRootRef(), null)
           : new ReadSource.Selected(selector);
     }
 

@@ -1,19 +1,19 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.commit.retention.VersionSet;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.server.query.Page;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.server.query.SnapshotSource;
@@ -73,7 +73,7 @@ final class TransactionBlock {
   private long routedReadLength;
   private State state = State.IDLE;
   private ReadSource.@Nullable Leased base;
- private @Nullable Transaction transaction;
+  private @Nullable Transaction transaction;
   private boolean hasWritten;
 
   TransactionBlock(
@@ -117,8 +117,7 @@ final class TransactionBlock {
   /** Throws if the transaction has already used the value of {@code setting}. */
   void checkAssignable(Setting setting) {
     boolean selectsVersion = setting.isVersionSelector();
-    if ((selectsVersion && base != null)
-        || (setting == Setting.IDEMPOTENCY_KEY && hasWritten)) {
+    if ((selectsVersion && base != null) || (setting == Setting.IDEMPOTENCY_KEY && hasWritten)) {
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
           "%s must be set before the first %s of a transaction",
           setting.getName(), selectsVersion ? "statement" : "write");
@@ -162,7 +161,8 @@ final class TransactionBlock {
   Transaction openTransaction(VersionSelector selector) {
     selectVersion(selector);
     if (transaction == null) {
-      Snapshot snapshot = services.snapshots().openLeased(base == null ? openVersion(selector) : base);
+      Snapshot snapshot =
+          services.snapshots().openLeased(base == null ? openVersion(selector) : base);
       transaction = services.transactions().begin(snapshot, principal.getDatasetRights(), null);
       cleanups.push(transaction::close);
     }
@@ -170,14 +170,16 @@ final class TransactionBlock {
   }
 
   /**
-   * Applies the {@code selector} of a statement. The latest version is left to the replica that runs
-   * the first query, which learns the state of its dataset in the same request to the witnesses.
+   * Applies the {@code selector} of a statement. The latest version is left to the replica that
+   * runs the first query, which learns the state of its dataset in the same request to the
+   * witnesses.
    */
   void selectVersion(VersionSelector selector) {
     beginImplicit();
     if (base != null) {
       checkSelectsVersion(selector, base.version());
-    } else if (!savepoints.isEmpty() || !(settings.mergeSelector(selector) instanceof VersionSelector.Latest)) {
+    } else if (!savepoints.isEmpty()
+        || !(settings.mergeSelector(selector) instanceof VersionSelector.Latest)) {
       // After a savepoint, the transaction outlives a query that fails without naming its version.
       var _ = openVersion(selector);
     }
@@ -191,7 +193,8 @@ final class TransactionBlock {
     if (!isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
       holdHistory(opened.snapshot().getVersion());
     }
-    base = new ReadSource.Leased(opened.snapshot().getVersion(), opened.snapshot().getRootRef(), null);
+    base =
+        new ReadSource.Leased(opened.snapshot().getVersion(), opened.snapshot().getRootRef(), null);
     settings.recordVersion(Setting.READ_VERSION, base.version());
     return base;
   }
@@ -200,7 +203,8 @@ final class TransactionBlock {
   void adoptVersion(Page page) {
     if (base == null && state != State.IDLE) {
       base = page.getReadSource();
-      VersionSet versions = isReadOnly() ? VersionSet.of(base.version()) : VersionSet.from(base.version());
+      VersionSet versions =
+          isReadOnly() ? VersionSet.of(base.version()) : VersionSet.from(base.version());
       cleanups.push(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
     }
   }
@@ -381,7 +385,8 @@ final class TransactionBlock {
 
   private void endTransaction(boolean isCommitted) {
     state = State.IDLE;
-    base = null; transaction = null;
+    base = null;
+    transaction = null;
     hasWritten = false;
     clearRoutedReads();
     settings.endTransaction(isCommitted);

@@ -19,8 +19,9 @@ public record PostgresType(ScalarType scalar, boolean isArray, int modifier) {
 
   public static final int MODIFIER_OFFSET = 4;
   private static final int MAX_CACHED_NAME_LENGTH = 32;
- private static final Cache<String, PostgresType> TYPES_BY_ENGINE_NAME = Caffeine.newBuilder().executor(Runnable::run).maximumSize(1_000).build();
- private static final Pattern NESTED_TYPE = Pattern.compile("(?s)(STRUCT|MAP|TUPLE)\\(.*|.*]");
+  private static final Cache<String, PostgresType> TYPES_BY_ENGINE_NAME =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(1_000).build();
+  private static final Pattern NESTED_TYPE = Pattern.compile("(?s)(STRUCT|MAP|TUPLE)\\(.*|.*]");
   private static final Pattern LIST_SUFFIX = Pattern.compile("\\[\\d*]$");
   private static final Map<Integer, PostgresType> TYPES_BY_OID =
       Maps.uniqueIndex(
@@ -38,7 +39,9 @@ public record PostgresType(ScalarType scalar, boolean isArray, int modifier) {
 
   /** Maps a type spelled as in {@link ResultColumn}. Structs, maps and nested lists become JSON. */
   public static PostgresType fromEngineName(String type) {
-    return type.length() <= MAX_CACHED_NAME_LENGTH ? TYPES_BY_ENGINE_NAME.get(type, PostgresType::parseEngineName) : parseEngineName(type);
+    return type.length() <= MAX_CACHED_NAME_LENGTH
+        ? TYPES_BY_ENGINE_NAME.get(type, PostgresType::parseEngineName)
+        : parseEngineName(type);
   }
 
   private static PostgresType parseEngineName(String type) {

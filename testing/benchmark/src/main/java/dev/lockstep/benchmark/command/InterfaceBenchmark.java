@@ -1,33 +1,34 @@
 package dev.lockstep.benchmark.command;
 
+import com.google.common.math.Quantiles;
+import dev.lockstep.client.ArrowResult;
+import dev.lockstep.client.ClientConfig;
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.Query;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.sql.SqlLiterals;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.duckdb.DuckDBResultSet;
-import com.google.common.math.Quantiles;
-import dev.lockstep.client.ArrowResult;
-import dev.lockstep.client.ClientConfig;
-import dev.lockstep.client.LockstepClient;
-import dev.lockstep.client.Query;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.Statement;
-import java.util.concurrent.Callable;
+
 /** The part of {@code bin/measure-interfaces} that times the Java client, JDBC and plain DuckDB. */
 public final class InterfaceBenchmark {
   private static final String EXPORT = "SELECT * FROM bench.events";
@@ -46,7 +47,10 @@ public final class InterfaceBenchmark {
     ClientConfig config = ClientConfig.fromClusterDirectory(directory);
     InterfaceBenchmark benchmark = new InterfaceBenchmark(arguments[3]);
     try (Connection connection =
-        DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + arguments[1] + "/lockstep", "lockstep", config.token())) {
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + arguments[1] + "/lockstep",
+            "lockstep",
+            config.token())) {
       benchmark.measureJdbc(connection, arguments[2]);
     }
     try (LockstepClient client = LockstepClient.create(config)) {
@@ -57,11 +61,16 @@ public final class InterfaceBenchmark {
 
   private void measureJdbc(Connection connection, String panel) throws Exception {
     try (Statement statement = connection.createStatement()) {
-      measureAction("panel, JDBC", SMALL_DURATION, () -> countValues(statement.executeQuery(panel)));
-      measureAction("commit, JDBC", SMALL_DURATION, () -> statement.execute("INSERT INTO bench.totals VALUES (1, 2)"));
+      measureAction(
+          "panel, JDBC", SMALL_DURATION, () -> countValues(statement.executeQuery(panel)));
+      measureAction(
+          "commit, JDBC",
+          SMALL_DURATION,
+          () -> statement.execute("INSERT INTO bench.totals VALUES (1, 2)"));
       connection.setAutoCommit(false);
       statement.setFetchSize(50_000);
-      measureAction("export, JDBC", Duration.ZERO, () -> countValues(statement.executeQuery(EXPORT)));
+      measureAction(
+          "export, JDBC", Duration.ZERO, () -> countValues(statement.executeQuery(EXPORT)));
     }
   }
 
@@ -84,7 +93,9 @@ public final class InterfaceBenchmark {
         () ->
             client.runTransaction(
                 UUID.randomUUID().toString(),
-                transaction -> transaction.append("bench.totals", MemoryRows.of(List.of(Map.of("id", 1, "total", 2))))));
+                transaction ->
+                    transaction.append(
+                        "bench.totals", MemoryRows.of(List.of(Map.of("id", 1, "total", 2))))));
     try (BufferAllocator allocator = new RootAllocator()) {
       measureAction(
           "export, Java",
@@ -102,7 +113,9 @@ public final class InterfaceBenchmark {
         () ->
             client.runTransaction(
                 UUID.randomUUID().toString(),
-                transaction -> transaction.append("bench.java_" + tableCount.getAndIncrement(), InputFiles.open(file))));
+                transaction ->
+                    transaction.append(
+                        "bench.java_" + tableCount.getAndIncrement(), InputFiles.open(file))));
   }
 
   private static int countBatches(ArrowReader reader) throws IOException {
@@ -115,11 +128,15 @@ public final class InterfaceBenchmark {
 
   private void measureDuckDb(Path directory) throws Exception {
     String copy = SqlLiterals.quote(directory.resolve("copy.parquet").toString());
-    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:;autoinstall_known_extensions=false");
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:duckdb:;autoinstall_known_extensions=false");
         Statement statement = connection.createStatement();
         BufferAllocator allocator = new RootAllocator()) {
       for (String format : List.of("csv", "parquet")) {
-        String sql = "COPY (FROM %s) TO %s (COMPRESSION zstd)".formatted(SqlLiterals.quote(directory.resolve("events." + format).toString()), copy);
+        String sql =
+            "COPY (FROM %s) TO %s (COMPRESSION zstd)"
+                .formatted(
+                    SqlLiterals.quote(directory.resolve("events." + format).toString()), copy);
         statement.execute(sql);
         measureAction("load, plain DuckDB " + format, Duration.ZERO, () -> statement.execute(sql));
       }
@@ -138,14 +155,17 @@ public final class InterfaceBenchmark {
   private void measureAction(String name, Duration duration, Callable<?> action) throws Exception {
     if (name.contains(nameFilter)) {
       var _ = measureMedianMillis(action, duration, 1);
-      System.out.printf(Locale.ROOT, "%s: %.2f ms%n", name, measureMedianMillis(action, duration, MIN_RUN_COUNT));
+      System.out.printf(
+          Locale.ROOT, "%s: %.2f ms%n", name, measureMedianMillis(action, duration, MIN_RUN_COUNT));
     }
   }
 
-  private static double measureMedianMillis(Callable<?> action, Duration duration, int minCount) throws Exception {
+  private static double measureMedianMillis(Callable<?> action, Duration duration, int minCount)
+      throws Exception {
     List<Double> times = new ArrayList<>();
     long firstStartNanos = MonotonicClock.SYSTEM.getNanos();
-    while (times.size() < minCount || !MonotonicClock.SYSTEM.hasElapsed(firstStartNanos, duration)) {
+    while (times.size() < minCount
+        || !MonotonicClock.SYSTEM.hasElapsed(firstStartNanos, duration)) {
       long startNanos = MonotonicClock.SYSTEM.getNanos();
       action.call();
       times.add((MonotonicClock.SYSTEM.getNanos() - startNanos) / 1e6);
