@@ -145,7 +145,8 @@ public final class BenchCommand implements CommandPlugin {
 
   @Override
   public Integer call() throws IOException {
-    RunSettings settings = run.createSettings();
+    TimeSlice.requestShortSlices();
+RunSettings settings = run.createSettings();
     checkArgument(
         faults.isEmpty() || connection.getDirectory().isPresent(), "--faults needs --dir");
     checkArgument(faults.isEmpty() || settings.warmUp().isPositive(), "--faults needs a --warm-up");
