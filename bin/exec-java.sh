@@ -17,7 +17,7 @@ case $command in
   bench) java_options+=(-XX:+UseZGC) ;;
   cluster | sql | log | '' | -*) java_options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;
 esac
-# Short pauses, and fewer page faults and system calls for DuckDB; see journal/node-runtime.md.
+# Short pauses and few page faults; see journal/node-runtime.md.
 if [[ $command == node ]]; then
   java_options+=(-XX:MaxHeapFreeRatio=100)
   # ZGC needs spare cores and heap. Options that name a collector start from G1.
@@ -31,10 +31,7 @@ if [[ $command == node ]]; then
     java_options+=(-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m)
   fi
   if [[ $OSTYPE == linux* ]]; then
-    java_options+=(-XX:+UseTransparentHugePages)
+    java_options+=(-XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=60000)
   fi
-  malloc_options=glibc.malloc.tcache_count=512:glibc.malloc.trim_threshold=268435456
-  malloc_options+=:glibc.malloc.mmap_threshold=16777216:glibc.malloc.top_pad=16777216
-  export GLIBC_TUNABLES=${GLIBC_TUNABLES:-$malloc_options}
 fi
 exec "$java" "${java_options[@]}" "$@"
