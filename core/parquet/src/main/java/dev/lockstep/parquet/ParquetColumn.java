@@ -20,6 +20,7 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -205,5 +206,18 @@ public final class ParquetColumn {
   @Override
   public String toString() {
     return "'%s' (%s)".formatted(getName(), annotation);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ParquetColumn that
+        && index == that.index
+        && element.equals(that.element)
+        && Objects.equals(legacyCalendar, that.legacyCalendar);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * element.getName().hashCode() + element.getType().getValue();
   }
 }

@@ -2,10 +2,8 @@ package dev.lockstep.scan.cache;
 
 import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
@@ -22,14 +20,12 @@ public final class CacheBudget {
   private final Consumer<Object> evictionListener;
 
   // Guarded by this.
-  private final SequencedSet<CacheSlot<?>> probation = new LinkedHashSet<>();
-  private final SequencedSet<CacheSlot<?>> main = new LinkedHashSet<>();
+  private final SlotQueue probation = new SlotQueue();
+  private final SlotQueue main = new SlotQueue();
 
   /** Keeps evicted slots, and so their eviction clocks, reachable from a {@link SlotMap}. */
   private final Queue<CacheSlot<?>> ghosts = EvictingQueue.create(MAX_GHOST_COUNT);
 
-  private long probationBytes;
-  private long usedBytes;
   private long borrowedBytes;
 
   /** The bytes admitted so far, which measure the distance between two uses. */
@@ -51,23 +47,21 @@ public final class CacheBudget {
   }
 
   public synchronized long getUsedBytes() {
-    return usedBytes;
+    return probation.getByteCount() + main.getByteCount();
   }
 
   void admit(CacheSlot<?> slot, long byteCount, Runnable setValue) {
     List<Object> evicted = new ArrayList<>();
     synchronized (this) {
       boolean isReused =
-          main.contains(slot)
+          main.equals(slot.queue)
               || (slot.evictionClock >= 0 && clock - slot.evictionClock < capacityBytes / 2);
       unlink(slot);
       slot.byteCount = byteCount;
       slot.idleSweepCount = 0;
       setValue.run();
-      usedBytes += byteCount;
       clock += byteCount;
-      (isReused ? main : probation).add(slot);
-      probationBytes += isReused ? 0 : byteCount;
+      (isReused ? main : probation).addSlot(slot);
       if (byteCount > capacityBytes) {
         evict(slot, evicted);
       }
@@ -87,23 +81,22 @@ public final class CacheBudget {
   }
 
   private void evictExcess(List<Object> evicted) {
-    while (usedBytes > capacityBytes - borrowedBytes
-        || probation.size() + main.size() > maxValueCount) {
+    while (getUsedBytes() > capacityBytes - borrowedBytes
+        || probation.getSlotCount() + main.getSlotCount() > maxValueCount) {
       examineOldestSlot(evicted);
     }
   }
 
   private void examineOldestSlot(List<Object> evicted) {
     boolean isProbation =
-        main.isEmpty()
-            || probationBytes > (capacityBytes - borrowedBytes) / PROBATION_DIVISOR
-            || probation.size() > maxValueCount / PROBATION_DIVISOR;
+        main.getSlotCount() == 0
+            || probation.getByteCount() > (capacityBytes - borrowedBytes) / PROBATION_DIVISOR
+            || probation.getSlotCount() > maxValueCount / PROBATION_DIVISOR;
     CacheSlot<?> slot = (isProbation ? probation : main).getFirst();
     if (slot.useCount > 0) {
       slot.useCount--;
       unlink(slot);
-      main.add(slot);
-      usedBytes += slot.byteCount;
+      main.addSlot(slot);
     } else {
       evict(slot, evicted);
       slot.evictionClock = clock;
@@ -121,10 +114,10 @@ public final class CacheBudget {
 
   /** Evicts the values that were not used during the last {@code maxIdleSweepCount} calls. */
   public void evictIdleValues(int maxIdleSweepCount) {
-    List<CacheSlot<?>> slots;
+    List<CacheSlot<?>> slots = new ArrayList<>();
     synchronized (this) {
-      slots = new ArrayList<>(probation);
-      slots.addAll(main);
+      probation.copyTo(slots);
+      main.copyTo(slots);
     }
     for (CacheSlot<?> slot : slots) {
       if (++slot.idleSweepCount >= maxIdleSweepCount) {
@@ -142,12 +135,9 @@ public final class CacheBudget {
     }
   }
 
-  private void unlink(CacheSlot<?> slot) {
-    if (probation.remove(slot)) {
-      probationBytes -= slot.byteCount;
-      usedBytes -= slot.byteCount;
-    } else if (main.remove(slot)) {
-      usedBytes -= slot.byteCount;
+  private static void unlink(CacheSlot<?> slot) {
+    if (slot.queue != null) {
+      slot.queue.removeSlot(slot);
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.lockstep.scan.cache;
 
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
 public final class CacheSlot<T> {
   private static final int MAX_USE_COUNT = 3;
 
+  @SuppressWarnings("rawtypes") // A class literal has no type arguments.
+  private static final AtomicReferenceFieldUpdater<CacheSlot, @Nullable Object> VALUE =
+      AtomicReferenceFieldUpdater.newUpdater(CacheSlot.class, Object.class, "value");
+
   private final CacheBudget budget;
-  private final AtomicReference<@Nullable T> value = new AtomicReference<>();
+  private volatile @Nullable T value;
 
   // Written without a lock: a lost update only changes what is evicted.
   byte useCount;
@@ -20,6 +24,9 @@ public final class CacheSlot<T> {
   // Written under the budget's lock.
   volatile long byteCount;
   long evictionClock = -1;
+  @Nullable SlotQueue queue;
+  @Nullable CacheSlot<?> previous;
+  @Nullable CacheSlot<?> next;
 
   public CacheSlot(CacheBudget budget) {
     this.budget = budget;
@@ -27,14 +34,14 @@ public final class CacheSlot<T> {
 
   /** Returns the value without counting a use. */
   public @Nullable T peek() {
-    return value.get();
+    return value;
   }
 
   /**
    * Returns the value and counts a use. A scan calls it once, so that only reuse protects a value.
    */
   public @Nullable T get() {
-    T current = value.get();
+    T current = value;
     if (current != null && (useCount < MAX_USE_COUNT || idleSweepCount > 0)) {
       useCount = (byte) Math.min(MAX_USE_COUNT, useCount + 1);
       idleSweepCount = 0;
@@ -44,11 +51,13 @@ public final class CacheSlot<T> {
 
   /** Sets the value, which may be evicted at once. */
   public void set(T newValue, long newByteCount) {
-    T current = value.get();
-    if (current != null && newByteCount == byteCount && value.compareAndSet(current, newValue)) {
+    T current = value;
+    if (current != null
+        && newByteCount == byteCount
+        && VALUE.compareAndSet(this, current, newValue)) {
       return;
     }
-    budget.admit(this, newByteCount, () -> value.set(newValue));
+    budget.admit(this, newByteCount, () -> value = newValue);
   }
 
   /** Makes the next {@link #get} not count, for a value that was read ahead. */
@@ -57,12 +66,12 @@ public final class CacheSlot<T> {
   }
 
   public void clear() {
-    if (value.get() != null) {
+    if (value != null) {
       budget.release(this);
     }
   }
 
-  @Nullable T removeValue() {
-    return value.getAndSet(null);
+  @Nullable Object removeValue() {
+    return VALUE.getAndSet(this, null);
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.scan.file;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.primitives.Ints;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -39,6 +41,9 @@ record FileFooter(
   private static final int BYTES_PER_COLUMN = 200;
   private static final int BYTES_PER_CHUNK = 100;
 
+  /** The files of a table have equal columns, each of which is several objects. */
+  private static final Interner<List<ParquetColumn>> COLUMN_LISTS = Interners.newWeakInterner();
+
   static FileFooter read(FileStore store, ScanContext context, DataFile file) {
     FileLocation location = file.location();
     byte[] bytes = store.readRanges(context, List.of(FileRange.ofFooter(location))).getFirst();
@@ -70,7 +75,7 @@ record FileFooter(
       }
       columns.add(column);
     }
-    return new FileFooter(file, footer, blocks, columns);
+    return new FileFooter(file, footer, blocks, COLUMN_LISTS.intern(List.copyOf(columns)));
   }
 
   /** Returns a segment for each row group, or several if its decoded columns would be too large. */

@@ -146,7 +146,7 @@ public final class BenchCommand implements CommandPlugin {
   @Override
   public Integer call() throws IOException {
     TimeSlice.requestShortSlices();
-RunSettings settings = run.createSettings();
+    RunSettings settings = run.createSettings();
     checkArgument(
         faults.isEmpty() || connection.getDirectory().isPresent(), "--faults needs --dir");
     checkArgument(faults.isEmpty() || settings.warmUp().isPositive(), "--faults needs a --warm-up");
