@@ -13,8 +13,12 @@ class SqlCostTest {
   @Test
   void refusesConcurrentLongSqlButNeverShortSql() {
     MemoryBudget budget = new MemoryBudget(64 << 20);
-    try (var _ = CompletableFuture.supplyAsync(() -> SqlCost.openLease(budget, 1 << 20), Futures.VIRTUAL_THREADS).join()) {
-      assertThatThrownBy(() -> SqlCost.openLease(budget, 1 << 20)).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    try (var _ =
+        CompletableFuture.supplyAsync(
+                () -> SqlCost.openLease(budget, 1 << 20), Futures.VIRTUAL_THREADS)
+            .join()) {
+      assertThatThrownBy(() -> SqlCost.openLease(budget, 1 << 20))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
     }
     SqlCost.openLease(budget, 1 << 20).close();
     assertThat(budget.getUsedBytes()).isZero();
