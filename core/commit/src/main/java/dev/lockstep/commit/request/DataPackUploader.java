@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
-import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +17,7 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   /**
    * Later commits are published after an attached pack is stored, so its transfer must be short.
    */
-  public static final int MAX_ATTACHED_PACK_BYTES = 256 << 10;
+  public static final int MAX_ATTACHED_PACK_BYTES = 768 << 10;
 
   /**
    * Reached at about 400 commits/s, or sooner if the sequencer falls behind. Beyond that, one node
@@ -29,15 +28,6 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   /** Returns whether a sequencer with {@code intentCount} open intents offers to store a pack. */
   public static boolean offersAttachment(int intentCount) {
     return intentCount <= MAX_INTENTS_FOR_ATTACHMENT;
-  }
-
-  /** Returns whether an object is a metadata pack, or a data pack that is too large to attach. */
-  public static boolean isSentTwice(String key, long sizeBytes) {
-    return key.startsWith(PackId.ROOT)
-        || (sizeBytes > MAX_ATTACHED_PACK_BYTES
-            && StagingPrefix.findOwner(key)
-                .filter(owner -> owner.getDataPackKey().equals(key))
-                .isPresent());
   }
 
   /** On the writer: attaches a small {@code pack} if the sequencer offered that, or uploads it. */

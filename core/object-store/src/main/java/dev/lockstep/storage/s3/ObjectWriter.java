@@ -23,7 +23,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -60,7 +60,7 @@ final class ObjectWriter {
   private final ObjectReader reader;
   private final Hedger hedger;
   private final Hedger eagerHedger;
-  private final BiPredicate<String, Long> isSentTwice;
+  private final Predicate<String> isSentTwice;
   private final @Nullable String kmsKeyId;
   private final @Nullable ServerSideEncryption encryption;
 
@@ -69,7 +69,7 @@ final class ObjectWriter {
       RequestRunner runner,
       ObjectReader reader,
       MonotonicClock clock,
-      BiPredicate<String, Long> isSentTwice) {
+      Predicate<String> isSentTwice) {
     this.location = config.location();
     this.kmsKeyId = config.kmsKeyId();
     this.encryption = kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS;
@@ -162,7 +162,7 @@ final class ObjectWriter {
         };
     return size <= MAX_HEDGED_BYTES
         ? runner.runHedgedRequest(
-            size < MAX_DUPLICATED_BYTES && isSentTwice.test(key, size) ? eagerHedger : hedger,
+            size < MAX_DUPLICATED_BYTES && isSentTwice.test(key) ? eagerHedger : hedger,
             "PUT " + key,
             attempt)
         : runner.runRequest("PUT " + key, attempt);

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
@@ -40,10 +40,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final Hedger listHedger;
 
   private S3ObjectStore(
-      S3Config config,
-      Duration retryTimeout,
-      MonotonicClock clock,
-      BiPredicate<String, Long> isSentTwice) {
+      S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
     location = config.location();
     clients = S3Clients.createClients(config);
     runner = new RequestRunner(clients, retryTimeout, clock);
@@ -59,16 +56,16 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** Like {@link #open(S3Config)}; each request is retried until {@code retryTimeout} elapses. */
   public static S3ObjectStore open(S3Config config, Duration retryTimeout) {
-    return new S3ObjectStore(config, retryTimeout, MonotonicClock.SYSTEM, (_, _) -> false);
+    return new S3ObjectStore(config, retryTimeout, MonotonicClock.SYSTEM, _ -> false);
   }
 
   /**
-   * Like {@link #open(S3Config)}, but sends each small PUT whose key and size pass {@code
-   * isSentTwice} twice at once, and waits for the faster copy.
+   * Like {@link #open(S3Config)}, but sends each small PUT under {@code keyPrefix} twice at once,
+   * and waits for the faster copy.
    */
-  public static S3ObjectStore openWithDuplicatePuts(
-      S3Config config, BiPredicate<String, Long> isSentTwice) {
-    return new S3ObjectStore(config, DEFAULT_RETRY_TIMEOUT, MonotonicClock.SYSTEM, isSentTwice);
+  public static S3ObjectStore openWithDuplicatePuts(S3Config config, String keyPrefix) {
+    return new S3ObjectStore(
+        config, DEFAULT_RETRY_TIMEOUT, MonotonicClock.SYSTEM, key -> key.startsWith(keyPrefix));
   }
 
   @Override

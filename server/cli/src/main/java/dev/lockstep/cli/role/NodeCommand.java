@@ -12,8 +12,8 @@ import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
-import dev.lockstep.commit.request.DataPackUploader;
 import dev.lockstep.common.TlsFiles;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.iceberg.IcebergApi;
 import dev.lockstep.postgres.PostgresServer;
 import dev.lockstep.server.Backends;
@@ -141,8 +141,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
     S3Config storeConfig = backends.createStoreConfig();
-    ObjectStore store =
-        S3ObjectStore.openWithDuplicatePuts(storeConfig, DataPackUploader::isSentTwice);
+    ObjectStore store = S3ObjectStore.openWithDuplicatePuts(storeConfig, PackId.ROOT);
     ZooKeeperCatalogConfig catalogConfig = backends.createCatalogConfig(tlsFiles);
     ZooKeeperCatalog catalog = ZooKeeperCatalog.connect(catalogConfig);
     WitnessClient witnesses = new WitnessClient(catalog, catalogConfig);
