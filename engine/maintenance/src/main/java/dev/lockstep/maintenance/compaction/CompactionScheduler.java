@@ -55,7 +55,7 @@ public final class CompactionScheduler {
   /** The longest time for which a new or reassigned dataset has no compactor. */
   private static final Duration MAX_LISTING_INTERVAL = Duration.ofSeconds(5);
 
-  /** The fields are confined to the dataset's one running task. */
+  /** Plain fields are confined to the dataset's one running task. */
   private static final class DatasetState {
     final AtomicBoolean running = new AtomicBoolean();
     volatile long backlog;
@@ -63,7 +63,7 @@ public final class CompactionScheduler {
     long lastRoundNanos;
     long lastFullRoundNanos;
     long lastMajorCheckNanos;
-    long dueLargeFileCount;
+    volatile long dueLargeFileCount;
 
     /** The dataset as of the last check that included its large files. */
     @Nullable Dataset checked;
@@ -73,6 +73,10 @@ public final class CompactionScheduler {
 
     /** By table id, the backlog that the last round left, such as deletes on large files. */
     final Map<Long, Long> residualBacklogs = new HashMap<>();
+
+    void updateBacklog(List<Table> tables) {
+      backlog = tables.stream().mapToLong(Table::getBacklog).sum() + dueLargeFileCount;
+    }
 
     long getNewBacklog(Table table) {
       // Near the throttle's limit, deletes must retire as soon as major steps have applied them.
@@ -141,6 +145,9 @@ public final class CompactionScheduler {
         states.remove(name);
       } else if (state.running.compareAndSet(false, true)) {
         startCheck(dataset.get(), state);
+      } else if (isListingDue) {
+        // A round that is slow or blocked must not hide the backlog that grows meanwhile.
+        state.updateBacklog(snapshot.listTables(dataset.get()));
       }
     }
     metrics.backlog.set(states.values().stream().mapToLong(state -> state.backlog).sum());
@@ -231,7 +238,7 @@ public final class CompactionScheduler {
       state.dueLargeFileCount = requestMajorSteps(tables, agedVersion, fullRound);
       state.checked = dataset;
     }
-    state.backlog = tables.stream().mapToLong(Table::getBacklog).sum() + state.dueLargeFileCount;
+    state.updateBacklog(tables);
     if (fullRound) {
       // Set first, so that a failed round is not repeated at once.
       state.lastFullRoundNanos = startNanos;

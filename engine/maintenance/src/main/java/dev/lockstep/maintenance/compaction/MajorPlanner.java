@@ -35,6 +35,8 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   /** About the number of sealed files at which a delete has the longest delay. */
   private static final int MAX_FILES_PER_DELETE = 512;
 
+  private static final int MAX_DELETES_FOR_BACKLOG = 16;
+
   /** This many pending deletes slow the scans of a sealed file enough to rewrite it. */
   private static final int MAX_DELETES_PER_SEALED_FILE = 128;
 
@@ -46,8 +48,15 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
     PendingDeletes deletes = new PendingDeletes(table);
     List<FileEntry> agedFiles = List.of();
     for (PendingDeletes.Delete delete : deletes.getDeletes()) {
+      // Testing many deletes against the backlog is quadratic, and the next round merges it anyway.
+      boolean skipsBacklog =
+          deletes.getDeletes().size() > MAX_DELETES_FOR_BACKLOG
+              && !delete.filter().equals(Filter.all());
       List<FileEntry> affected =
-          deletes.listAffectedFiles(delete, isAvailable, MAX_FILES_PER_DELETE);
+          deletes.listAffectedFiles(
+              delete,
+              file -> !(skipsBacklog && file.isBacklog()) && isAvailable.test(file),
+              MAX_FILES_PER_DELETE);
       List<FileEntry> emptied =
           affected.stream().filter(file -> deletes.removesWholeFile(delete, file)).toList();
       if (!emptied.isEmpty()) {

@@ -84,7 +84,7 @@ final class PendingDeletes {
 
   List<FileEntry> listAffectedFiles(Delete delete, Predicate<FileEntry> filter, int limit) {
     return table.listEntries(
-        delete::mayAffect, file -> delete.mayAffect(file) && filter.test(file), limit);
+        delete::mayAffect, file -> filter.test(file) && delete.mayAffect(file), limit);
   }
 
   /** Returns the deletes that affect no file other than {@code inputs}. */

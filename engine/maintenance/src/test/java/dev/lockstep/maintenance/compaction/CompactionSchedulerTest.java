@@ -54,26 +54,7 @@ class CompactionSchedulerTest {
             stager -> List.of(warehouse.stageRows(stager.withoutPacking(), table, List.of(row))));
       }
       CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
-      MaintenanceDuties duties =
-          new MaintenanceDuties() {
-            @Override
-            public boolean isCollector() {
-              return false;
-            }
-
-            @Override
-            public boolean ownsDataset(String dataset) {
-              return true;
-            }
-
-            @Override
-            public void preloadFiles(TableName name, List<DataFile> files) {
-              mayCommit.join();
-            }
-          };
-      CompactionScheduler compactions =
-          new CompactionScheduler(
-              warehouse.context, warehouse.compactor, duties, warehouse.metrics);
+      CompactionScheduler compactions = createBlockingScheduler(warehouse, mayCommit);
 
       waitForGauge(warehouse, compactions, warehouse.metrics.backlog, 8);
       mayCommit.complete(true);
@@ -124,16 +105,67 @@ class CompactionSchedulerTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void reportsBacklogThatGrowsDuringBlockedRound(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      TableName table = warehouse.createTable("events", false);
+      CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
+      CompactionScheduler compactions = createBlockingScheduler(warehouse, mayCommit);
+
+      for (long id = 1; id <= 80; id++) {
+        warehouse.writeRows(table, List.of(MaintainedWarehouse.createRow(id, 1L, "")));
+        while (id == 40 && mayCommit.getNumberOfDependents() == 0) {
+          advanceOneSecond(warehouse, compactions);
+        }
+      }
+      waitForGauge(warehouse, compactions, warehouse.metrics.backlog, 80);
+      mayCommit.complete(true);
+      waitForGauge(warehouse, compactions, warehouse.metrics.backlog, 0);
+      compactions.close();
+
+      assertThat(warehouse.readRows(table)).hasSize(80);
+    }
+  }
+
+  private static CompactionScheduler createBlockingScheduler(
+      MaintainedWarehouse warehouse, CompletableFuture<Boolean> mayCommit) {
+    MaintenanceDuties duties =
+        new MaintenanceDuties() {
+          @Override
+          public boolean isCollector() {
+            return false;
+          }
+
+          @Override
+          public boolean ownsDataset(String dataset) {
+            return true;
+          }
+
+          @Override
+          public void preloadFiles(TableName name, List<DataFile> files) {
+            mayCommit.join();
+          }
+        };
+    return new CompactionScheduler(
+        warehouse.context, warehouse.compactor, duties, warehouse.metrics);
+  }
+
   private static void waitForGauge(
       MaintainedWarehouse warehouse,
       CompactionScheduler compactions,
       AtomicLong gauge,
       long expectedValue) {
     while (gauge.get() != expectedValue) {
-      warehouse.scheduler.advance(Duration.ofSeconds(1));
-      compactions.startDueRounds();
-      warehouse.scheduler.sleep(Duration.ofMillis(10));
+      advanceOneSecond(warehouse, compactions);
     }
+  }
+
+  private static void advanceOneSecond(
+      MaintainedWarehouse warehouse, CompactionScheduler compactions) {
+    warehouse.scheduler.advance(Duration.ofSeconds(1));
+    compactions.startDueRounds();
+    warehouse.scheduler.sleep(Duration.ofMillis(10));
   }
 
   private static long getConfirmedAtNanos(MaintainedWarehouse warehouse) {
