@@ -1,8 +1,5 @@
 package dev.lockstep.executor.expression;
 
-import java.time.Instant;
-import dev.lockstep.format.schema.Timestamps;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,11 +8,13 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Vector;
 import java.sql.SQLException;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -40,9 +40,15 @@ final class ExpressionDifferentialTest {
   private static final int EXPRESSION_COUNT = Integer.getInteger("count", 2_500);
 
   /** Transitions of the generated time zones, and ends of months. */
-private static final List<String> BOUNDARIES = List.of("2026-03-29T01:00:00Z", "2026-11-01T06:00:00Z", "2026-10-03T15:30:00Z", "2027-01-01T00:00:00Z", "2024-03-31T00:00:00Z");
+  private static final List<String> BOUNDARIES =
+      List.of(
+          "2026-03-29T01:00:00Z",
+          "2026-11-01T06:00:00Z",
+          "2026-10-03T15:30:00Z",
+          "2027-01-01T00:00:00Z",
+          "2024-03-31T00:00:00Z");
 
-@AutoClose private ReferenceDatabase database;
+  @AutoClose private ReferenceDatabase database;
   private final ExpressionGenerator generator = new ExpressionGenerator(Long.getLong("seed", 1));
   private final List<Column> columns = new ArrayList<>();
   private final List<Vector> vectors = new ArrayList<>();
@@ -103,38 +109,52 @@ private static final List<String> BOUNDARIES = List.of("2026-03-29T01:00:00Z", "
   }
 
   /** Only a large batch of recent times and encoded strings is evaluated per distinct input. */
-@Test
-void memoizesWithoutChangingValues() throws Exception {
-Random random = new Random(1);
-int[] allRows = IntStream.range(0, ROW_COUNT).toArray();
-List<Vector> encoded = new ArrayList<>();
-for (Column column : columns) {
-Vector values = vectors.get(encoded.size());
-for (int row = 0; ValueType.of(column.type()).isTimestamp() && row < ROW_COUNT; row++) {
-Instant boundary = Instant.parse(BOUNDARIES.get(row % BOUNDARIES.size()));
-long distanceMicros = 1L << random.nextInt(17, 37);
-values.getLongs()[row] = Timestamps.toMicros(boundary) + random.nextLong(-distanceMicros, distanceMicros);
-}
-encoded.add(new Vector(values.getLayout()));
-encoded.getLast().setCodes(values, allRows, ROW_COUNT);
-}
-int memoizedCount = 0;
-for (int i = 0; i < EXPRESSION_COUNT / 2; i++) {
-String sql = generator.generateExpression(i % 2 == 0 ? "any" : "bucket");
-Expression expression = database.bindExpression(sql, "e").flatMap(json -> tryInJava(() -> ExpressionReader.read(json))).orElse(null);
-if (expression instanceof Call) {
-Evaluator rowEvaluator = Evaluator.create(expression);
-Optional<List<Object>> expected = tryInJava(() -> IntStream.of(allRows).mapToObj(row -> rowEvaluator.evaluate(selectRows(row)).getValue(0)).toList());
-if (expected.isPresent()) {
-Vector actual = Evaluator.create(expression).evaluate(new Batch(encoded, ROW_COUNT));
-assertThat(IntStream.of(allRows).mapToObj(actual::getValue).toList()).as(sql).isEqualTo(expected.get());
-memoizedCount += actual.getDictionary() == null ? 0 : 1;
-} } }
-assertThat(memoizedCount).isGreaterThan(EXPRESSION_COUNT / 8);
-}
+  @Test
+  void memoizesWithoutChangingValues() throws Exception {
+    Random random = new Random(1);
+    int[] allRows = IntStream.range(0, ROW_COUNT).toArray();
+    List<Vector> encoded = new ArrayList<>();
+    for (Column column : columns) {
+      Vector values = vectors.get(encoded.size());
+      for (int row = 0; ValueType.of(column.type()).isTimestamp() && row < ROW_COUNT; row++) {
+        Instant boundary = Instant.parse(BOUNDARIES.get(row % BOUNDARIES.size()));
+        long distanceMicros = 1L << random.nextInt(17, 37);
+        values.getLongs()[row] =
+            Timestamps.toMicros(boundary) + random.nextLong(-distanceMicros, distanceMicros);
+      }
+      encoded.add(new Vector(values.getLayout()));
+      encoded.getLast().setCodes(values, allRows, ROW_COUNT);
+    }
+    int memoizedCount = 0;
+    for (int i = 0; i < EXPRESSION_COUNT / 2; i++) {
+      String sql = generator.generateExpression(i % 2 == 0 ? "any" : "bucket");
+      Expression expression =
+          database
+              .bindExpression(sql, "e")
+              .flatMap(json -> tryInJava(() -> ExpressionReader.read(json)))
+              .orElse(null);
+      if (expression instanceof Call) {
+        Evaluator rowEvaluator = Evaluator.create(expression);
+        Optional<List<Object>> expected =
+            tryInJava(
+                () ->
+                    IntStream.of(allRows)
+                        .mapToObj(row -> rowEvaluator.evaluate(selectRows(row)).getValue(0))
+                        .toList());
+        if (expected.isPresent()) {
+          Vector actual = Evaluator.create(expression).evaluate(new Batch(encoded, ROW_COUNT));
+          assertThat(IntStream.of(allRows).mapToObj(actual::getValue).toList())
+              .as(sql)
+              .isEqualTo(expected.get());
+          memoizedCount += actual.getDictionary() == null ? 0 : 1;
+        }
+      }
+    }
+    assertThat(memoizedCount).isGreaterThan(EXPRESSION_COUNT / 8);
+  }
 
-@Test
-void findsPlantedBugs() throws Exception {
+  @Test
+  void findsPlantedBugs() throws Exception {
     Map<String, String> wrongNames =
         Map.of(
             "i0 < i1",
