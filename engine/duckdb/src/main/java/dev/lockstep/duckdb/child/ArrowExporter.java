@@ -24,7 +24,10 @@ import org.duckdb.DuckDBResultSet;
 final class ArrowExporter implements WritableByteChannel {
   private static final long BATCH_ROW_COUNT = 16_384;
   private static final int PART_BYTES = MessageChannel.BULK_MESSAGE_BYTES;
-  private static final int MAX_PENDING_PARTS = 4;
+  private static final int MIN_PENDING_PARTS = 4;
+
+ /** DuckDB refills its 16 MiB of results in bursts. Only a reader that keeps up gets this window. */
+ private static final int MAX_PENDING_PARTS = 48;
 
   /** A smaller part is sent after this long, so that a slow result still streams. */
   private static final Duration MAX_PART_DELAY = Duration.ofMillis(50);
@@ -35,7 +38,8 @@ final class ArrowExporter implements WritableByteChannel {
   private final Deque<CompletableFuture<Message>> pendingParts = new ArrayDeque<>();
 
   private Message part = new Message(MessageType.PART);
-  private long partStartNanos = MonotonicClock.SYSTEM.getNanos();
+  private long partCount;
+ private long partStartNanos = MonotonicClock.SYSTEM.getNanos();
 
   ArrowExporter(Response response) {
     this.response = response;
@@ -81,7 +85,7 @@ final class ArrowExporter implements WritableByteChannel {
     Message full = part;
     pendingParts.add(response.startExchange(full).thenApply(_ -> full));
     part =
-        pendingParts.size() < MAX_PENDING_PARTS
+        pendingParts.size() < Math.clamp(++partCount / 2, MIN_PENDING_PARTS, MAX_PENDING_PARTS)
             ? new Message(MessageType.PART)
             : Response.awaitExchange(pendingParts.remove());
     part.clear();

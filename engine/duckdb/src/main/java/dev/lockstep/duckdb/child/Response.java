@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb.child;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.lockstep.duckdb.protocol.Message;
 import dev.lockstep.duckdb.protocol.MessageChannel;
 import java.io.IOException;
@@ -19,7 +20,10 @@ final class Response implements AutoCloseable {
 
   private final MessageChannel channel;
   private CompletableFuture<?> lastExchange = CompletableFuture.completedFuture(true);
-  private boolean closed;
+  /** Keeps a run of exchanges on one thread, which saves a wake-up for each. */
+ private final Executor executor = MoreExecutors.newSequentialExecutor(TRANSFER_THREADS);
+
+ private boolean closed;
 
   Response(MessageChannel channel) {
     this.channel = channel;
@@ -43,8 +47,7 @@ final class Response implements AutoCloseable {
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
-            },
-            TRANSFER_THREADS);
+            }, executor);
     lastExchange = answer;
     return answer;
   }
