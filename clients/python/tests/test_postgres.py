@@ -20,6 +20,8 @@ import pytest
 from psycopg.types import TypeInfo
 from psycopg.types.json import Json
 
+import lockstep
+
 ROOT = Path(__file__).parents[3]
 LAUNCHER = ROOT / "bin" / "lockstep"
 MANUAL = (ROOT / "docs" / "postgresql.md").read_text()
@@ -236,3 +238,22 @@ def test_chaos_records_every_client(
     for interface in ["http", "postgresql", "java-client", "python-client"]:
         assert f"commit requests through {interface}" in check.stdout
         assert f"pages through {interface}" in check.stdout
+
+
+def test_view_has_the_same_values_over_http(cluster_directory: Path) -> None:
+    schema = f"views_{uuid.uuid4().hex}"
+    with psycopg.connect(autocommit=True, options="-c TimeZone=Asia/Tokyo") as connection:
+        connection.execute(
+            f"""CREATE SCHEMA {schema};
+            CREATE TABLE {schema}.t (n integer, ts timestamptz, payload json);
+            INSERT INTO {schema}.t VALUES (1000001, '2026-03-01 20:00Z', '{{"a": 1, "a": 1.50}}');
+            CREATE VIEW {schema}.v AS SELECT n / 2 AS half, n / 999999.0 - 1 AS growth,
+                ts::date AS day, payload->>'a' AS a FROM {schema}.t"""
+        )
+        rows = connection.execute(f"SELECT * FROM {schema}.v").fetchall()
+    table = (
+        lockstep.Client.from_cluster_directory(cluster_directory).query(f"FROM {schema}.v").table
+    )
+
+    assert rows == [(500000, Decimal("0.000002000002"), datetime.date(2026, 3, 2), "1.50")]
+    assert [tuple(row.values()) for row in table.to_pylist()] == rows

@@ -127,3 +127,5 @@ to_date('1 march 2026', 'DD Month YYYY')
 to_timestamp('2026-03-01 08:15:30.5', 'YYYY-MM-DD HH24:MI:SS.MS')
 to_timestamp('2026-03-01 12:15', 'YYYY-MM-DD HH:MI')
 to_number('1,234.50', '9,999.99')
+to_timestamp(id / 0.7), to_timestamp(1772345730 + speed / 7) FROM events
+timestamp '2026-03-08' - interval '7000 years'

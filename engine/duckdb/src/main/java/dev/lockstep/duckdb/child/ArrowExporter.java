@@ -26,8 +26,10 @@ final class ArrowExporter implements WritableByteChannel {
   private static final int PART_BYTES = MessageChannel.BULK_MESSAGE_BYTES;
   private static final int MIN_PENDING_PARTS = 4;
 
- /** DuckDB refills its 16 MiB of results in bursts. Only a reader that keeps up gets this window. */
- private static final int MAX_PENDING_PARTS = 48;
+  /**
+   * DuckDB refills its 16 MiB of results in bursts. Only a reader that keeps up gets this window.
+   */
+  private static final int MAX_PENDING_PARTS = 48;
 
   /** A smaller part is sent after this long, so that a slow result still streams. */
   private static final Duration MAX_PART_DELAY = Duration.ofMillis(50);
@@ -39,7 +41,7 @@ final class ArrowExporter implements WritableByteChannel {
 
   private Message part = new Message(MessageType.PART);
   private long partCount;
- private long partStartNanos = MonotonicClock.SYSTEM.getNanos();
+  private long partStartNanos = MonotonicClock.SYSTEM.getNanos();
 
   ArrowExporter(Response response) {
     this.response = response;

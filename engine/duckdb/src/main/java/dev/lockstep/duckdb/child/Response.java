@@ -20,10 +20,11 @@ final class Response implements AutoCloseable {
 
   private final MessageChannel channel;
   private CompletableFuture<?> lastExchange = CompletableFuture.completedFuture(true);
-  /** Keeps a run of exchanges on one thread, which saves a wake-up for each. */
- private final Executor executor = MoreExecutors.newSequentialExecutor(TRANSFER_THREADS);
 
- private boolean closed;
+  /** Keeps a run of exchanges on one thread, which saves a wake-up for each. */
+  private final Executor executor = MoreExecutors.newSequentialExecutor(TRANSFER_THREADS);
+
+  private boolean closed;
 
   Response(MessageChannel channel) {
     this.channel = channel;
@@ -47,7 +48,8 @@ final class Response implements AutoCloseable {
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
-            }, executor);
+            },
+            executor);
     lastExchange = answer;
     return answer;
   }

@@ -26,11 +26,7 @@ final class ArrayOperators {
         source.kind() == Kind.ARRAY && target.getElementType().kind() != Kind.ARRAY
             ? target
             : target.getElementType();
-    UnaryOperator<Expression> cast =
-        element ->
-            elementType.equals(SqlType.UNSCALED_NUMERIC)
-                ? context.castToNumeric(element)
-                : context.cast(element, elementType);
+    UnaryOperator<Expression> cast = element -> context.cast(element, elementType);
     if (!array.getElements().isEmpty()) {
       return createArray(context, array.getElements().stream().map(cast).toList());
     }

@@ -191,6 +191,11 @@ public final class Context {
         : value;
   }
 
+  /** Also true for a parameter that is declared as text. */
+  boolean isUntypedParameter(Expression value) {
+    return value.getKind() == SqlType.Kind.UNKNOWN && parameters.contains(value);
+  }
+
   /** Records the first type that the context of an unbound parameter gives it. */
   void recordParameterType(Expression value, SqlType type) {
     if (value.getSql().startsWith("$")) {

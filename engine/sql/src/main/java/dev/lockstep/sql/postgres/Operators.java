@@ -89,6 +89,12 @@ final class Operators {
     if (COMPARISONS.contains(operator)) {
       return Comparisons.compareValues(context, operator, left, right);
     }
+    if (operator.equals("||")
+        && Coercions.findCommonType(List.of(left, right)).isJson()
+        && (context.isUntypedParameter(left) || context.isUntypedParameter(right))) {
+      throw DialectException.createUnsupported(
+          "|| of JSON and a string parameter", "cast the parameter to jsonb or text");
+    }
     // Only jsonb has its own ||, and text takes precedence.
     boolean isTextConcatenation =
         operator.equals("||")

@@ -278,7 +278,7 @@ final class QueryParser {
       keys.forEach(
           key ->
               Query.findOutput(query.outputs().get(), key.expression())
-                  .ifPresent(Comparisons::checkGroupable));
+                  .ifPresent(output -> Comparisons.checkComparable(output.getType())));
       order = " " + Call.renderOrder(keys);
     }
     String limit = "";

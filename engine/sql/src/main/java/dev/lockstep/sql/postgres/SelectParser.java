@@ -157,6 +157,7 @@ final class SelectParser {
   /** A list of DuckDB's own structs is no such array. */
   private static boolean isRowArray(Expression value) {
     return (value.getLabel().equals("array") || value.getLabel().equals("array_agg"))
+        && (value.getKind() == SqlType.Kind.ARRAY || value.getKind() == SqlType.Kind.OTHER)
         && value.getType().getElementType().kind() == SqlType.Kind.OTHER
         && !value.getSql().matches("(?s).*(\\{|struct_|map).*");
   }

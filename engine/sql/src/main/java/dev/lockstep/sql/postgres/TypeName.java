@@ -92,6 +92,9 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
       cursor.skipItem();
       type = type.toArrayType();
     }
+    if (scalar.type.kind() == Kind.JSONB && type.kind() == Kind.ARRAY) {
+      throw DialectException.createUnsupported("type jsonb[]", "use a jsonb array");
+    }
     return new TypeName(scalar.name, type, scalar.modifiers);
   }
 

@@ -14,7 +14,10 @@ import dev.lockstep.sql.ResultColumn;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class RowSender {
   private static final int MAX_COLUMN_COUNT = Short.MAX_VALUE;
   private static final int MAX_NAME_BYTES = 63;
+
+  /** DuckDB's timestamps reach further back than PostgreSQL's. */
+  private static final LocalDateTime MIN_TIMESTAMP = LocalDateTime.of(-4713, 11, 24, 0, 0);
+
+  private static final Instant MIN_INSTANT = MIN_TIMESTAMP.toInstant(ZoneOffset.UTC);
 
   /** The heap size of the rows that one task encodes. */
   private static final int BATCH_BYTES = 512 << 10;
@@ -142,6 +150,10 @@ final class RowSender {
       if (value == null) {
         writer.putInt(-1);
       } else {
+        if ((value instanceof LocalDateTime local && local.isBefore(MIN_TIMESTAMP))
+            || (value instanceof Instant instant && instant.isBefore(MIN_INSTANT))) {
+          checkInfinite(value);
+        }
         PostgresType type = types.get(index);
         byte[] bytes =
             formats.isBinary(index)
@@ -151,6 +163,12 @@ final class RowSender {
       }
     }
     writer.finishMessage();
+  }
+
+  private static void checkInfinite(Object timestamp) {
+    if (!timestamp.equals(LocalDateTime.MIN) && !timestamp.equals(Instant.MIN)) {
+      throw SqlState.DATETIME_FIELD_OVERFLOW.createError("timestamp out of range: %s", timestamp);
+    }
   }
 
   /** Drivers recognize this message and routine, and prepare the statement again. */

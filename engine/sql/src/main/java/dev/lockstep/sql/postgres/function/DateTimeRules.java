@@ -234,8 +234,18 @@ final class DateTimeRules {
   }
 
   private static Expression translateToTimestamp(Call call) {
-    return call.arguments().size() == 1
-        ? expandTemplate(TIMESTAMPTZ, "to_timestamp(%s)", castArgument(call, 0, DOUBLE))
-        : call.context().cast(DateFormats.parseTimestamp(call), TIMESTAMPTZ);
+    if (call.arguments().size() != 1) {
+      return call.context().cast(DateFormats.parseTimestamp(call), TIMESTAMPTZ);
+    }
+    SqlType type = call.getArgumentType(0);
+    boolean isWhole =
+        type.isNumber() && !type.isFloat() && !type.isUnscaled() && type.getScale() == 0;
+    // PostgreSQL rounds to microseconds after it has subtracted its own epoch.
+    return expandTemplate(
+        TIMESTAMPTZ,
+        isWhole
+            ? "to_timestamp(%s)"
+            : "(TIMESTAMPTZ '2000-01-01 00:00:00+00' + to_microseconds(CAST((%s - 946684800) * 1000000 AS BIGINT)))",
+        castArgument(call, 0, DOUBLE));
   }
 }

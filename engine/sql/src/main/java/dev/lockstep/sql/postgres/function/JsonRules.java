@@ -14,7 +14,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import dev.lockstep.sql.json.JsonFunction;
+import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.Call;
+import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
@@ -125,6 +127,10 @@ public final class JsonRules {
   private static Expression convertResult(Call call, Expression text) {
     boolean isBinary = getDocument(call).getKind() == Kind.JSONB;
     if (call.name().endsWith(">>") || call.name().endsWith("_text")) {
+      if (text.getSql().contains(NumericFunction.RESCALE.getSqlName())) {
+        throw DialectException.createUnsupported(
+            "text from JSON that is built from a quotient", "round the quotient first");
+      }
       return renderCall(
           JsonFunction.TEXT, isBinary ? renderCall(JsonFunction.NORMALIZE, text) : text);
     }
