@@ -10,6 +10,9 @@ import java.util.Map;
 /** Exponentially weighted query load per dataset, in cores, and recent joins. Thread-safe. */
 final class LoadEstimator {
   private static final Duration TIME_CONSTANT = Duration.ofSeconds(10);
+  /** A refused page has no measured cost. It counts as the scheduler's quantum. */
+  private static final Duration REFUSED_PAGE_TIME = Duration.ofMillis(1);
+
   private static final double MIN_LOAD = 1e-6;
   static final Duration JOIN_TIMEOUT = Duration.ofMinutes(5);
 
@@ -18,6 +21,7 @@ final class LoadEstimator {
 
   private final MonotonicClock clock;
   private final Map<String, Double> loadsByDataset = new HashMap<>();
+  private final Map<String, Double> refusedLoadsByDataset = new HashMap<>();
   private final Map<DatasetJoin, Long> lastReportNanosByJoin = new LinkedHashMap<>();
   private long lastDecayNanos;
 
@@ -28,6 +32,18 @@ final class LoadEstimator {
 
   synchronized void addBusyTime(String dataset, Duration busyTime) {
     loadsByDataset.merge(dataset, divideByTimeConstant(busyTime), Double::sum);
+  }
+
+  /** The load is the demand: a saturated replica that reported only its work would get no help. */
+  synchronized void addRefusals(String dataset, long pageCount) {
+    Duration refusedTime = REFUSED_PAGE_TIME.multipliedBy(pageCount);
+    addBusyTime(dataset, refusedTime);
+    refusedLoadsByDataset.merge(dataset, divideByTimeConstant(refusedTime), Double::sum);
+  }
+
+  /** Returns the part of the last {@link #getLoads} that was refused. */
+  synchronized Map<String, Double> getRefusedLoads() {
+    return Map.copyOf(refusedLoadsByDataset);
   }
 
   synchronized void addJoin(DatasetJoin join) {
@@ -47,8 +63,10 @@ final class LoadEstimator {
   synchronized Map<String, Double> getLoads() {
     double decay = Math.exp(-divideByTimeConstant(clock.getElapsedSince(lastDecayNanos)));
     lastDecayNanos = clock.getNanos();
-    loadsByDataset.replaceAll((_, load) -> load * decay);
-    loadsByDataset.values().removeIf(load -> load < MIN_LOAD);
+    for (Map<String, Double> loads : List.of(loadsByDataset, refusedLoadsByDataset)) {
+      loads.replaceAll((_, load) -> load * decay);
+      loads.values().removeIf(load -> load < MIN_LOAD);
+    }
     return Map.copyOf(loadsByDataset);
   }
 

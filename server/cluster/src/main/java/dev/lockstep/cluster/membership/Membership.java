@@ -68,6 +68,7 @@ public final class Membership implements AutoCloseable {
   private final LoadEstimator loads;
   private final LinkKeeper links;
   private final AtomicLongMap<String> unreportedMicros = AtomicLongMap.create();
+  private final AtomicLongMap<String> unreportedRefusals = AtomicLongMap.create();
   private final Set<DatasetJoin> unreportedJoins = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean needsRegistration = new AtomicBoolean(true);
   private final AtomicBoolean hasViewChanged = new AtomicBoolean(true);
@@ -189,6 +190,11 @@ public final class Membership implements AutoCloseable {
     }
   }
 
+  /** Counts a page of a client of this node that no replica of {@code dataset} had room for. */
+  public void recordRefusal(String dataset) {
+    unreportedRefusals.incrementAndGet(Ascii.toLowerCase(dataset));
+  }
+
   /** Has the owners of {@code dataset} follow {@code joinedDataset}, which its queries read. */
   public void recordJoin(String dataset, String joinedDataset) {
     unreportedJoins.add(
@@ -285,7 +291,7 @@ public final class Membership implements AutoCloseable {
 
   private void reportLoadIfDue() {
     String coordinatorAddress = view.getCoordinatorAddress();
-    if (unreportedMicros.isEmpty()
+    if ((unreportedMicros.isEmpty() && unreportedRefusals.isEmpty())
         || coordinatorAddress.isEmpty()
         || !clock.hasElapsed(lastReportNanos, REPORT_INTERVAL)) {
       return;
@@ -294,6 +300,9 @@ public final class Membership implements AutoCloseable {
     LoadReportMessage.Builder report = LoadReportMessage.newBuilder();
     for (String dataset : List.copyOf(unreportedMicros.asMap().keySet())) {
       report.putBusyMicrosByDataset(dataset, unreportedMicros.remove(dataset));
+    }
+    for (String dataset : List.copyOf(unreportedRefusals.asMap().keySet())) {
+      report.putRefusalCountsByDataset(dataset, unreportedRefusals.remove(dataset));
     }
     for (DatasetJoin join : List.copyOf(unreportedJoins)) {
       unreportedJoins.remove(join);
@@ -307,6 +316,7 @@ public final class Membership implements AutoCloseable {
     report
         .getBusyMicrosByDatasetMap()
         .forEach((dataset, micros) -> loads.addBusyTime(dataset, Duration.ofNanos(micros * 1000)));
+    report.getRefusalCountsByDatasetMap().forEach(loads::addRefusals);
     report.getJoinsList().forEach(join -> loads.addJoin(DatasetJoin.fromMessage(join)));
     return Empty.getDefaultInstance();
   }

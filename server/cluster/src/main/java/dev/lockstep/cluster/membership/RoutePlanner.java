@@ -67,12 +67,12 @@ final class RoutePlanner {
    *
    * @param growthFactor bounds a dataset's owner count to this multiple of its previous one,
    *     rounded up. At 1, no dataset moves either.
+   * @param refusedLoads the refused parts of the loads, whose owners that bound does not delay
    */
   static Map<String, List<Member>> planRoutes(
       List<Member> members,
       Set<Member> standbyMembers,
-      Map<String, Double> loadsByDataset,
-      ClusterView previousView,
+      Map<String, Double> loadsByDataset, Map<String, Double> refusedLoads, ClusterView previousView,
       double growthFactor) {
     Predicate<Member> isActive = not(standbyMembers::contains);
     List<Member> queryMembers =
@@ -92,7 +92,7 @@ final class RoutePlanner {
         .forEachOrdered(
             entry ->
                 busiestFirst.add(
-                    planner.retainOwners(entry.getKey(), entry.getValue(), previousView)));
+                    planner.retainOwners(entry.getKey(), entry.getValue(), refusedLoads.getOrDefault(entry.getKey(), 0.0), previousView)));
     Map<String, List<Member>> routes = new HashMap<>();
     for (Route route : busiestFirst) {
       planner.completeRoute(route);
@@ -121,10 +121,10 @@ final class RoutePlanner {
     return standbyMembers.size() * 2 <= queryMembers.size() ? standbyMembers : Set.of();
   }
 
-  private Route retainOwners(String dataset, double load, ClusterView previousView) {
+  private Route retainOwners(String dataset, double load, double refusedLoad, ClusterView previousView) {
     List<Member> activeOwners = previousView.getActiveOwners(dataset);
     int coreCount = chooseCoreCount(activeOwners);
-    int ownerCount = chooseOwnerCount(load / coreCount, activeOwners.size());
+    int ownerCount = chooseOwnerCount(load / coreCount, refusedLoad / coreCount, activeOwners.size());
     Route route = new Route(dataset, ownerCount, coreCount, load / ownerCount, new ArrayList<>());
     boolean needsSmallOwners =
         members.stream().filter(member -> !isSmall(member, route)).limit(ownerCount).count()
@@ -193,15 +193,15 @@ final class RoutePlanner {
         .toList();
   }
 
-  private int chooseOwnerCount(double busyNodeCount, int previousCount) {
+  private int chooseOwnerCount(double busyNodeCount, double refusedNodeCount, int previousCount) {
     double neededCount = busyNodeCount / targetUtilization;
     // A spare owner costs less than a missing one.
     boolean keepsPreviousCount =
         neededCount <= previousCount * TOLERANCE
             && neededCount * TOLERANCE * TOLERANCE > previousCount;
     long count = keepsPreviousCount ? previousCount : (long) Math.ceil(neededCount);
-    return Math.clamp(
-        Math.min(count, (long) Math.ceil(Math.max(previousCount, 1) * growthFactor)),
+    double maxCount = Math.max(Math.max(previousCount, 1) * growthFactor, refusedNodeCount / targetUtilization);
+    return Math.clamp(Math.min(count, (long) Math.ceil(maxCount)),
         ClusterView.getMinOwnerCount(members.size()),
         Math.min(ClusterView.MAX_FOLLOWER_COUNT, members.size()));
   }

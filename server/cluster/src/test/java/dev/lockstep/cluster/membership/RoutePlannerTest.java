@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.membership;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -39,7 +40,7 @@ class RoutePlannerTest {
       List<Member> members, Map<String, Double> loads, ClusterView previous) {
     return new ClusterView(
         members,
-        RoutePlanner.planRoutes(members, Set.of(), loads, previous, Double.POSITIVE_INFINITY),
+        RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), previous, Double.POSITIVE_INFINITY),
         "");
   }
 
@@ -86,7 +87,7 @@ class RoutePlannerTest {
     for (int round = 0; round < 3; round++) {
       Set<Member> standby = Set.of(joining);
       Map<String, List<Member>> routes =
-          RoutePlanner.planRoutes(members, standby, loads, during, 1);
+          RoutePlanner.planRoutes(members, standby, loads, Map.of(), during, 1);
       during = ClusterView.parse(new ClusterView(members, standby, routes, "").toBytes());
     }
     ClusterView after = planView(members, loads, during);
@@ -131,8 +132,8 @@ class RoutePlannerTest {
     Map<String, Double> loads = createZipfLoads(600, 20);
     ClusterView first = new ClusterView(members, Map.of(), "");
     ClusterView view =
-        new ClusterView(members, RoutePlanner.planRoutes(members, Set.of(), loads, first, 2), "");
-    assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, view, 1).get("dataset1"))
+        new ClusterView(members, RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), first, 2), "");
+    assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), view, 1).get("dataset1"))
         .containsAll(first.getOwners("dataset1"));
 
     view = planView(members, loads, view);
@@ -166,10 +167,10 @@ class RoutePlannerTest {
       view =
           new ClusterView(
               members,
-              RoutePlanner.planRoutes(members, Set.of(), loads, view, ViewPublisher.GROWTH_FACTOR),
+              RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), view, ViewPublisher.GROWTH_FACTOR),
               "");
       assertThat(view.getOwners("hot")).hasSize(expectedCount);
-      assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, view, /* growthFactor= */ 1))
+      assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), view, /* growthFactor= */ 1))
           .isEqualTo(view.getRoutes());
     }
   }
@@ -208,8 +209,22 @@ class RoutePlannerTest {
     ClusterView view = planView(members.subList(0, 270), loads, ClusterView.EMPTY);
 
     assertThat(
-            RoutePlanner.planRoutes(members, Set.copyOf(members.subList(270, 300)), loads, view, 1))
+            RoutePlanner.planRoutes(members, Set.copyOf(members.subList(270, 300)), loads, Map.of(), view, 1))
         .isEqualTo(view.getRoutes());
+  }
+
+  @Test
+  void addsOwnersForRefusedPagesAtOnce() {
+    List<Member> members = createMembers(300);
+    LoadEstimator estimator = new LoadEstimator(() -> 0);
+    estimator.addBusyTime("slow", Duration.ofSeconds(20));
+    estimator.addRefusals("refused", 20_000);
+
+    Map<String, List<Member>> routes =
+        RoutePlanner.planRoutes(members, Set.of(), estimator.getLoads(), estimator.getRefusedLoads(), new ClusterView(members, Map.of(), ""), 1);
+
+    assertThat(routes.get("slow")).hasSize(2);
+    assertThat(routes.get("refused")).hasSize(20);
   }
 
   @Test

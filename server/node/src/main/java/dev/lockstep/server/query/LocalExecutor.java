@@ -73,6 +73,10 @@ public final class LocalExecutor {
     return portableQueries;
   }
 
+  void recordRefusal(String dataset) {
+    membership.recordRefusal(dataset);
+  }
+
   boolean isBusy() {
     return scheduler.hasWaiters();
   }
@@ -117,11 +121,7 @@ public final class LocalExecutor {
       return page;
     } catch (RuntimeException e) {
       page.close();
-      if (e instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED) {
-        // The load is the demand. A saturated replica that reported only its work would get no
-        // help.
-        page.recordLoad(slotTimes.getMeanLatency());
-      }
+      
       throw e;
     }
   }
@@ -150,11 +150,7 @@ public final class LocalExecutor {
       cleanups.push(openPageCount::decrement);
     }
 
-    void recordLoad(Duration cpuTime) {
-      if (!datasets.isEmpty()) {
-        membership.recordQueryTime(datasets.getFirst(), cpuTime);
-      }
-    }
+    
 
     void admitPage(QueryContext baseContext, Duration expectedTime) {
       SlotScheduler.Slot slot = scheduler.admitStatement(caller.cancellation(), expectedTime);
@@ -165,7 +161,10 @@ public final class LocalExecutor {
             if (statementIndex == request.statements().size()) {
               successes.recordLatency(shape, slot.getUsedTime());
             }
-            recordLoad(slot.getUsedTime().plus(duckDbCpuTime));
+            // Counting the queries that warm a new replica would ask for more new replicas.
+            if (!datasets.isEmpty() && caller.connection() != ReplicaWarmer.CONNECTION) {
+              membership.recordQueryTime(datasets.getFirst(), slot.getUsedTime().plus(duckDbCpuTime));
+            }
           });
       context =
           baseContext

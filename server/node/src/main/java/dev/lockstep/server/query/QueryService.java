@@ -100,6 +100,9 @@ public final class QueryService {
           statement,
           () -> router.getPreferredUrls(datasets.getFirst()));
     } catch (RuntimeException e) {
+      if (!datasets.isEmpty() && e instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED) {
+        executor.recordRefusal(datasets.getFirst());
+      }
       statement.recordFailure(e);
       statement.close();
       throw e;
@@ -115,6 +118,7 @@ public final class QueryService {
     private final Semaphore events = new Semaphore(0);
     private long shape;
     private int lostCount;
+    private int failedCallCount;
     private boolean mayBeFatal;
     private @Nullable LockstepException refusal;
 
@@ -267,11 +271,12 @@ public final class QueryService {
     private RemotePage startCall(Member target, boolean isSuspect) {
       Caller caller = statement.getCaller();
       ForwardedQuery query = ForwardedQueries.encodeQuery(caller.principal(), request);
+      boolean acceptsColdReplica = refusal != null || failedCallCount >= MAX_EXECUTIONS;
       var stream =
           rpcClient.openStream(
               target.rpcAddress(),
               ForwardedQueryHandler.STREAM_PAGE,
-              isSuspect ? query.toBuilder().setMayBeFatal(true).build() : query,
+              isSuspect || acceptsColdReplica ? query.toBuilder().setMayBeFatal(isSuspect).setAcceptsColdReplica(acceptsColdReplica).build() : query,
               events);
       RemotePage call = new RemotePage(target, stream, events, caller.cancellation(), router);
       calls.add(call);
@@ -336,6 +341,7 @@ public final class QueryService {
     private void removeCall(RemotePage call) {
       calls.remove(call);
       call.close();
+      failedCallCount++;
       failedForwardCount.increment();
     }
   }

@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * plans, metadata and columns, and starts to follow their tables. Thread-safe.
  */
 public final class ReplicaWarmer {
+  /** Identifies the queries that have no client. */
+  static final ClientConnection CONNECTION = () -> true;
+
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaWarmer.class);
   private static final RpcMethod<StringValue, WorkingSet> READ_WORKING_SET =
       new RpcMethod<>(
@@ -150,7 +153,7 @@ public final class ReplicaWarmer {
     Caller caller =
         new Caller(
             ForwardedQueries.decodePrincipal(query),
-            ClientConnection.ALWAYS_OPEN,
+            CONNECTION,
             new Cancellation());
     try (PageSource page = executor.openPage(caller, request, request.guessDatasets())) {
       page.writeResults(OutputStream.nullOutputStream());
