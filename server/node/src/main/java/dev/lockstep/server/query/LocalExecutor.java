@@ -278,7 +278,7 @@ public final class LocalExecutor {
 
         if (statementIndex == request.statements().size()
             && stats.timings().executeCpu().compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
-          workingSets.recordQuery(datasets.getFirst(), caller.principal(), request);
+          workingSets.recordQuery(datasets.getFirst(), caller.principal(), request, scans);
           if (duckDbCpuTime.isZero()) {
             portableQueries.recordQuery(shape, caller.principal(), request, scans);
           }

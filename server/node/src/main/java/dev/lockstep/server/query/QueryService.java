@@ -199,7 +199,7 @@ public final class QueryService {
         return Optional.empty();
       }
       long startNanos = CLOCK.getNanos();
-      RemotePage call = startCall(target, mayBeFatal);
+      RemotePage call = startCall(target, mayBeFatal, /* acceptsColdReplica= */ refusal != null || failedCallCount >= MAX_EXECUTIONS || alternatives.isEmpty());
       shape = ShapeHistory.computeShape(request.listSqlTexts());
       Duration hedgeDelay = getHedgeDelay();
       Duration waitTime = Comparators.min(hedgeDelay, MAX_HEDGE_DELAY);
@@ -263,15 +263,15 @@ public final class QueryService {
         // This thread cannot both wait for the call and run the page.
         removeCall(call);
       } else {
-        var _ = startCall(alternative, /* isSuspect= */ shapes.findLatency(shape).isEmpty());
+        var _ = startCall(alternative, /* isSuspect= */ shapes.findLatency(shape).isEmpty(), /* acceptsColdReplica= */ false);
       }
       return true;
     }
 
-    private RemotePage startCall(Member target, boolean isSuspect) {
+    private RemotePage startCall(Member target, boolean isSuspect, boolean acceptsColdReplica) {
       Caller caller = statement.getCaller();
       ForwardedQuery query = ForwardedQueries.encodeQuery(caller.principal(), request);
-      boolean acceptsColdReplica = refusal != null || failedCallCount >= MAX_EXECUTIONS;
+      
       var stream =
           rpcClient.openStream(
               target.rpcAddress(),

@@ -1,5 +1,7 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.query.TableScan;
+import com.google.common.collect.Lists;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.common.MonotonicClock;
@@ -9,7 +11,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 
-/** A bounded sample of each dataset's recent short queries, one per shape. Thread-safe. */
+/** A bounded sample of each dataset's recent short queries, one per shape and tables. Thread-safe. */
 final class WorkingSets {
   private static final int MAX_DATASET_COUNT = 128;
   private static final int MAX_QUERIES_PER_DATASET = 128;
@@ -29,7 +31,7 @@ final class WorkingSets {
           .executor(Runnable::run)
           .build();
 
-  void recordQuery(String dataset, Principal principal, QueryRequest request) {
+  void recordQuery(String dataset, Principal principal, QueryRequest request, List<TableScan> scans) {
     Sample sample = samples.get(dataset, _ -> new Sample());
     if (!CLOCK.hasElapsed(sample.lastSampleNanos, SAMPLE_INTERVAL)) {
       return;
@@ -38,7 +40,7 @@ final class WorkingSets {
     ForwardedQuery query = ForwardedQueries.encodeQuery(principal, request);
     if (query.getSerializedSize() <= MAX_QUERY_BYTES) {
       synchronized (sample) {
-        sample.queriesByShape.putLast(ShapeHistory.computeShape(request.listSqlTexts()), query);
+        sample.queriesByShape.putLast(ShapeHistory.computeShape(request.listSqlTexts()) + Lists.transform(scans, TableScan::name).hashCode(), query);
         if (sample.queriesByShape.size() > MAX_QUERIES_PER_DATASET) {
           sample.queriesByShape.pollFirstEntry();
         }
