@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes pages on this node, and accounts for their load. Thread-safe. */
 public final class LocalExecutor {
   private static final Duration MAX_SAMPLED_CPU_TIME = Duration.ofMillis(100);
+  private static final Duration REFUSED_PAGE_TIME = Duration.ofMillis(250);
   private static final int ROWS_PER_CHECKPOINT = 1024;
 
   private final QueryEngine engine;
@@ -137,6 +138,7 @@ public final class LocalExecutor {
     private Duration snapshotTime = Duration.ZERO;
     private @Nullable QueryContext context;
     private @Nullable QueryResult result;
+    private boolean isRefusedAfterStart;
     private int statementIndex;
     private long statementStartNanos;
     private long rowCount;
@@ -157,7 +159,9 @@ public final class LocalExecutor {
       cleanups.push(
           () -> {
             slot.close();
-            slotTimes.recordLatency(shape, slot.getUsedTime());
+            // A statement that was refused memory or DuckDB is large, however early it ended.
+            slotTimes.recordLatency(
+                shape, isRefusedAfterStart ? REFUSED_PAGE_TIME : slot.getUsedTime().plus(duckDbCpuTime));
             if (statementIndex == request.statements().size()) {
               successes.recordLatency(shape, slot.getUsedTime());
             }
@@ -257,6 +261,7 @@ public final class LocalExecutor {
     }
 
     private RuntimeException translateFailure(RuntimeException failure) {
+      isRefusedAfterStart |= failure instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED;
       return snapshots.translateFailure(getVersion(), failure);
     }
 

@@ -37,6 +37,9 @@ public final class SlotScheduler {
    */
   static final int MAX_MEDIUM_QUANTA = 50;
 
+  /** One holder that reaches no checkpoint for this long continues on a spare carrier thread. */
+  static final Duration OVERRUN_TIME = Duration.ofMillis(10);
+
   /** After this long, a statement that reaches no checkpoint stops holding back new ones. */
   static final Duration MAX_HOLD_TIME = Duration.ofMillis(250);
 
@@ -74,6 +77,7 @@ public final class SlotScheduler {
 
   private final LongAdder refusalCount = new LongAdder();
   private long virtualNanos;
+  private @Nullable Slot overrunningSlot;
 
   /** The one waiter that looks for parked holders each quantum. */
   private volatile @Nullable Slot poller;
@@ -217,7 +221,8 @@ public final class SlotScheduler {
     for (WorkClass candidate : workClasses) {
       if (!candidate.queue.isEmpty()
           && (next == null || candidate.virtualNanos < next.virtualNanos)
-          && (!isUnstartedStatement(candidate.queue.getFirst()) || canStartStatement())) {
+          && (!isUnstartedStatement(candidate.queue.getFirst()) || canStartStatement())
+ && (candidate != longStatements || coreCount > 1 || !hasOverrunningSlot())) {
         next = candidate;
       }
     }
@@ -245,8 +250,21 @@ public final class SlotScheduler {
       if (slot.isRevocable()) {
         return releaseCore(slot);
       }
+      if (!slot.isAcquiring && clock.hasElapsed(slot.grantNanos, OVERRUN_TIME) && !hasOverrunningSlot()) {
+        overrunningSlot = slot;
+        return releaseCore(slot);
+      }
     }
     return false;
+  }
+
+  /** Meanwhile a long statement gets no turn on a single core, since it might overrun too. */
+  private boolean hasOverrunningSlot() {
+    Slot slot = overrunningSlot;
+    if (slot != null && (slot.isAcquiring || slot.isClosed || slot.isParked())) {
+      overrunningSlot = null;
+    }
+    return overrunningSlot != null;
   }
 
   /** Returns whether {@code slot} held a core. */
@@ -382,11 +400,12 @@ public final class SlotScheduler {
     }
 
     private boolean isRevocable() {
+      return !isAcquiring && (isParked() || clock.hasElapsed(grantNanos, MAX_HOLD_TIME));
+    }
+
+    private boolean isParked() {
       Thread.State state = thread.getState();
-      return !isAcquiring
-          && (state == Thread.State.WAITING
-              || state == Thread.State.TIMED_WAITING
-              || clock.hasElapsed(grantNanos, MAX_HOLD_TIME));
+      return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
     }
 
     private void unparkThread() {

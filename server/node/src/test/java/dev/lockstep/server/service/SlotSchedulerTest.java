@@ -97,6 +97,22 @@ class SlotSchedulerTest {
   }
 
   @Test
+  void runsShortStatementsBesideOneThatReachesNoCheckpoint() {
+    CompletableFuture<?> longWaiter;
+    try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+      longWaiter = enqueueWork("long", () -> scheduler.admitStatement(new Cancellation(), Duration.ofSeconds(1)));
+      CompletableFuture<?> shortWaiter = enqueueStatement("short", new Cancellation());
+
+      nanos.addAndGet(SlotScheduler.OVERRUN_TIME.toNanos());
+
+      spinUntil(shortWaiter::isDone);
+      assertThat(scheduler.getWaiterCount()).isOne();
+    }
+    longWaiter.join();
+    assertThat(order).containsExactly("short", "long");
+  }
+
+  @Test
   void runsNothingForAStatementThatIsCancelledInTheQueue() {
     try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
       Cancellation cancellation = new Cancellation();
