@@ -168,6 +168,7 @@ class ForwardingTest extends SingleNodeTest {
   void hedgesANewShapeAsOneThatMayBeFatal() {
     // Earns back the hedges that the first, slow calls may have used.
     IntStream.range(0, 500).forEach(_ -> runQuery());
+    fatalFlags.clear();
     behaviors.add(Behavior.STALL);
 
     assertThat(runQuery("SELECT 1 FROM " + events)).startsWith("replica");

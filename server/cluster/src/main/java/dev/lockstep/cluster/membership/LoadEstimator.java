@@ -10,6 +10,7 @@ import java.util.Map;
 /** Exponentially weighted query load per dataset, in cores, and recent joins. Thread-safe. */
 final class LoadEstimator {
   private static final Duration TIME_CONSTANT = Duration.ofSeconds(10);
+
   /** A refused page has no measured cost. It counts as the scheduler's quantum. */
   private static final Duration REFUSED_PAGE_TIME = Duration.ofMillis(1);
 

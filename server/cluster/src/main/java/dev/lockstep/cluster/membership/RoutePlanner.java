@@ -72,7 +72,9 @@ final class RoutePlanner {
   static Map<String, List<Member>> planRoutes(
       List<Member> members,
       Set<Member> standbyMembers,
-      Map<String, Double> loadsByDataset, Map<String, Double> refusedLoads, ClusterView previousView,
+      Map<String, Double> loadsByDataset,
+      Map<String, Double> refusedLoads,
+      ClusterView previousView,
       double growthFactor) {
     Predicate<Member> isActive = not(standbyMembers::contains);
     List<Member> queryMembers =
@@ -92,7 +94,11 @@ final class RoutePlanner {
         .forEachOrdered(
             entry ->
                 busiestFirst.add(
-                    planner.retainOwners(entry.getKey(), entry.getValue(), refusedLoads.getOrDefault(entry.getKey(), 0.0), previousView)));
+                    planner.retainOwners(
+                        entry.getKey(),
+                        entry.getValue(),
+                        refusedLoads.getOrDefault(entry.getKey(), 0.0),
+                        previousView)));
     Map<String, List<Member>> routes = new HashMap<>();
     for (Route route : busiestFirst) {
       planner.completeRoute(route);
@@ -121,10 +127,12 @@ final class RoutePlanner {
     return standbyMembers.size() * 2 <= queryMembers.size() ? standbyMembers : Set.of();
   }
 
-  private Route retainOwners(String dataset, double load, double refusedLoad, ClusterView previousView) {
+  private Route retainOwners(
+      String dataset, double load, double refusedLoad, ClusterView previousView) {
     List<Member> activeOwners = previousView.getActiveOwners(dataset);
     int coreCount = chooseCoreCount(activeOwners);
-    int ownerCount = chooseOwnerCount(load / coreCount, refusedLoad / coreCount, activeOwners.size());
+    int ownerCount =
+        chooseOwnerCount(load / coreCount, refusedLoad / coreCount, activeOwners.size());
     Route route = new Route(dataset, ownerCount, coreCount, load / ownerCount, new ArrayList<>());
     boolean needsSmallOwners =
         members.stream().filter(member -> !isSmall(member, route)).limit(ownerCount).count()
@@ -200,8 +208,10 @@ final class RoutePlanner {
         neededCount <= previousCount * TOLERANCE
             && neededCount * TOLERANCE * TOLERANCE > previousCount;
     long count = keepsPreviousCount ? previousCount : (long) Math.ceil(neededCount);
-    double maxCount = Math.max(Math.max(previousCount, 1) * growthFactor, refusedNodeCount / targetUtilization);
-    return Math.clamp(Math.min(count, (long) Math.ceil(maxCount)),
+    double maxCount =
+        Math.max(Math.max(previousCount, 1) * growthFactor, refusedNodeCount / targetUtilization);
+    return Math.clamp(
+        Math.min(count, (long) Math.ceil(maxCount)),
         ClusterView.getMinOwnerCount(members.size()),
         Math.min(ClusterView.MAX_FOLLOWER_COUNT, members.size()));
   }

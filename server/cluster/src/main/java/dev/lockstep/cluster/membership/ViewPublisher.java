@@ -113,7 +113,12 @@ final class ViewPublisher implements AutoCloseable {
         lastGrowthNanos = clock.getNanos();
       }
       return RoutePlanner.planRoutes(
-          members, standbyMembers, currentLoads, loads.getRefusedLoads(), previous, allowsGrowth ? GROWTH_FACTOR : 1);
+          members,
+          standbyMembers,
+          currentLoads,
+          loads.getRefusedLoads(),
+          previous,
+          allowsGrowth ? GROWTH_FACTOR : 1);
     }
     Set<Member> liveMembers = Set.copyOf(members);
     Map<String, List<Member>> routes = new HashMap<>(previous.getRoutes());

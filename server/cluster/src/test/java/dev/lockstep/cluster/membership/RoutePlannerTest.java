@@ -1,9 +1,9 @@
 package dev.lockstep.cluster.membership;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -40,7 +40,8 @@ class RoutePlannerTest {
       List<Member> members, Map<String, Double> loads, ClusterView previous) {
     return new ClusterView(
         members,
-        RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), previous, Double.POSITIVE_INFINITY),
+        RoutePlanner.planRoutes(
+            members, Set.of(), loads, Map.of(), previous, Double.POSITIVE_INFINITY),
         "");
   }
 
@@ -132,7 +133,8 @@ class RoutePlannerTest {
     Map<String, Double> loads = createZipfLoads(600, 20);
     ClusterView first = new ClusterView(members, Map.of(), "");
     ClusterView view =
-        new ClusterView(members, RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), first, 2), "");
+        new ClusterView(
+            members, RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), first, 2), "");
     assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), view, 1).get("dataset1"))
         .containsAll(first.getOwners("dataset1"));
 
@@ -167,10 +169,13 @@ class RoutePlannerTest {
       view =
           new ClusterView(
               members,
-              RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), view, ViewPublisher.GROWTH_FACTOR),
+              RoutePlanner.planRoutes(
+                  members, Set.of(), loads, Map.of(), view, ViewPublisher.GROWTH_FACTOR),
               "");
       assertThat(view.getOwners("hot")).hasSize(expectedCount);
-      assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), view, /* growthFactor= */ 1))
+      assertThat(
+              RoutePlanner.planRoutes(
+                  members, Set.of(), loads, Map.of(), view, /* growthFactor= */ 1))
           .isEqualTo(view.getRoutes());
     }
   }
@@ -209,7 +214,8 @@ class RoutePlannerTest {
     ClusterView view = planView(members.subList(0, 270), loads, ClusterView.EMPTY);
 
     assertThat(
-            RoutePlanner.planRoutes(members, Set.copyOf(members.subList(270, 300)), loads, Map.of(), view, 1))
+            RoutePlanner.planRoutes(
+                members, Set.copyOf(members.subList(270, 300)), loads, Map.of(), view, 1))
         .isEqualTo(view.getRoutes());
   }
 
@@ -221,7 +227,13 @@ class RoutePlannerTest {
     estimator.addRefusals("refused", 20_000);
 
     Map<String, List<Member>> routes =
-        RoutePlanner.planRoutes(members, Set.of(), estimator.getLoads(), estimator.getRefusedLoads(), new ClusterView(members, Map.of(), ""), 1);
+        RoutePlanner.planRoutes(
+            members,
+            Set.of(),
+            estimator.getLoads(),
+            estimator.getRefusedLoads(),
+            new ClusterView(members, Map.of(), ""),
+            1);
 
     assertThat(routes.get("slow")).hasSize(2);
     assertThat(routes.get("refused")).hasSize(20);

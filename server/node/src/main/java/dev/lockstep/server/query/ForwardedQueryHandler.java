@@ -62,7 +62,9 @@ public final class ForwardedQueryHandler {
       executor.checkRepeatable(request);
     }
     List<String> datasets = request.guessDatasets();
-    if (!datasets.isEmpty() && !query.getAcceptsColdReplica() && warmer.isWarming(datasets.getFirst())) {
+    if (!datasets.isEmpty()
+        && !query.getAcceptsColdReplica()
+        && warmer.isWarming(datasets.getFirst())) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the replica is warming up");
     }
     try (var _ = admission.admitRequest();

@@ -122,7 +122,7 @@ public final class LocalExecutor {
       return page;
     } catch (RuntimeException e) {
       page.close();
-      
+
       throw e;
     }
   }
@@ -152,8 +152,6 @@ public final class LocalExecutor {
       cleanups.push(openPageCount::decrement);
     }
 
-    
-
     void admitPage(QueryContext baseContext, Duration expectedTime) {
       SlotScheduler.Slot slot = scheduler.admitStatement(caller.cancellation(), expectedTime);
       cleanups.push(
@@ -161,13 +159,15 @@ public final class LocalExecutor {
             slot.close();
             // A statement that was refused memory or DuckDB is large, however early it ended.
             slotTimes.recordLatency(
-                shape, isRefusedAfterStart ? REFUSED_PAGE_TIME : slot.getUsedTime().plus(duckDbCpuTime));
+                shape,
+                isRefusedAfterStart ? REFUSED_PAGE_TIME : slot.getUsedTime().plus(duckDbCpuTime));
             if (statementIndex == request.statements().size()) {
               successes.recordLatency(shape, slot.getUsedTime());
             }
             // Counting the queries that warm a new replica would ask for more new replicas.
-            if (!datasets.isEmpty() && caller.connection() != ReplicaWarmer.CONNECTION) {
-              membership.recordQueryTime(datasets.getFirst(), slot.getUsedTime().plus(duckDbCpuTime));
+            if (!datasets.isEmpty() && !caller.connection().equals(ReplicaWarmer.CONNECTION)) {
+              membership.recordQueryTime(
+                  datasets.getFirst(), slot.getUsedTime().plus(duckDbCpuTime));
             }
           });
       context =
@@ -261,7 +261,8 @@ public final class LocalExecutor {
     }
 
     private RuntimeException translateFailure(RuntimeException failure) {
-      isRefusedAfterStart |= failure instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED;
+      isRefusedAfterStart |=
+          failure instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED;
       return snapshots.translateFailure(getVersion(), failure);
     }
 

@@ -100,7 +100,9 @@ public final class QueryService {
           statement,
           () -> router.getPreferredUrls(datasets.getFirst()));
     } catch (RuntimeException e) {
-      if (!datasets.isEmpty() && e instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED) {
+      if (!datasets.isEmpty()
+          && e instanceof LockstepException error
+          && error.getCode() == ErrorCode.OVERLOADED) {
         executor.recordRefusal(datasets.getFirst());
       }
       statement.recordFailure(e);
@@ -199,7 +201,13 @@ public final class QueryService {
         return Optional.empty();
       }
       long startNanos = CLOCK.getNanos();
-      RemotePage call = startCall(target, mayBeFatal, /* acceptsColdReplica= */ refusal != null || failedCallCount >= MAX_EXECUTIONS || alternatives.isEmpty());
+      RemotePage call =
+          startCall(
+              target,
+              mayBeFatal,
+              /* acceptsColdReplica= */ refusal != null
+                  || failedCallCount >= MAX_EXECUTIONS
+                  || alternatives.isEmpty());
       shape = ShapeHistory.computeShape(request.listSqlTexts());
       Duration hedgeDelay = getHedgeDelay();
       Duration waitTime = Comparators.min(hedgeDelay, MAX_HEDGE_DELAY);
@@ -263,7 +271,11 @@ public final class QueryService {
         // This thread cannot both wait for the call and run the page.
         removeCall(call);
       } else {
-        var _ = startCall(alternative, /* isSuspect= */ shapes.findLatency(shape).isEmpty(), /* acceptsColdReplica= */ false);
+        var _ =
+            startCall(
+                alternative,
+                /* isSuspect= */ shapes.findLatency(shape).isEmpty(),
+                /* acceptsColdReplica= */ false);
       }
       return true;
     }
@@ -271,12 +283,17 @@ public final class QueryService {
     private RemotePage startCall(Member target, boolean isSuspect, boolean acceptsColdReplica) {
       Caller caller = statement.getCaller();
       ForwardedQuery query = ForwardedQueries.encodeQuery(caller.principal(), request);
-      
+
       var stream =
           rpcClient.openStream(
               target.rpcAddress(),
               ForwardedQueryHandler.STREAM_PAGE,
-              isSuspect || acceptsColdReplica ? query.toBuilder().setMayBeFatal(isSuspect).setAcceptsColdReplica(acceptsColdReplica).build() : query,
+              isSuspect || acceptsColdReplica
+                  ? query.toBuilder()
+                      .setMayBeFatal(isSuspect)
+                      .setAcceptsColdReplica(acceptsColdReplica)
+                      .build()
+                  : query,
               events);
       RemotePage call = new RemotePage(target, stream, events, caller.cancellation(), router);
       calls.add(call);

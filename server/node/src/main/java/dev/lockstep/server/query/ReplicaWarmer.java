@@ -151,10 +151,7 @@ public final class ReplicaWarmer {
             TIMEOUT,
             original.expectedSchemas());
     Caller caller =
-        new Caller(
-            ForwardedQueries.decodePrincipal(query),
-            CONNECTION,
-            new Cancellation());
+        new Caller(ForwardedQueries.decodePrincipal(query), CONNECTION, new Cancellation());
     try (PageSource page = executor.openPage(caller, request, request.guessDatasets())) {
       page.writeResults(OutputStream.nullOutputStream());
       return true;

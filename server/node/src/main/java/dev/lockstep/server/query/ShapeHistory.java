@@ -74,7 +74,11 @@ final class ShapeHistory {
 
   private static boolean isIgnored(char character) {
     return character <= '9'
-        && (character >= '0' || character == ' ' || character == ',' || character == '"' || character == '\'');
+        && (character >= '0'
+            || character == ' '
+            || character == ','
+            || character == '"'
+            || character == '\'');
   }
 
   private static int getIndex(long shape) {

@@ -1,17 +1,19 @@
 package dev.lockstep.server.query;
 
-import dev.lockstep.query.TableScan;
-import com.google.common.collect.Lists;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.query.TableScan;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.ForwardedQuery;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 
-/** A bounded sample of each dataset's recent short queries, one per shape and tables. Thread-safe. */
+/**
+ * A bounded sample of each dataset's recent short queries, one per shape and tables. Thread-safe.
+ */
 final class WorkingSets {
   private static final int MAX_DATASET_COUNT = 128;
   private static final int MAX_QUERIES_PER_DATASET = 128;
@@ -31,7 +33,8 @@ final class WorkingSets {
           .executor(Runnable::run)
           .build();
 
-  void recordQuery(String dataset, Principal principal, QueryRequest request, List<TableScan> scans) {
+  void recordQuery(
+      String dataset, Principal principal, QueryRequest request, List<TableScan> scans) {
     Sample sample = samples.get(dataset, _ -> new Sample());
     if (!CLOCK.hasElapsed(sample.lastSampleNanos, SAMPLE_INTERVAL)) {
       return;
@@ -40,7 +43,10 @@ final class WorkingSets {
     ForwardedQuery query = ForwardedQueries.encodeQuery(principal, request);
     if (query.getSerializedSize() <= MAX_QUERY_BYTES) {
       synchronized (sample) {
-        sample.queriesByShape.putLast(ShapeHistory.computeShape(request.listSqlTexts()) + Lists.transform(scans, TableScan::name).hashCode(), query);
+        sample.queriesByShape.putLast(
+            ShapeHistory.computeShape(request.listSqlTexts())
+                + Lists.transform(scans, TableScan::name).hashCode(),
+            query);
         if (sample.queriesByShape.size() > MAX_QUERIES_PER_DATASET) {
           sample.queriesByShape.pollFirstEntry();
         }

@@ -222,7 +222,7 @@ public final class SlotScheduler {
       if (!candidate.queue.isEmpty()
           && (next == null || candidate.virtualNanos < next.virtualNanos)
           && (!isUnstartedStatement(candidate.queue.getFirst()) || canStartStatement())
- && (candidate != longStatements || coreCount > 1 || !hasOverrunningSlot())) {
+          && (candidate != longStatements || coreCount > 1 || !hasOverrunningSlot())) {
         next = candidate;
       }
     }
@@ -250,7 +250,9 @@ public final class SlotScheduler {
       if (slot.isRevocable()) {
         return releaseCore(slot);
       }
-      if (!slot.isAcquiring && clock.hasElapsed(slot.grantNanos, OVERRUN_TIME) && !hasOverrunningSlot()) {
+      if (!slot.isAcquiring
+          && clock.hasElapsed(slot.grantNanos, OVERRUN_TIME)
+          && !hasOverrunningSlot()) {
         overrunningSlot = slot;
         return releaseCore(slot);
       }

@@ -100,7 +100,9 @@ class SlotSchedulerTest {
   void runsShortStatementsBesideOneThatReachesNoCheckpoint() {
     CompletableFuture<?> longWaiter;
     try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
-      longWaiter = enqueueWork("long", () -> scheduler.admitStatement(new Cancellation(), Duration.ofSeconds(1)));
+      longWaiter =
+          enqueueWork(
+              "long", () -> scheduler.admitStatement(new Cancellation(), Duration.ofSeconds(1)));
       CompletableFuture<?> shortWaiter = enqueueStatement("short", new Cancellation());
 
       nanos.addAndGet(SlotScheduler.OVERRUN_TIME.toNanos());
