@@ -116,6 +116,8 @@ class Benchmark:
         self._measure(name, lambda: load_table(tables.pop()))
 
     def measure_java(self) -> None:
+        for index in range(1 + LARGE_RUN_COUNT):
+            self._commit(lockstep.Sql(f"CREATE TABLE bench.java_{index} AS {EXPORT} LIMIT 0"))
         home = self._cluster.launcher.resolve().parents[1]
         class_path = f"{home}/lib/*:{home}/.tools/runtime/lib/*"
         subprocess.run(

@@ -3,7 +3,7 @@
 import csv
 import json
 import re
-from decimal import Context, Decimal
+from decimal import Decimal
 from enum import Enum
 
 from differential.session import Failure, Result, Row, get_type_name
