@@ -38,8 +38,11 @@ final class SequencerMonitor {
 
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
 
-  /** A probe that fails sooner was reset or refused: silence takes the transport 1 s to detect. */
-  private static final Duration MAX_RESET_DELAY = Duration.ofMillis(750);
+  /**
+   * A probe that fails sooner was reset or refused: silence takes the transport 1 s to detect. It
+   * includes the long poll, and the time in which the kernel frees a killed process's heap.
+   */
+  private static final Duration MAX_RESET_DELAY = Duration.ofMillis(950);
 
   private enum Vote {
     KEEP,
