@@ -1,5 +1,10 @@
 package dev.lockstep.cli.role;
 
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.ParameterizedClass;
 import static dev.lockstep.cli.CommandResult.runCommand;
 import static dev.lockstep.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,21 +33,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Opens a warehouse that release 0.1.0 wrote, from a copy of its objects under another prefix. A
+ * Opens a stored warehouse of each format version, from a copy of its objects under another prefix. A
  * failure means that existing warehouses would not open: fix the code, never the stored objects.
  *
  * @see StoredWarehouseWriter
  */
+@ParameterizedClass
+@ValueSource(strings = {"src/test/warehouses/format-1", "src/test/warehouses/format-2"})
 final class StoredWarehouseTest {
-  private static final Path OBJECT_DIRECTORY = Path.of("src/test/warehouses/format-1");
+  @Parameter private Path storedObjectDirectory;
 
-  @TempDir private static Path directory;
+  private static Path directory;
   private static LocalCluster cluster;
   private static ObjectStore store;
 
-  @BeforeAll
-  static void startCluster() throws Exception {
-    cluster = restoreWarehouse(directory, OBJECT_DIRECTORY);
+  @BeforeParameterizedClassInvocation
+  static void startCluster(Path objectDirectory, @TempDir Path clusterDirectory) throws Exception {
+    
+    directory = clusterDirectory;
+    cluster = restoreWarehouse(directory, objectDirectory);
     store = openStore(cluster);
   }
 
@@ -73,8 +82,7 @@ final class StoredWarehouseTest {
         new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig())).createStoreConfig());
   }
 
-  @AfterAll
-  static void stopCluster() throws Exception {
+  @AfterParameterizedClassInvocation static void stopCluster() throws Exception {
     cluster.stopAll();
     store.close();
   }
@@ -156,7 +164,7 @@ final class StoredWarehouseTest {
 
     CommandResult result = runCommand("verify", "--dir", directory);
 
-    store.putFileIfAbsent(key, OBJECT_DIRECTORY.resolve(key));
+    store.putFileIfAbsent(key, storedObjectDirectory.resolve(key));
     assertThat(result.exitCode()).isOne();
     assertThat(result.output()).contains(key);
   }

@@ -83,7 +83,8 @@ final class StoredWarehouseWriter {
   /** Returns whether a checkpoint exists, and compacted files have replaced all data packs. */
   private static boolean hasOnlyMaintainedObjects(ObjectStore store) {
     return store.streamObjects("metadata/").anyMatch(object -> object.key().endsWith(".checkpoint"))
-        && store.streamObjects("data/").noneMatch(object -> object.key().endsWith(".pack"));
+        && store.streamObjects("data/").findAny().isPresent()
+ && store.streamObjects("data/").noneMatch(object -> object.key().endsWith(".pack"));
   }
 
   private void writePendingChanges() {
