@@ -142,7 +142,8 @@ class Load:
         minimum_batches = list(self.acknowledged_batches)
         batches = [0] * WRITER_COUNT
         for row in create_client().query(CHECK_SQL).table.to_pylist():
-            assert row["row_count"] == row["batch"] and row["batch_sum"] == row["total"], row
+            assert row["row_count"] == row["batch"], row
+            assert row["batch_sum"] == row["total"], row
             batches[row["writer"]] = row["batch"]
         assert all(map(int.__ge__, batches, minimum_batches)), f"{batches=}, {minimum_batches=}"
 

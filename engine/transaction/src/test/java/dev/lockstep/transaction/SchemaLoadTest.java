@@ -1,5 +1,7 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.commit.runtime.SystemScheduler;
 import static dev.lockstep.transaction.TestWarehouse.createAppend;
 import static dev.lockstep.transaction.TestWarehouse.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +16,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SchemaLoadTest {
+  @Test
+  void loadsOtherDatasetsAfterRepeatedMisses(@TempDir Path directory) throws InterruptedException {
+    try (TestWarehouse warehouse = new TestWarehouse(directory)) {
+      SchemaCache cache = new SchemaCache();
+      SchemaLoader loader = new SchemaLoader(warehouse.getResolver(), SystemScheduler.INSTANCE, cache);
+      loader.loadSchemas();
+      long version = warehouse.execute("CREATE SCHEMA late", "CREATE TABLE late.events (id BIGINT)");
+      TableName name = new TableName("late", "events");
+
+      for (int missCount = 0; missCount < 3000 && cache.findTable(name, version).isEmpty(); missCount++) {
+        loader.recordMiss();
+        Thread.sleep(10);
+      }
+
+      assertThat(cache.findTable(name, version)).isPresent();
+    }
+  }
+
   @Test
   void firstCommitOfReturningNodeReadsNoMetadata(@TempDir Path directory) {
     try (TestWarehouse warehouse = new TestWarehouse(directory)) {
