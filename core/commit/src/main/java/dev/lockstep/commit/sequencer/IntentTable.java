@@ -34,12 +34,14 @@ final class IntentTable {
   private static final Duration MAX_PENDING_WAIT = Duration.ofSeconds(1);
 
   private final TermFence fence;
+  private final IntentWriter writer;
   private final OutcomeIndex outcomes;
   private final Scheduler scheduler;
   private final Map<String, OpenIntent> intentsByKey = new ConcurrentHashMap<>();
 
   IntentTable(List<Entry> entries, TermFence fence, OutcomeIndex outcomes, Scheduler scheduler) {
     this.fence = fence;
+this.writer = new IntentWriter(fence, scheduler);
     this.outcomes = outcomes;
     this.scheduler = scheduler;
     for (Entry entry : entries) {
@@ -186,7 +188,7 @@ final class IntentTable {
   }
 
   private SequencerResponse writeIntent(OpenIntent intent, Operation write) {
-    intent.markWritten(fence.transact(List.of(write)).getRevision(write.path()));
+    intent.markWritten(writer.writeIntent(write));
     return Responses.createOpened(intent.getIntent().getAttemptId());
   }
 
