@@ -2,6 +2,7 @@ package dev.lockstep.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ChangeLoader;
 import dev.lockstep.commit.request.ConflictChecker;
@@ -39,12 +40,16 @@ class StaleBaseTest {
   static void commitChanges() {
     CommitService node = CLUSTER.startNode("first");
     COMMITS.commitChanges(node, "schema", TestCommits.createTables(3));
-    Futures.mapConcurrently(
-        IntStream.range(0, CHANGE_COUNT).boxed().toList(),
-        index ->
-            COMMITS.commitChanges(
-                node, "append-" + index, TestCommits.appendFiles(0, index % 7 == 0 ? 1 : 2)),
-        Futures.VIRTUAL_THREADS);
+    // A sequencer never counts so few concurrent commits as overload.
+    for (List<Integer> indexes :
+        Lists.partition(IntStream.range(0, CHANGE_COUNT).boxed().toList(), 50)) {
+      Futures.mapConcurrently(
+          indexes,
+          index ->
+              COMMITS.commitChanges(
+                  node, "append-" + index, TestCommits.appendFiles(0, index % 7 == 0 ? 1 : 2)),
+          Futures.VIRTUAL_THREADS);
+    }
     CLUSTER.close();
   }
 

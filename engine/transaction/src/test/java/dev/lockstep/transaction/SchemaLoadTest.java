@@ -1,13 +1,13 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.commit.runtime.SystemScheduler;
 import static dev.lockstep.transaction.TestWarehouse.createAppend;
 import static dev.lockstep.transaction.TestWarehouse.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,12 +20,16 @@ class SchemaLoadTest {
   void loadsOtherDatasetsAfterRepeatedMisses(@TempDir Path directory) throws InterruptedException {
     try (TestWarehouse warehouse = new TestWarehouse(directory)) {
       SchemaCache cache = new SchemaCache();
-      SchemaLoader loader = new SchemaLoader(warehouse.getResolver(), SystemScheduler.INSTANCE, cache);
+      SchemaLoader loader =
+          new SchemaLoader(warehouse.getResolver(), SystemScheduler.INSTANCE, cache);
       loader.loadSchemas();
-      long version = warehouse.execute("CREATE SCHEMA late", "CREATE TABLE late.events (id BIGINT)");
+      long version =
+          warehouse.execute("CREATE SCHEMA late", "CREATE TABLE late.events (id BIGINT)");
       TableName name = new TableName("late", "events");
 
-      for (int missCount = 0; missCount < 3000 && cache.findTable(name, version).isEmpty(); missCount++) {
+      for (int missCount = 0;
+          missCount < 3000 && cache.findTable(name, version).isEmpty();
+          missCount++) {
         loader.recordMiss();
         Thread.sleep(10);
       }

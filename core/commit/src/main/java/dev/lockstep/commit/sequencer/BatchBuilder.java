@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BatchBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(BatchBuilder.class);
-  private static final int MAX_WORKER_COUNT = 5;
+  private static final int MAX_WORKER_COUNT = 7;
   private static final int MAX_BATCH_INTENTS = 256;
 
   /** Later packs wait for a slow PUT and grow meanwhile, so large packs would stay large. */
@@ -234,7 +234,7 @@ final class BatchBuilder {
 
   private CompletableFuture<SequencerResponse> recordCommit(
       OpenIntent intent, Proposal.Commit commit, long version) {
-    writeLog.addCommit(version, commit.changeSet());
+    writeLog.addCommit(version, commit.writes());
     latestPublication = batch.getPublication();
     return recordOutcome(intent, new Outcome.Committed(version));
   }

@@ -180,6 +180,7 @@ final class CommitHandler {
             new Proposal.Commit(
                 changeSet,
                 probes,
+                WriteLog.createWrites(changeSet, probes),
                 request.getValidatedVersion(),
                 screenedVersion,
                 request.getRecordsSchemaConflict(),

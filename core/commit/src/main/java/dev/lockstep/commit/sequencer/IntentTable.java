@@ -41,7 +41,7 @@ final class IntentTable {
 
   IntentTable(List<Entry> entries, TermFence fence, OutcomeIndex outcomes, Scheduler scheduler) {
     this.fence = fence;
-this.writer = new IntentWriter(fence, scheduler);
+    this.writer = new IntentWriter(fence, scheduler);
     this.outcomes = outcomes;
     this.scheduler = scheduler;
     for (Entry entry : entries) {

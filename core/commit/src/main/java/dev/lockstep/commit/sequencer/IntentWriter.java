@@ -1,16 +1,18 @@
 package dev.lockstep.commit.sequencer;
 
-import java.util.concurrent.CompletableFuture;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.catalog.Operation;
+import dev.lockstep.catalog.Revision;
+import dev.lockstep.catalog.TransactionResult.Applied;
+import dev.lockstep.commit.runtime.Scheduler;
 import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.catalog.TransactionResult.Applied;
-import dev.lockstep.catalog.Revision;
-import dev.lockstep.catalog.Operation;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Combines concurrent writes of intents into one catalog transaction, so that the catalog's load
  * does not grow with the commit rate. A write waits only while others are in flight. Thread-safe.
@@ -42,11 +44,15 @@ final class IntentWriter {
     CompletableFuture<Applied> predecessor = null;
     synchronized (this) {
       isSender = openGroup == null || openGroup.writes().size() == MAX_GROUP_SIZE;
-      group = isSender ? new Group(new ArrayList<>(), new CompletableFuture<>()) : requireNonNull(openGroup);
+      group =
+          isSender
+              ? new Group(new ArrayList<>(), new CompletableFuture<>())
+              : requireNonNull(openGroup);
       group.writes().add(write);
       if (isSender) {
         openGroup = group;
-        predecessor = latestResults.size() == MAX_TRANSACTIONS_IN_FLIGHT ? latestResults.remove() : null;
+        predecessor =
+            latestResults.size() == MAX_TRANSACTIONS_IN_FLIGHT ? latestResults.remove() : null;
         latestResults.add(group.result());
       }
     }
@@ -58,7 +64,9 @@ final class IntentWriter {
 
   private void sendGroup(Group group, @Nullable CompletableFuture<Applied> predecessor) {
     var _ =
-        group.result().completeAsync(
+        group
+            .result()
+            .completeAsync(
                 () -> {
                   try {
                     if (predecessor != null) {

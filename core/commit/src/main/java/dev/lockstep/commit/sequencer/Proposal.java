@@ -22,6 +22,7 @@ sealed interface Proposal {
   record Commit(
       ChangeSet changeSet,
       @Nullable List<WriteLog.Probe> probes,
+      List<WriteLog.Write> writes,
       long validatedVersion,
       long screenedVersion,
       boolean recordsSchemaConflict,

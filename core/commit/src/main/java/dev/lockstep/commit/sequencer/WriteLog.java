@@ -14,13 +14,11 @@ import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,18 +52,24 @@ final class WriteLog {
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 16;
   private static final Duration MAX_AGE = Duration.ofMinutes(1);
 
-  private static final class Write {
-    final long version;
-    final long addedAtNanos;
-    final Change.WriteRows rows;
+  /** One table's part of a commit. Its request creates it, and {@link #addCommit} links it. */
+  static final class Write {
+    private final Change.WriteRows rows;
+    private final long heapBytes;
+    private long version;
+    private long addedAtNanos;
+    private volatile @Nullable Write older;
+    private @Nullable Write newer;
 
     /** For the column of the last probe. */
     private volatile @Nullable ValueSignature signature;
 
-    Write(long version, long addedAtNanos, Change.WriteRows rows) {
-      this.version = version;
-      this.addedAtNanos = addedAtNanos;
+    private Write(Change.WriteRows rows) {
       this.rows = rows;
+      KeyHashes hashes = rows.keyHashes();
+      this.heapBytes =
+          (long) HEAP_BYTES_PER_ENTRY * rows.contents().size()
+              + (hashes == null ? 0 : Integer.BYTES * hashes.stream().count());
     }
 
     boolean mayConflict(Probe probe) {
@@ -91,16 +95,10 @@ final class WriteLog {
           Lists.transform(rows.contents(), content -> new FileEntry(0, 0, 0, 0, content)),
           rows.keyHashes());
     }
-
-    long estimateHeapBytes() {
-      KeyHashes hashes = rows.keyHashes();
-      return (long) HEAP_BYTES_PER_ENTRY * rows.contents().size()
-          + (hashes == null ? 0 : Integer.BYTES * hashes.stream().count());
-    }
   }
 
   private final MonotonicClock clock;
-  private final Map<Long, Deque<Write>> writesByTableId = new ConcurrentHashMap<>();
+  private final Map<Long, Write> newestByTableId = new ConcurrentHashMap<>();
   private final Queue<Write> writes = new ArrayDeque<>();
   private final LongAccumulator oldestProbedVersion =
       new LongAccumulator(Math::min, Long.MAX_VALUE);
@@ -117,17 +115,39 @@ final class WriteLog {
     this.trimmedAtNanos = clock.getNanos();
   }
 
-  void addCommit(long version, ChangeSet changeSet) {
-    long nowNanos = clock.getNanos();
+  /** Computes signatures for the columns of {@code probes}, which other writers likely share. */
+  static List<Write> createWrites(ChangeSet changeSet, @Nullable List<Probe> probes) {
+    List<Write> writes = new ArrayList<>();
     for (Change change : changeSet.changes()) {
       if (change instanceof Change.WriteRows rows) {
-        Write write = new Write(version, nowNanos, rows);
-        writesByTableId
-            .computeIfAbsent(rows.target().tableId(), _ -> new ConcurrentLinkedDeque<>())
-            .addFirst(write);
+        Write write = new Write(rows);
+        for (Probe probe : probes == null ? List.<Probe>of() : probes) {
+          if (probe.signature != null && probe.read.target().tableId() == rows.target().tableId()) {
+            var _ = write.getSignature(probe.signature.columnId());
+          }
+        }
         writes.add(write);
-        heapBytes += write.estimateHeapBytes();
       }
+    }
+    return writes;
+  }
+
+  void addCommit(long version, List<Write> commitWrites) {
+    long nowNanos = clock.getNanos();
+    for (Write write : commitWrites) {
+      write.version = version;
+      write.addedAtNanos = nowNanos;
+      newestByTableId.compute(
+          write.rows.target().tableId(),
+          (_, older) -> {
+            write.older = older;
+            if (older != null) {
+              older.newer = write;
+            }
+            return write;
+          });
+      writes.add(write);
+      heapBytes += write.heapBytes;
     }
     if (clock.hasElapsed(trimmedAtNanos, TRIM_INTERVAL)) {
       oldestNeededVersion = Math.min(version - 1, oldestProbedVersion.getThenReset());
@@ -148,15 +168,11 @@ final class WriteLog {
   Optional<List<TableChange>> findConflictCandidates(Probe probe, long version, long maxVersion) {
     oldestProbedVersion.accumulate(version);
     List<TableChange> candidates = new ArrayList<>();
-    Deque<Write> tableWrites = writesByTableId.get(probe.read.target().tableId());
-    if (tableWrites != null && version >= startVersion) {
-      for (Write write : tableWrites) {
-        if (write.version <= version) {
-          break;
-        }
-        if (write.version <= maxVersion && write.mayConflict(probe)) {
-          candidates.add(write.toChange());
-        }
+    for (Write write = newestByTableId.get(probe.read.target().tableId());
+        write != null && write.version > version && version >= startVersion;
+        write = write.older) {
+      if (write.version <= maxVersion && write.mayConflict(probe)) {
+        candidates.add(write.toChange());
       }
     }
     // Read last, because the start advances before a write is removed.
@@ -166,12 +182,12 @@ final class WriteLog {
   private void removeOldest() {
     Write oldest = writes.remove();
     startVersion = oldest.version;
-    heapBytes -= oldest.estimateHeapBytes();
-    writesByTableId.computeIfPresent(
-        oldest.rows.target().tableId(),
-        (_, tableWrites) -> {
-          tableWrites.removeLast();
-          return tableWrites.isEmpty() ? null : tableWrites;
-        });
+    heapBytes -= oldest.heapBytes;
+    if (oldest.newer == null) {
+      newestByTableId.remove(oldest.rows.target().tableId());
+    } else {
+      oldest.newer.older = null;
+      oldest.newer = null;
+    }
   }
 }

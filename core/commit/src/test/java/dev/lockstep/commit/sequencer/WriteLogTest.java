@@ -47,6 +47,9 @@ class WriteLogTest {
   }
 
   private void addWrite(long version, int tableIndex) {
-    log.addCommit(version, TestCommits.appendFiles(tableIndex).apply(new DataPack("data/0.pack")));
+    log.addCommit(
+        version,
+        WriteLog.createWrites(
+            TestCommits.appendFiles(tableIndex).apply(new DataPack("data/0.pack")), null));
   }
 }

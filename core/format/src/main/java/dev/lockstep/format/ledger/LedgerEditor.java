@@ -94,10 +94,17 @@ public final class LedgerEditor {
                       Integer::sum));
     }
     ObjectLedger.TREE.prefetch(
-        reader, root, deltas.keySet().stream().map(ObjectName::toKey).toList());
+        reader,
+        root,
+        deltas.keySet().stream()
+            .filter(name -> name.firstVersion < version)
+            .map(ObjectName::toKey)
+            .toList());
     for (Map.Entry<ObjectName, Integer> change : deltas.entrySet()) {
       ObjectName name = change.getKey();
-      Optional<ObjectRecord> existing = find(reader, name.toKey());
+      // The stored tree has only objects of earlier versions.
+      Optional<ObjectRecord> existing =
+          find(reader, name.firstVersion < version ? root : null, name.toKey());
       if (existing.isPresent()) {
         put(existing.get().addReferences(change.getValue(), version));
       } else if (name.firstVersion == version) {
@@ -149,12 +156,17 @@ public final class LedgerEditor {
   }
 
   private Optional<ObjectRecord> find(NodeReader reader, ByteString key) {
+    return find(reader, root, key);
+  }
+
+  private Optional<ObjectRecord> find(
+      NodeReader reader, @Nullable NodeRef storedRoot, ByteString key) {
     for (LedgerEditor editor = this; editor != null; editor = editor.parent) {
       if (editor.edits.containsKey(key)) {
         return editor.edits.get(key);
       }
     }
-    return ObjectLedger.TREE.find(reader, root, key);
+    return ObjectLedger.TREE.find(reader, storedRoot, key);
   }
 
   private void put(ObjectRecord object) {

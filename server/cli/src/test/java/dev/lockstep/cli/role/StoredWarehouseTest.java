@@ -1,10 +1,5 @@
 package dev.lockstep.cli.role;
 
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.ParameterizedClass;
 import static dev.lockstep.cli.CommandResult.runCommand;
 import static dev.lockstep.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,14 +22,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens a stored warehouse of each format version, from a copy of its objects under another prefix. A
- * failure means that existing warehouses would not open: fix the code, never the stored objects.
+ * Opens a stored warehouse of each format version, from a copy of its objects under another prefix.
+ * A failure means that existing warehouses would not open: fix the code, never the stored objects.
  *
  * @see StoredWarehouseWriter
  */
@@ -49,7 +47,7 @@ final class StoredWarehouseTest {
 
   @BeforeParameterizedClassInvocation
   static void startCluster(Path objectDirectory, @TempDir Path clusterDirectory) throws Exception {
-    
+
     directory = clusterDirectory;
     cluster = restoreWarehouse(directory, objectDirectory);
     store = openStore(cluster);
@@ -82,7 +80,8 @@ final class StoredWarehouseTest {
         new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig())).createStoreConfig());
   }
 
-  @AfterParameterizedClassInvocation static void stopCluster() throws Exception {
+  @AfterParameterizedClassInvocation
+  static void stopCluster() throws Exception {
     cluster.stopAll();
     store.close();
   }

@@ -84,7 +84,7 @@ final class StoredWarehouseWriter {
   private static boolean hasOnlyMaintainedObjects(ObjectStore store) {
     return store.streamObjects("metadata/").anyMatch(object -> object.key().endsWith(".checkpoint"))
         && store.streamObjects("data/").findAny().isPresent()
- && store.streamObjects("data/").noneMatch(object -> object.key().endsWith(".pack"));
+        && store.streamObjects("data/").noneMatch(object -> object.key().endsWith(".pack"));
   }
 
   private void writePendingChanges() {
