@@ -44,7 +44,7 @@ class CompactionSchedulerTest {
   @Test
   @Timeout(60)
   void reportsBulkLoadAsBacklogUntilMajorStepsHaveSortedIt(@TempDir Path directory) {
-    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory, 64 << 10)) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
       TableName table = warehouse.createTable("vehicles", true);
       Random random = new Random(1);
       for (long id = 0; id < 8; id++) {
@@ -54,7 +54,7 @@ class CompactionSchedulerTest {
             stager -> List.of(warehouse.stageRows(stager.withoutPacking(), table, List.of(row))));
       }
       CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
-      CompactionScheduler compactions = createBlockingScheduler(warehouse, mayCommit);
+      CompactionScheduler compactions = createBlockingScheduler(warehouse, directory, mayCommit);
 
       waitForGauge(warehouse, compactions, warehouse.metrics.backlog, 8);
       mayCommit.complete(true);
@@ -111,7 +111,7 @@ class CompactionSchedulerTest {
     try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
       TableName table = warehouse.createTable("events", false);
       CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
-      CompactionScheduler compactions = createBlockingScheduler(warehouse, mayCommit);
+      CompactionScheduler compactions = createBlockingScheduler(warehouse, directory, mayCommit);
 
       for (long id = 1; id <= 80; id++) {
         warehouse.writeRows(table, List.of(MaintainedWarehouse.createRow(id, 1L, "")));
@@ -129,7 +129,7 @@ class CompactionSchedulerTest {
   }
 
   private static CompactionScheduler createBlockingScheduler(
-      MaintainedWarehouse warehouse, CompletableFuture<Boolean> mayCommit) {
+      MaintainedWarehouse warehouse, Path directory, CompletableFuture<Boolean> mayCommit) {
     MaintenanceDuties duties =
         new MaintenanceDuties() {
           @Override
@@ -147,8 +147,10 @@ class CompactionSchedulerTest {
             mayCommit.join();
           }
         };
-    return new CompactionScheduler(
-        warehouse.context, warehouse.compactor, duties, warehouse.metrics);
+    var compactor =
+        new DatasetCompactor(
+            warehouse.context, warehouse.engine, directory, duties, warehouse.metrics, 64 << 10);
+    return new CompactionScheduler(warehouse.context, compactor, duties, warehouse.metrics);
   }
 
   private static void waitForGauge(
