@@ -93,6 +93,23 @@ final class JavaExecutorTest extends EngineTestBase {
   }
 
   @Test
+  void readsRunsOfRowsThatEndNearBlockBoundaries() {
+    warehouse.createTable("f.numbers", "n INTEGER");
+    warehouse.insert(
+        "f.numbers", IntStream.range(0, 300).mapToObj(TestWarehouse::row).toArray(Object[][]::new));
+    for (int gapStart = 63; gapStart <= 65; gapStart++) {
+      for (int gapEnd = 191; gapEnd <= 193; gapEnd++) {
+        assertThat(
+                queryInJava(
+                    "SELECT sum(n) FROM f.numbers WHERE n < %d OR n >= %d"
+                        .formatted(gapStart, gapEnd)))
+            .isEqualTo(
+                "%d", IntStream.range(0, 300).sum() - IntStream.range(gapStart, gapEnd).sum());
+      }
+    }
+  }
+
+  @Test
   void roundsAveragesLikeDuckDb() {
     List<String> statements = new ArrayList<>();
     for (String value :
@@ -423,6 +440,7 @@ final class JavaExecutorTest extends EngineTestBase {
     String sql =
         """
         SELECT e.k, v, count(*), count(s), sum(id), sum(id::DOUBLE / 4 - id::DOUBLE / 4 + 0.5), min(s), max(id), arg_max(s, id), count(DISTINCT s), count(DISTINCT id),
+        avg(id % 7)::FLOAT, avg((id % 7)::DOUBLE), sum(DISTINCT id % 1000), bool_and(id > 0),
           approx_count_distinct(s), median(id), stddev(id)::FLOAT, string_agg(s ORDER BY id) FILTER (id % 9973 = 0), length(string_agg(s))
         FROM f.e LEFT JOIN f.t USING (k) GROUP BY ROLLUP (e.k, v) ORDER BY ALL
         """;
