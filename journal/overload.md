@@ -71,3 +71,21 @@ Following the hottest dataset costs an owner about 0.3 cores before any query: i
 them to in-memory tables. Young collections take 40 to 80 ms every 1.5 s, and the C2 compiler a quarter of the core for
 minutes. A query waits behind all three. Splitting a hot dataset's tables among its owners would divide the first cost by
 the owner count, but needs routing by table. Nodes with several cores do not have the problem.
+
+## The collapse behind a load balancer
+
+`a850cde` collapsed on 220 machines. `bin/measure-overload` reproduces a collapse with four query nodes on two cores, `dashboards` at `--scale 0.1`, and random entry nodes.
+Each column is one run; rates are per second, from 40 s on.
+
+| | `a850cde` | `bcd7bbe2` |
+|---|--:|--:|
+| Pages offered | 67 | 67 |
+| Statements begun | 15 | 73 |
+| Failed requests | 59 | 0 |
+| Forwards that succeeded; that failed | 0; 275 | |
+| Dropped pushes | 16 | |
+| GETs | 66 | 0.6 |
+
+This confirms the first half of the suspected loop. No forward succeeded, so every node ran its clients' pages itself, for all datasets, at four GETs per statement.
+It corrects the second half: the store was far from saturated and commit p50 stayed under 200 ms, so slow commits are a consequence at scale, and not needed for the collapse.
+The run does not separate the loop from plain lack of capacity, since `a850cde` might not hold this load on two cores even when warm.

@@ -1,0 +1,44 @@
+# Replica counts, and frozen replicas
+
+## How many replicas
+
+**Problem.** The planner had four stacked bounds. Its input was elapsed time, plus 3 ms per page, a constant fitted to [one set of machines](large-clusters.md).
+It could move both replicas of a dataset at once.
+
+**Rule.** A node should spend a target share of its cores on queries: a tenth, or the cluster's mean if that is higher. A dataset gets as many replicas as its load
+needs at that share, and a new one goes to the least utilized node. Nothing changes within a factor of 1.5, and a dataset moves one replica at a time.
+Because the target follows the mean, overloading a busy cluster moves nothing. The tenth is a choice, not a measurement: one query in ten then waits for another.
+
+| Measure of load | Verdict |
+|---|---|
+| The thread's CPU time | The JVM reports none for virtual threads |
+| The process's CPU time | Includes following commits and compiling, so more replicas would ask for still more |
+| A regression of that time on the page count | Not built. Its slope falls to zero at saturation. |
+| **Slot time, at most 2 ms per quantum, plus DuckDB's CPU time** | Excludes waits and most of a pause. It also omits the page's messages. |
+
+A refused page counts as one quantum. That is still a constant, but it matters only while pages are refused.
+
+**Two wrong guesses.** Replicas first reported their own refusals, and counts could double every 10 s. On separate machines, one dataset with 950 queries a second then needed
+60 s and 45,000 failures to reach 30 replicas. Entry nodes refuse most pages on a replica's behalf, so they now report refusals, and refused load is exempt from the limit
+on growth (`747f0af8`). The queries that warm a new replica had also counted as load. The gain of that commit was not measured by itself.
+
+## Frozen replicas
+
+With 30 of 299 nodes frozen, the query p99 was 9.7 s. The generator kept sending to frozen entry nodes, and hedging could not help behind the others: an entry node with two queries
+a second knew few shapes, started with no budget, and hedged no page slower than 17 ms.
+
+Now the budget starts full, an unknown shape counts as average, and the delay is at most 20 ms above the usual latency. A replica that also misses a ping is hedged from a second
+budget, so that slow pages cannot use it up. A hedge of an unknown shape runs only where that shape has succeeded.
+
+`fleet` at 200 queries a second on four pinned one-core nodes, one run at `bcd7bbe2`. No request failed. Intervals are by completion time.
+
+| Event, for one node | Worst 10 s query p99, ms | Commit p99, ms |
+|---|--:|--:|
+| None | 15 to 26 | 111 to 176 |
+| Frozen | 89 | 113 |
+| Resumed, including the requests that it had held | 253 | 146 |
+| Killed | 26 | 173 |
+| Started again | 26 | 148 |
+
+A frozen node misses the target of three times the steady p99. Store reads rose to 23 a second in that interval. One cause was that a new replica's working set had one query per
+shape, and shapes ignore the digits in table names. `9c40f843` samples by tables too; the run was not repeated.
