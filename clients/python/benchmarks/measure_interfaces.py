@@ -93,13 +93,13 @@ class Benchmark:
     def measure_exports(self) -> None:
         self._measure("export, Python", lambda: self._client.query(EXPORT))
         self._measure("export, psql", lambda: self._run_psql(rf"\copy ({EXPORT}) TO STDOUT CSV"))
-        self._measure(
-            "export, CLI", lambda: self._cluster.run_command("sql", "--format=csv", EXPORT)
-        )
+        # The CLI reads JSON, whose size is limited.
+        arguments = ("sql", "--format=csv", f"{EXPORT} LIMIT 100000")
+        self._measure("export, CLI, 100,000 rows", lambda: self._cluster.run_command(*arguments))
 
     def measure_loads(self) -> None:
         def upload_file(file: Path, table: str) -> None:
-            self._cluster.run_command("commit", "--append", f"{table}={file}")
+            self._cluster.run_command("commit", "--append", table, str(file))
 
         self._measure_load("load, Python", lambda t: self._commit(lockstep.Append(t, self._rows)))
         self._measure_load("load, CLI Parquet", partial(upload_file, self._parquet_file))

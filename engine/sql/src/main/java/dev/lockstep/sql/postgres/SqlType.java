@@ -47,6 +47,9 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
   /** Marks a column of a view or a table as PostgreSQL's numeric without a precision. */
   private static final int VARIABLE_SCALE_PRECISION = 37;
 
+  /** A spelling of DuckDB's JSON by which an array type keeps the kind of its elements. */
+  private static final String JSONB_ELEMENT_NAME = "json";
+
   /** PostgreSQL's types. Numbers, and dates and timestamps, are in the order of implicit casts. */
   public enum Kind {
     UNKNOWN,
@@ -95,6 +98,7 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
       case "BLOB" -> BYTEA;
       case "UUID" -> UUID;
       case "JSON" -> JSON;
+      case JSONB_ELEMENT_NAME -> JSONB;
       case "DATE" -> DATE;
       case "TIME" -> TIME;
       case "TIMESTAMP" -> TIMESTAMP;
@@ -109,7 +113,12 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
   }
 
   public SqlType toArrayType() {
-    return equals(OPAQUE) ? OPAQUE : new SqlType(Kind.ARRAY, engineName + "[]", hasVariableScale);
+    return equals(OPAQUE)
+        ? OPAQUE
+        : new SqlType(
+            Kind.ARRAY,
+            (kind == Kind.JSONB ? JSONB_ELEMENT_NAME : engineName) + "[]",
+            hasVariableScale);
   }
 
   /** Returns the type of the elements of this array type. */

@@ -79,7 +79,10 @@ final class AggregateRules {
     if (call.getArgument(0).getKind() == Kind.ARRAY) {
       throw DialectException.createUnsupported("array_agg of arrays", "use json_agg");
     }
-    return sortDistinct(call).render();
+    Expression values = sortDistinct(call).render();
+    return call.getArgument(0).getKind() == Kind.JSONB
+        ? values.withType(SqlType.JSONB.toArrayType())
+        : values;
   }
 
   /** PostgreSQL removes duplicates by sorting, and queries rely on the resulting order. */
