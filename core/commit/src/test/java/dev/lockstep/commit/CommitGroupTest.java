@@ -117,14 +117,24 @@ class CommitGroupTest {
 
   private List<Outcome> commitTogether(List<Function<DataPack, ChangeSet>> changes) {
     // A sequencer that is blocked for a second opens no more attempts.
-    List<Attempt> attempts = IntStream.range(0, changes.size()).mapToObj(index -> TestCommits.openAttempt(node, "key" + index)).toList();
-    sealGate = new CompletableFuture<>(); seals.drainPermits();
+    List<Attempt> attempts =
+        IntStream.range(0, changes.size())
+            .mapToObj(index -> TestCommits.openAttempt(node, "key" + index))
+            .toList();
+    sealGate = new CompletableFuture<>();
+    seals.drainPermits();
     CompletableFuture<Outcome> blocker = startCommit("blocker", appendFiles(1));
     seals.acquireUninterruptibly();
     submissions.drainPermits();
     List<CompletableFuture<Outcome>> outcomes =
         IntStream.range(0, changes.size())
-            .mapToObj(index -> CompletableFuture.supplyAsync(() -> TestCommits.uploadAndSubmit(node, attempts.get(index), changes.get(index)), Futures.VIRTUAL_THREADS))
+            .mapToObj(
+                index ->
+                    CompletableFuture.supplyAsync(
+                        () ->
+                            TestCommits.uploadAndSubmit(
+                                node, attempts.get(index), changes.get(index)),
+                        Futures.VIRTUAL_THREADS))
             .toList();
     submissions.acquireUninterruptibly(changes.size());
     sealGate.complete(true);

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,8 @@ final class PublishedScreen {
 
   /** A base with more changes is checked by its writer. */
   private static final int MAX_CHANGES_PER_TABLE = 4096;
+
+  private static final int MAX_SEQUENTIAL_FETCHES = 8;
 
   /** Bounds the uncached history that the sequencer reads for a commit that was checked before. */
   private static final int MAX_VERSIONS_SINCE_CHECK = 8;
@@ -160,12 +163,39 @@ final class PublishedScreen {
     Snapshot snapshot = Snapshot.open(reader, published);
     ChangeLoader loader =
         new ChangeLoader(() -> new VersionIndex(reader, Head.read(reader, published)), scheduler);
-    ChangeSource source = (table, version) -> loadChanges(loader, table, version);
+    ChangeSource source =
+        (table, version) ->
+            findNearlyCachedChanges(published, table, version)
+                .or(() -> loadChanges(loader, table, version));
     List<TableRead> undecided =
         scheduler.filterConcurrently(
             changeSet.readSet().reads(),
             read -> ConflictScreen.isUndecided(snapshot, changeSet, read, checkedVersion, source));
     return createVerdict(snapshot, changeSet, checkedVersion, undecided, source);
+  }
+
+  /** A standby lacks only the last packs, and splitting a chain would read uncached roots. */
+  private Optional<List<TableChange>> findNearlyCachedChanges(
+      RootPointer published, Table table, long version) {
+    AtomicInteger fetchCount = new AtomicInteger();
+    NodeReader reader =
+        refs -> {
+          try {
+            return nodeCache.getCachedOnlyReader().readNodes(refs);
+          } catch (NodeNotCachedException e) {
+            if (fetchCount.incrementAndGet() > MAX_SEQUENTIAL_FETCHES) {
+              throw e;
+            }
+            return nodeCache.readNodes(refs);
+          }
+        };
+    try {
+      return Snapshot.open(reader, published)
+          .getTable(table.getName())
+          .listChangesSince(version, MAX_CHANGES_PER_TABLE);
+    } catch (NodeNotCachedException _) {
+      return Optional.empty();
+    }
   }
 
   /** One load of a table runs at a time, because all its writers need nearly the same changes. */
