@@ -77,3 +77,25 @@ lockstep bench --dir D --datasets 1 --tables 20 --writers 10 --query-rate 10 --r
 far more than the delay saves, so an export commits a change that makes the table's deletes due.
 
 Dividing files by tenant would make this delete cheap, but every new row would overlap old files.
+
+## Rollups
+
+A file that a delete affected was merged with the newest rows, so the next overwrite affected it again. Each round therefore rewrote a rollup's whole history, up to
+256 KiB for each delete. Now such a file is rewritten by itself, and later overwrites miss its bounds. In `CompactionTest`, ten rounds write less than twice the table.
+The price was 0.7 more files per query in one pair of runs. Splitting each output at a time boundary was rejected: it needs a guess of the column.
+
+## Sort order
+
+Without clustering, the first sort column came from the queries of the compacting node. Nobody had noticed that a node without the query duty has none, and that a load before
+the first query has none either. Both sorted events by time alone, so a tenant's query scanned every tenant: 38% of the CPU time of one-core replicas of the hottest dataset.
+
+The compactor now asks a replica. Without an answer, it takes the first column of which most commits repeat a few values, and on average at most half of all. Those commits' files
+pruned by that column, so the merge should not undo it. Sorting recent files again once queries arrive was rejected, because it adds work during a cold start.
+
+## At full size
+
+`measure_compaction.py`, whose results are in [the manual](../docs/maintenance.md#measured-layouts), also samples the keyed table after each commit. Its peak was 2.9 and 4.3 times the live size in two runs, with a
+writer that never paused and a node at idle priority on a machine with a load average of 150 to 270. Nothing throttles large files, so the bound of 2 holds only once compaction has caught up.
+
+The backlog metric was computed at the start of a round, so it stood still during a slow one. Planning a major step tested every delete against every small file, which was half of
+compaction's CPU time on an overloaded dataset.

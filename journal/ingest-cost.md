@@ -44,9 +44,65 @@ Compaction now sorts and encodes up to 8 MiB of values in the node. Above 100,00
 With all changes and a second replica, a commit took 31 ms and 10.0 MB at 50 commits/s, at a load average of 57. That build also reads page headers without
 parquet-java's validator, which formats an error message for every page. With `--heavy`, in one run each, the request fell from 17.5 to 11.4 MB and the whole commit from 36 to 31 MB.
 
+## Second round
+
+Two nodes ran 1x with `--query-rate 60 --ramp --history-rows 200000 --preload-window 0s --long-query 0s`, and async-profiler sampled both for 40 s. Each column is one run at a
+load average of about 135, in which commits queued and were rarely attached. The second build also has changes to the sequencer, the feed and RPC.
+
+| Per commit | `da11fde`, ms | MB | `a7d85eb8`, ms | MB |
+|---|--:|--:|--:|--:|
+| The request | about 3.7 | 3.1 | 2.4 | 1.7 |
+| Compaction's rewrites | 3.7 | 3.0 | 1.6 | 1.4 |
+| S3 client | 1.5 | 0.2 | 1.4 | 0.2 |
+| All Java threads | 25 | 12.2 | 15 | 6.9 |
+| Collector | 35 (ZGC, 4 GiB) | | 12 (G1, 3 GiB) | |
+
+*Wrong guess:* that the collector's time follows allocation. Four fifths of ZGC's was marking, so it follows the metadata that stays in the caches.
+
+### Each change alone
+
+A loop staged and decoded `EncodingBenchmark`'s files of ten columns. The three builds ran at the same time. Figures are µs of CPU time per file, as the range of three runs.
+
+| Build | Stage, 25 rows | Decode | Bytes | Stage, 500 rows | Decode | Bytes |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 38 | 26-29 | 3,201 | 515-564 | 154-165 | 16,203 |
+| Numbers and timestamps parsed from bytes (stage); Thrift read from arrays (decode) | 27-31 | 9 | 3,201 | 421-498 | 142-152 | 16,203 |
+| **Also delta encoding instead of zstd** | 25-28 | 9-10 | 2,433 | 351-394 | 66-81 | 14,991 |
+
+Delta encoding is smaller as well as faster. Only packed files use it, because an Iceberg export rewrites those, and so no other reader has to support it.
+
+A commit of 22 Arrow parts with 1,004 rows took 8.7 ms on its request's thread, and 2.4 ms once the parts stayed in memory and were loaded by column (one run of 1,600 commits each).
+The same rows as JSON took 1.4 ms even before. **For small parts Arrow is still not the node's cheapest input:** each stream is parsed twice, and the fingerprint formats every timestamp.
+
+The policies were reverted one at a time in `edcd455c`, on one node with `--datasets 1 --tables 40 --writers 30 --query-rate 40 --preload-window 120s`. The four runs were
+simultaneous. The unchanged build's run failed, so the last row stands in for it. Differences below 20% are noise.
+
+| Reverted | Request, ms | Compaction, ms | Queries, ms per commit | Files per query |
+|---|--:|--:|--:|--:|
+| Rounds at most every 5 s, from 32 entries instead of 16 | 2.5 | 2.5 | 1.4 | 5.0 |
+| Old files rewritten apart from new rows | 2.6 | 2.3 | 1.4 | 4.1 |
+| Delta encoding | 3.4 | 2.7 | 1.6 | 4.7 |
+| Sort order inferred from commits | 2.5 | 2.1 | 1.6 | 4.8 |
+
+So only delta encoding shows a clear gain here. On the overloaded machine, rounds were probably seconds apart anyway, and the rollups had only an hour of history.
+
+### Heavy commits
+
+`--heavy`, two nodes, 60 s of warm-up and 30 s measured, at raised priority on the same busy machine, one run each.
+
+| Build | Scale | Commit p50 / p99, ms | PUTs per commit | Node cores |
+|---|--:|--:|--:|--:|
+| The writer stores a pack above 256 KiB, then the sequencer its own | 0.25 | 134 / 277 | 3.0 | 3.6 |
+| That pack is sent twice (`e683b28e`); no timer for each socket read; faster JSON encoding in the generator | 0.25 | 126 / 355 | 3.6 | 3.1 |
+| **Packs up to 768 KiB are attached** | 1 | 116 / 628 | 1.5 | 9.4 |
+
+The generator itself stalled for 170 ms in the last run; the p99 of its other 10 s intervals was 236 to 328 ms. The timers cost 3 ms of CPU time per commit. Attaching sends
+about 30 MB/s through the sequencer, and its cache of recent packs covers a shorter time.
+
+Merges above 8 MiB now run in the node if they fit an eighth of its heap. That gain was not isolated: the runs before and after differed in scale, collector and priority.
+
 ## Not tried
 
-- A leaner S3 client for PUT, and one message per replica for a batch's nodes and files.
-- Page headers and footers without Thrift objects, which allocate 0.8 MB per commit.
+- A leaner S3 client for PUT. The SDK's pipeline, without the write and the hash, takes 0.8 ms per commit.
 - Handing a compaction's columns to the local replica, which decodes them again.
-- Compiling an overwrite's predicate once for all of a commit's tables: 0.7 ms and 0.5 MB.
+- A JSON scanner of our own. Jackson takes 0.8 ms of a commit, and 8 ms with `--heavy`.
