@@ -1,6 +1,7 @@
 package dev.lockstep.duckdb.child;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.protocol.ProcessControl;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import javax.management.ObjectName;
  * node would count it against the statements that run later.
  */
 record MemoryTrimmer(LongSupplier memoryLimitBytes) implements Runnable {
+  private static final int IDLE_TO_TRIM_RATIO = 5;
   private static final Duration INTERVAL = Duration.ofMillis(250);
   private static final long IDLE_BYTES = 128 << 20;
 
@@ -22,8 +24,12 @@ record MemoryTrimmer(LongSupplier memoryLimitBytes) implements Runnable {
     while (true) {
       Uninterruptibles.sleepUninterruptibly(INTERVAL);
       if (ProcessControl.readResidentBytes(processId) > IDLE_BYTES + memoryLimitBytes.getAsLong()) {
+        long startNanos = MonotonicClock.SYSTEM.getNanos();
         runDiagnosticCommand("gcRun");
         runDiagnosticCommand("systemTrimNativeHeap");
+        // With a large live heap, constant collections would stop every statement.
+        Uninterruptibles.sleepUninterruptibly(
+            MonotonicClock.SYSTEM.getElapsedSince(startNanos).multipliedBy(IDLE_TO_TRIM_RATIO));
       }
     }
   }
