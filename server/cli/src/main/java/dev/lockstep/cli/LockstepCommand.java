@@ -1,4 +1,5 @@
 package dev.lockstep.cli;
+import java.util.Set;
 
 import dev.lockstep.cli.client.CancelCommand;
 import dev.lockstep.cli.client.CommitCommand;
@@ -75,6 +76,9 @@ public final class LockstepCommand {
   private LockstepCommand() {}
 
   public static void main(String[] arguments) {
+if (arguments.length > 0 && Set.of("node", "catalog", "bench").contains(arguments[0])) {
+TimeSlice.requestShortSlices();
+}
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
     System.exit(createCommandLine().execute(arguments));

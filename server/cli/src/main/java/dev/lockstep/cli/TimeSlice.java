@@ -1,4 +1,4 @@
-package dev.lockstep.benchmark.command;
+package dev.lockstep.cli;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -12,7 +12,7 @@ import java.util.Map;
 
 /**
  * Asks Linux for short time slices, with which a woken thread preempts a running one (since 6.12).
- * The generator's wait for a core would otherwise count as the latency of its target.
+ * A query wakes seven threads in turn, and each could otherwise wait 3 ms for a core. See journal/query-tail.md.
  */
 final class TimeSlice {
   private static final Map<String, Long> SCHED_SETATTR_NUMBERS =
@@ -21,7 +21,9 @@ final class TimeSlice {
   private static final int SCHED_RUNTIME_OFFSET = 24;
   private static final long SLICE_NANOS = 100_000;
 
-  private TimeSlice() {}
+  private static final int MIN_CORE_COUNT = 4;
+
+private TimeSlice() {}
 
   /** Applies to the calling thread and to the threads that it starts. A refusal is ignored. */
   @SuppressWarnings("restricted") // The launcher enables native access.
@@ -29,7 +31,7 @@ final class TimeSlice {
     Long number =
         SCHED_SETATTR_NUMBERS.get(
             System.getProperty("os.name") + " " + System.getProperty("os.arch"));
-    if (number == null) {
+    if (number == null || Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT) {
       return;
     }
     Linker linker = Linker.nativeLinker();
