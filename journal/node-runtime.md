@@ -13,7 +13,7 @@ A node allocates several hundred MB a second, and its caches keep about a tenth 
 | **The same with a fixed 8 GB heap** | No ten-second window above 153 ms at p99, against up to 385 ms with a growing heap. Other changes ran with it, and its pauses were not recorded. | Chosen |
 | ZGC on two nodes and generational Shenandoah on two, 8 GB | The best ten-second windows had a p99 of 46 to 60 ms, against 67 to 80 ms with G1. But 6 of the first 13 windows had 120 to 880 ms, and the sequencer's node, on ZGC, logged allocation stalls. Shenandoah had no degenerated or full cycle. | Not chosen |
 
-Shenandoah alone was not measured, and is the next thing to try.
+[The query tail](query-tail.md) has the later choice of ZGC, and a run of Shenandoah.
 
 ## Page faults in pauses
 
@@ -36,3 +36,5 @@ They also name G1. On one core the JVM chose the serial collector, which on sepa
 ## Allocator
 
 DuckDB uses the C library's `malloc`, which with `free` took about 9% of a node's CPU time. The launchers set `GLIBC_TUNABLES` for a larger per-thread cache, and to keep freed blocks instead of returning them to the kernel. Afterwards, `_int_malloc` and `malloc_consolidate` (3.7% before) were no longer among the leading functions. The effect on latency was not measured alone. Each arena can keep up to 256 MiB of freed memory; a `GLIBC_TUNABLES` value in the environment replaces these settings.
+
+These settings were removed once DuckDB ran in child processes, which have their own. In a node they only made the resident size grow: after 30 minutes, one trim freed 310 MB. The JVM now trims each minute.

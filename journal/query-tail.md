@@ -27,11 +27,29 @@ Nodes with fewer than four cores or a small heap keep G1. ZGC was not measured t
   because a pause delays many more requests before their timer starts than after.
 - The 12 GETs a second looked like 2% of the queries, but only 0.1% of the statements took over 10 ms.
 
+## Waiting for a core
+
+The generator's p99 against a stub was 3 to 4 ms under this load, and 0.4 ms alone. This virtual machine's kernel is configured to pack threads onto few cores, which
+is the probable cause: a woken thread waits for the rest of the running thread's slice of about 3 ms. A query wakes seven threads in turn.
+
+Runs that followed each other differed more by their host than by their options: the catalog's constant work took 0.52 to 0.76 cores. So three
+clusters ran at the same time, each at `--scale 0.25 --query-rate 1600` for 50 s, beside other work at a lower priority. Compare only the rows of one group.
+
+| Group | Setting | Query p50 / p99, ms | Witnesses' p99 | Node cores |
+|--:|---|--:|--:|--:|
+| 1 | ZGC | 2.03 / 6.8 | 2.6 | 2.03 |
+| 1 | With compact object headers | 2.02 / 7.3 | 2.8 | 2.04 |
+| 1 | Generational Shenandoah, with compact headers | 2.06 / 7.0 | 2.7 | 2.30 |
+| 2 | 0.1 ms slices for the generator, whose stub p99 fell from 4.3 to 2.1 | 1.84 / 5.5 | 2.3 | 2.06 |
+| 2 | And one platform poller thread | 1.82 / 5.6 | 2.5 | 2.03 |
+| 2 | Or 0.2 ms slices for every thread of the servers | 1.80 / 4.6 | 1.3 | 2.15 |
+
+Short slices are an unprivileged request to Linux 6.12 or later. Nodes, catalog members and the generator make it on four or more cores; fewer were not measured.
+The guess behind Shenandoah was that ZGC's heap, which gets no huge pages here, slowed the median. It did not.
+
 ## What remains
 
-- The generator's p99 against a stub is 3 ms under this load, and 0.4 ms alone. The probable cause is that the kernel
-  wakes a thread on a busy core; that is not confirmed. A query has several such wake-ups.
-- The witnesses take 0.35 / 2 to 2.5 ms of the node's 0.9 / 3 to 5.
-- On a busy machine at half the load, a node's CPU went to ZGC (25%), the JIT (12%), queries (12%), commits (9%), following
-  commits (9%) and compaction (5%). Marking is most of ZGC's share, so fewer live objects would help most.
-- With two nodes, both are replicas of everything. No query is forwarded, but each commit is decoded twice. One replica was not timed.
+- No part of a light query stands out. By CPU time, the scan and operators are 38%, planning and operator setup 21%, the requests to the witnesses 14% and the response 7%.
+  Each request runs a long path once, probably on cold processor caches.
+- Executing while the witnesses answer could save about 0.2 ms. It was not built: each result would need a second check of its tables' references.
+- With two nodes, both are replicas of everything. No query is forwarded, but each commit is [followed](following.md) twice. One replica was not timed.

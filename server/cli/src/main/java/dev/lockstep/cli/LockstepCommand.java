@@ -1,5 +1,4 @@
 package dev.lockstep.cli;
-import java.util.Set;
 
 import dev.lockstep.cli.client.CancelCommand;
 import dev.lockstep.cli.client.CommitCommand;
@@ -31,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.Set;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -76,9 +76,9 @@ public final class LockstepCommand {
   private LockstepCommand() {}
 
   public static void main(String[] arguments) {
-if (arguments.length > 0 && Set.of("node", "catalog", "bench").contains(arguments[0])) {
-TimeSlice.requestShortSlices();
-}
+    if (arguments.length > 0 && Set.of("node", "catalog", "bench").contains(arguments[0])) {
+      TimeSlice.requestShortSlices();
+    }
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
     System.exit(createCommandLine().execute(arguments));

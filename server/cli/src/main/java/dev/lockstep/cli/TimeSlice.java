@@ -12,7 +12,8 @@ import java.util.Map;
 
 /**
  * Asks Linux for short time slices, with which a woken thread preempts a running one (since 6.12).
- * A query wakes seven threads in turn, and each could otherwise wait 3 ms for a core. See journal/query-tail.md.
+ * A query wakes seven threads in turn, and each could otherwise wait 3 ms for a core. See
+ * journal/query-tail.md.
  */
 final class TimeSlice {
   private static final Map<String, Long> SCHED_SETATTR_NUMBERS =
@@ -23,7 +24,7 @@ final class TimeSlice {
 
   private static final int MIN_CORE_COUNT = 4;
 
-private TimeSlice() {}
+  private TimeSlice() {}
 
   /** Applies to the calling thread and to the threads that it starts. A refusal is ignored. */
   @SuppressWarnings("restricted") // The launcher enables native access.

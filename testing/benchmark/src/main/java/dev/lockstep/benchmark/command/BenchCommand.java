@@ -145,7 +145,7 @@ public final class BenchCommand implements CommandPlugin {
 
   @Override
   public Integer call() throws IOException {
-    
+
     RunSettings settings = run.createSettings();
     checkArgument(
         faults.isEmpty() || connection.getDirectory().isPresent(), "--faults needs --dir");
