@@ -211,3 +211,6 @@ regr_intercept(y, x) FROM (VALUES (0.3::float8, 0.1::float8), (0.6, 0.2), (2.1, 
 sqrt(2.0) - 1.414
 avg(v) FROM (VALUES (1e308::float8), (-1.5), ('NaN')) AS t (v)
 v FROM (VALUES (NULL::numeric), (99999999999999.999999)) AS t (v)
+stddev_pop(v) FROM (VALUES (9007199254740993), (0)) AS t (v)
+degrees(v)::text, radians(v)::text FROM edge_float8 WHERE v < 1e300
+width_bucket(0.5::float8, 1e308::float8, -1.5, 300)

@@ -148,7 +148,9 @@ final class NumericMath {
   }
 
   private static BigDecimal roundSquareRoot(BigDecimal value, int scale) {
-    return value.sqrt(choosePrecision(getExponent(value) / 2, scale)).setScale(scale, HALF_UP);
+    // Rounding twice could move a root that is just below a tie across it.
+ int precision = choosePrecision(getExponent(value) / 2, scale).getPrecision();
+ return value.sqrt(new MathContext(precision, RoundingMode.DOWN)).setScale(scale, HALF_UP);
   }
 
   static BigDecimal computeExponential(BigDecimal value) {

@@ -25,7 +25,8 @@ import java.util.Optional;
 
 /** Mathematical functions. DuckDB returns NaN or infinity where PostgreSQL raises an error. */
 final class MathRules {
-  private static final String INPUT_RANGE_ERROR = "22003: input is out of range";
+  private static final String RADIANS_PER_DEGREE = "1.7453292519943295e-2";
+ private static final String INPUT_RANGE_ERROR = "22003: input is out of range";
   private static final String RESULT_RANGE_ERROR =
       "22003: value out of range: overflow or underflow";
 
@@ -39,11 +40,12 @@ final class MathRules {
   private MathRules() {}
 
   static void addRules(RuleTable rules) {
-    rules.addEquivalent("pi random asinh atan atan2 cbrt cosh sinh tanh radians", DOUBLE, DOUBLE);
+    rules.addEquivalent("pi random asinh atan atan2 cbrt cosh sinh tanh", DOUBLE, DOUBLE);
+ rules.addTemplate("radians", DOUBLE, "(CAST(%s AS DOUBLE) * " + RADIANS_PER_DEGREE + ")", DOUBLE);
     rules.addTemplate(
         "degrees",
         DOUBLE,
-        failIf("isfinite(%1$s) AND isinf(degrees(%1$s))", RESULT_RANGE_ERROR, "degrees(%1$s)"),
+        failIf("isfinite(%1$s) AND isinf(degrees(%1$s))", RESULT_RANGE_ERROR, "CAST(%1$s AS DOUBLE) / " + RADIANS_PER_DEGREE),
         DOUBLE);
     rules.addRule(
         "acos asin atanh", call -> checkDomain(call, "abs(%1$s) > 1 AND NOT isnan(%1$s)"));
@@ -259,7 +261,7 @@ final class MathRules {
     return expandTemplate(
         INTEGER,
         createBucketTemplate(
-            " OR isnan(%1$s) OR NOT isfinite(%3$s - %2$s)",
+            " OR isnan(%1$s) OR NOT isfinite((%3$s - %2$s) * %4$s)",
             "floor(%4$s * ((%1$s - %2$s) / (%3$s - %2$s)))"),
         castToDoubles(call));
   }
