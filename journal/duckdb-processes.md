@@ -71,6 +71,26 @@ so elapsed times were not comparable. Ranges are over up to three runs.
 | 100,000 rows as JSON | 179 | 238 |
 | 400,000 rows as Arrow | 45-52 | 83-148 |
 
-The target was 1.3 times the elapsed time. Scans of a few hundred thousand rows and Arrow exports miss it: `a850cde` could hold such a
-table in DuckDB's memory, and now each row crosses a socket, in an export twice. Not tried: shared memory instead of the socket, and
-keeping the Parquet copies for later statements.
+The target was 1.3 times the elapsed time. Scans of a few hundred thousand rows and Arrow exports missed it.
+
+## Waiting, not copying
+
+The guess was that copying rows through the socket cost too much, and that shared memory was the fix. A profile showed
+the child idle for more than half of an export instead: it sent a part, waited for the node's answer, and only then computed
+the next. Each turn wakes a poller, a carrier thread and the child.
+
+The table has the ratio of elapsed time to `a850cde`, from `measure_fallback.py`, after each change in turn. The load
+average was 160 to 320 on 32 cores, and the measurement had the higher priority. The two Arrow columns did not
+gain from the third change, so its row shows their noise.
+
+| Change | Aggregate of 400,000 rows | Of 8 million | 400,000 rows as Arrow | 8 million as Arrow |
+|---|--:|--:|--:|--:|
+| None | 1.41 | 1.29 | 2.27 | 2.73 |
+| A transfer thread pulls one message ahead and sends up to four parts behind; 384 KiB messages | 1.07 | 1.40 | 1.22 | 1.44 |
+| Parquet copies are reused for a minute, through hard links | | 0.92 | 1.38 | 1.76 |
+| The window grows to 48 parts, and one thread runs consecutive exchanges | | | 1.41 | 1.43 |
+
+Arrow exports still miss the target. One thread of the node encodes the child's input, receives its output and writes to
+the client, so a pull waits behind the parts: in a wall-clock profile of the 400,000 rows the child waited 22% of its time
+for input and 22% for the window. Not tried: a second socket for the pulls, and shared memory. The first run of a large
+scan still pays for its copies.

@@ -55,6 +55,28 @@ The differential test first had a list of accepted differences. It hid wrong val
   average does not, as for 1e200 and -1e200. Finding that would take a second aggregate for each row.
 - Refusing `varchar(n)` columns would break most schemas of ORMs, so the schema stores the length.
 
+## Statements that the generator cannot write
+
+Three batches of new statements in the style of BI tools were each run once before any fix.
+
+| Statements | Silent differences | Main kinds |
+|--:|--:|---|
+| 253 | 24 | JSON text, an alias that hid an outer column, rows of outer joins, views that followed their table, days across a clock change |
+| 88 | 19 | Rows as text, the order of `jsonb`, `CREATE TABLE AS` rounding later inserts, `real` beside other numbers |
+| 54 | 3 | Arrays of `jsonb`, a quotient's text through JSON |
+
+JSON first used DuckDB's functions with regular expressions around them, to restore numbers and to find duplicate keys.
+It is now read and built by Java functions on the text, as [numerics](postgres-numeric.md) are, which also made `jsonb` cheap to normalize.
+
+Three differences were left:
+
+- PostgreSQL adds `real` values in single precision, so 1,000 times 0.1 is 99.99905, and another row order gives another
+  sum. DuckDB adds in double precision and has no user-defined aggregates. Reproducing the error needs a list of all rows,
+  and a refusal would break a common dashboard query.
+- `min` and `max` of equal intervals such as `1 month` and `30 days` return another of them than PostgreSQL does for the same order.
+- `CREATE TABLE AS` does not copy the length of a `varchar(n)`, because the engine takes the new columns from DuckDB's result types.
+  A later write of a longer value succeeds, and no value is changed.
+
 ## Regression
 
 DuckDB and PostgreSQL accumulate covariances with different updates, so after cancellation `regr_intercept`

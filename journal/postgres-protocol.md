@@ -1,6 +1,6 @@
 # The PostgreSQL protocol
 
-All timings are from `ProtocolBenchmark` (see docs/interface-benchmarks.md) on a 32-core machine with a load
+All timings are from `ProtocolBenchmark`, which `bin/measure-interfaces` has since replaced, on a 32-core machine with a load
 average of 60 to 120. Only figures from the same run are comparable.
 
 ## One binding per query

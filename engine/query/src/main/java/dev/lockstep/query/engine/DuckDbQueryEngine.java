@@ -275,6 +275,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   @Override
   public void clearCaches() {
+    components.temporaryFiles().getRecentCopies().clear();
     components.scanner().clearCaches();
   }
 

@@ -149,8 +149,8 @@ final class NumericMath {
 
   private static BigDecimal roundSquareRoot(BigDecimal value, int scale) {
     // Rounding twice could move a root that is just below a tie across it.
- int precision = choosePrecision(getExponent(value) / 2, scale).getPrecision();
- return value.sqrt(new MathContext(precision, RoundingMode.DOWN)).setScale(scale, HALF_UP);
+    int precision = choosePrecision(getExponent(value) / 2, scale).getPrecision();
+    return value.sqrt(new MathContext(precision, RoundingMode.DOWN)).setScale(scale, HALF_UP);
   }
 
   static BigDecimal computeExponential(BigDecimal value) {

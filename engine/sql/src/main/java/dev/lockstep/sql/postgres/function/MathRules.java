@@ -26,7 +26,7 @@ import java.util.Optional;
 /** Mathematical functions. DuckDB returns NaN or infinity where PostgreSQL raises an error. */
 final class MathRules {
   private static final String RADIANS_PER_DEGREE = "1.7453292519943295e-2";
- private static final String INPUT_RANGE_ERROR = "22003: input is out of range";
+  private static final String INPUT_RANGE_ERROR = "22003: input is out of range";
   private static final String RESULT_RANGE_ERROR =
       "22003: value out of range: overflow or underflow";
 
@@ -41,11 +41,14 @@ final class MathRules {
 
   static void addRules(RuleTable rules) {
     rules.addEquivalent("pi random asinh atan atan2 cbrt cosh sinh tanh", DOUBLE, DOUBLE);
- rules.addTemplate("radians", DOUBLE, "(CAST(%s AS DOUBLE) * " + RADIANS_PER_DEGREE + ")", DOUBLE);
+    rules.addTemplate(
+        "radians", DOUBLE, "(CAST(%s AS DOUBLE) * " + RADIANS_PER_DEGREE + ")", DOUBLE);
     rules.addTemplate(
         "degrees",
         DOUBLE,
-        failIf("isfinite(%1$s) AND isinf(degrees(%1$s))", RESULT_RANGE_ERROR, "CAST(%1$s AS DOUBLE) / " + RADIANS_PER_DEGREE),
+        failIf(
+            "isfinite(%1$s) AND isinf(degrees(%1$s))",
+            RESULT_RANGE_ERROR, "CAST(%1$s AS DOUBLE) / " + RADIANS_PER_DEGREE),
         DOUBLE);
     rules.addRule(
         "acos asin atanh", call -> checkDomain(call, "abs(%1$s) > 1 AND NOT isnan(%1$s)"));
