@@ -86,6 +86,8 @@ Each column is one run; rates are per second, from 40 s on.
 | Dropped pushes | 16 | |
 | GETs | 66 | 0.6 |
 
-This confirms the first half of the suspected loop. No forward succeeded, so every node ran its clients' pages itself, for all datasets, at four GETs per statement.
-It corrects the second half: the store was far from saturated and commit p50 stayed under 200 ms, so slow commits are a consequence at scale, and not needed for the collapse.
-The run does not separate the loop from plain lack of capacity, since `a850cde` might not hold this load on two cores even when warm.
+A control run of `a850cde` at 4 pages a second held, with no failed forward, 25 GETs a second and 0.7 cores.
+
+This confirms that routing breaks down: no forward succeeded, so every node ran its clients' pages itself, for all datasets, and pushes were dropped.
+It does not confirm the store's part. GETs per statement did not rise, and commit p50 stayed under 200 ms, so a collapse needs no saturated store. With six datasets on four nodes,
+these caches are far warmer than those of 220 nodes. Nor does the run separate the loop from plain lack of capacity: `a850cde` might not hold this load on two cores even when warm.

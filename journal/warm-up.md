@@ -6,7 +6,7 @@ A starting node got its full share of queries at once, with a cold JVM and empty
 
 ## Design
 
-Readiness is not delayed. Both phases run in the background, for 30 s at most.
+At first, readiness was not delayed. Both phases run in the background, for 30 s at most.
 
 1. **Synthetic load.** A second node in the same JVM, on an in-memory catalog and store, takes commits and queries over loopback HTTP. The S3 client reads ranges from an endpoint in the process: against the real store, 1,000 starting nodes would send thousands of GETs a second. Real queries end this phase.
 2. **Standby.** A node that joins a cluster with query load becomes an additional follower of the datasets that hashing assigns to it. The active owners send it a copy of each page that they finished within 250 ms, and it executes two per core at a time. That fills the metadata, template, file and column caches with exactly what it will need.
@@ -33,13 +33,43 @@ In the last run, p99 stayed between 43 and 61 ms from 40 s on, and no process ex
 | C1 only | It completes 135 rounds in 25 s instead of 75, and starts better. But its p50 stayed at 20 ms where the default reached 17, and it would slow down decoding for good. |
 | Warming up before readiness | Tests, demos and failover would wait 25 s for each node. |
 | Gradual routing weight | Not built. The first clients would still pay for every cold cache, only more slowly. |
-| The JDK's AOT cache | Not tried. It needs a training run for each build and JDK, and fills no cache of data. |
+| The JDK's AOT cache | [Measured later](#the-aot-cache). It needs a training run for each build and JDK, and fills no cache of data. |
 
 [Large clusters](large-clusters.md) later changed three things: one core uses only C1, the synthetic load is forwarded between two nodes, and
 it has no time limit while the cluster is idle.
+
+## Returning nodes
+
+On separate machines a returning node raised the query p99 to 481 to 1,114 ms, because it took requests while its synthetic load ran. A node on standby now fails `/ready`, and repeats its future
+datasets' recent queries. Tests and failover do not wait, since only a minority of a cluster under load goes on standby. With [four pinned nodes](replicas.md#frozen-replicas), a return left the p99 unchanged.
+
+## The AOT cache
+
+The node's CPU time in ms for one grouping of 20,000 rows, with C1, on a busy machine. The first two rows are three alternating runs each, and the last is one.
+
+| Preparation | Until ready or warm | First query | Each of the next 100 | Of the next 1,000 |
+|---|--:|--:|--:|--:|
+| None | 4,300 to 4,690 | 870 to 1,000 | 9.1 to 9.8 | 4.1 to 4.4 |
+| An AOT cache of 87 MB, trained on the same query | 1,740 to 1,930 | 450 to 490 | 10.3 to 12.2 | 3.0 to 3.5 |
+| **The synthetic load** | 12,080 | 310 | 6.1 | 3.0 |
+
+The cache shortens the start, but holds no compiled code, so the first hundred queries gain nothing. It cannot replace the synthetic load, and was not adopted.
+
+## Shapes of rarely queried datasets
+
+A replica with three `dashboards` queries a second still planned one page in ten after two minutes, and most replicas of a large cluster get fewer.
+
+| Option | Verdict |
+|---|---|
+| Pack cold datasets onto fewer nodes | Not built. It leaves most of the cluster's cache unused. |
+| Share plans among nodes | Not built. It loads no column and compiles no operator. |
+| **Fetch common shapes from a random replica, and run each once on local tables with the same columns** | Chosen |
+
+With one node at 30 queries a second and another at 2, the second's p99 in its second minute fell from 100 to 34 ms (`bcd7bbe2`; one run each, of 122 queries).
+A shape spreads only after it has run twice, and a node runs 512 before it slows to one per round, so ad hoc statements cannot occupy the cluster.
 
 ## Remaining
 
 - A dataset that moves between two running nodes gets no standby, and neither does a node that starts with most of the cluster.
 - One core completes only 350 to 1,000 synthetic queries, too few for C2 to compile the request path.
-- A statement's first execution costs 6 to 11 ms more for each table that it names, because templates are keyed by table name. Slots for names, like those for literals, would share one template among all datasets. That was not built.
+
