@@ -22,6 +22,9 @@ A refused page counts as one quantum. That is still a constant, but it matters o
 60 s and 45,000 failures to reach 30 replicas. Entry nodes refuse most pages on a replica's behalf, so they now report refusals, and refused load is exempt from the limit
 on growth (`747f0af8`). The queries that warm a new replica had also counted as load. The gain of that commit was not measured by itself.
 
+**Still too slow for `dashboards`.** A cold start on 300 one-core nodes then had 604 failures. The hottest dataset got 6, 52 and 91 answers a second in the first three 10 s intervals, for 142 pages,
+so some retries reached the generator's limit of 30 s. Two causes are likely and unconfirmed: one quantum understates these pages, and every new replica must plan each shape.
+
 ## Frozen replicas
 
 With 30 of 299 nodes frozen, the query p99 was 9.7 s. The generator kept sending to frozen entry nodes, and hedging could not help behind the others: an entry node with two queries
