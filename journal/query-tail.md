@@ -43,7 +43,11 @@ clusters ran at the same time, each at `--scale 0.25 --query-rate 1600` for 50 s
 | 2 | 0.1 ms slices for the generator, whose stub p99 fell from 4.3 to 2.1 | 1.84 / 5.5 | 2.3 | 2.06 |
 | 2 | And one platform poller thread | 1.82 / 5.6 | 2.5 | 2.03 |
 | 2 | Or 0.2 ms slices for every thread of the servers | 1.80 / 4.6 | 1.3 | 2.15 |
+| 3 | Default slices for the servers | 2.00 / 7.2 | 2.8 | 1.94 |
+| 3 | **0.1 ms slices, except for the JVM's own threads** | 1.95 / 6.6 | 2.4 | 2.05 |
+| 3 | 0.1 ms slices for every thread | 1.96 / 13.1 | 3.7 | 2.04 |
 
+Every cluster of group 3 stalled for 0.3 to 0.8 s, for an unknown reason, so the gain of the chosen row is uncertain.
 Short slices are an unprivileged request to Linux 6.12 or later. Nodes, catalog members and the generator make it on four or more cores; fewer were not measured.
 The guess behind Shenandoah was that ZGC's heap, which gets no huge pages here, slowed the median. It did not.
 
