@@ -32,7 +32,8 @@ final class NodeRing {
 
   synchronized void addNode(NodeRef ref, Node node) {
     int recordBytes = HEADER_BYTES + ref.length();
-    if (recordBytes > capacityBytes / 4) {
+    // A node that was read comes back, and its copies would overwrite the others.
+    if (recordBytes > capacityBytes / 4 || findOffset(ref) >= 0) {
       return;
     }
     if (buffer.capacity() == 0) {
@@ -58,6 +59,14 @@ final class NodeRing {
   }
 
   synchronized @Nullable ByteString findBytes(NodeRef ref) {
+    int offset = findOffset(ref);
+    return offset < 0
+        ? null
+        : ByteString.copyFrom(buffer.array(), offset + HEADER_BYTES, ref.length());
+  }
+
+  /** Returns -1 if the ring lacks the node. */
+  private int findOffset(NodeRef ref) {
     int firstSlot = getFirstSlot(ref);
     for (int slot = firstSlot; slot < firstSlot + PROBE_COUNT; slot++) {
       if (endPosition - positions[slot] <= capacityBytes) {
@@ -65,11 +74,11 @@ final class NodeRing {
         if (buffer.getLong(offset) == encodeEpoch(ref.pack())
             && buffer.getLong(offset + Long.BYTES) == ref.pack().sequence()
             && buffer.getInt(offset + 2 * Long.BYTES) == ref.offset()) {
-          return ByteString.copyFrom(buffer.array(), offset + HEADER_BYTES, ref.length());
+          return offset;
         }
       }
     }
-    return null;
+    return -1;
   }
 
   private int getFirstSlot(NodeRef ref) {

@@ -29,6 +29,18 @@ class NodeCacheTest {
   }
 
   @Test
+  void keepsSupersededNodesThatAreReadRepeatedly() {
+    for (int count = 0; count < 5000; count++) {
+      addNode(/* isSuperseded= */ true);
+    }
+    for (int round = 0; round < 5; round++) {
+      assertThat(IntStream.range(1000, 5000).filter(this::isCached).count()).isGreaterThan(3900);
+    }
+
+    assertThat(IntStream.range(0, 1000).filter(this::isCached).count()).isGreaterThan(950);
+  }
+
+  @Test
   void evictsUnreadNodesFirst() {
     for (int count = 0; count < 30_000; count++) {
       addNode(/* isSuperseded= */ false);
