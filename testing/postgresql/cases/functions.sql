@@ -117,3 +117,5 @@ row_to_json(e) FROM (SELECT id, ts, local_ts, price FROM events ORDER BY id) e
 '{"a": {"b": {"c": 1.50}}}'::json->'a'->'b'->>'c', '{"a": {"b": 1.50}}'::jsonb#>'{a}'->>'b'
 '{"a": [{"b": 1}]}'::json->'a'->0->>'b', '{"a": 1}'::jsonb->'a'->'b', '{"a": null}'::json->'a'->>'b'
 gps->>'lat' FROM (SELECT payload->'gps' AS gps FROM events) AS t
+(-1)::int2 >> 25, repeat('a', 70)::name
+min(v), max(v) FROM (VALUES (interval '30 days'), ('1 month'), (NULL)) AS t (v)

@@ -204,7 +204,8 @@ final class Operators {
         context.format(
             SqlType.INTEGER, left.getKind() == Kind.BIGINT ? "(%s & 63)" : "(%s & 31)", right);
     if (operator.equals(">>")) {
-      return Casts.renderCast(renderOperator(context, operator, left, count), left.getType());
+      Expression widened = left.getKind() == Kind.SMALLINT ? context.cast(left, SqlType.INTEGER) : left;
+ return Casts.renderCast(renderOperator(context, operator, widened, count), left.getType());
     }
     int bitCount =
         left.getKind() == Kind.BIGINT

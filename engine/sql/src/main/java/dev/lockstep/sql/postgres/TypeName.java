@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import com.google.common.base.Utf8;
+import dev.lockstep.sql.postgres.function.Templates;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -201,6 +203,12 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
   }
 
   private Expression applyModifier(Context context, Expression value) {
+    if (name.equals("name") && type.kind() == Kind.TEXT && value.findConstant().filter(text -> Utf8.encodedLength(text) <= 63).isEmpty()) {
+      return Templates.expandTemplate(
+          type,
+          Templates.failIf("strlen(left(%1$s, 63)) > 63", "22001: a name has at most 63 bytes", "left(%1$s, 63)"),
+          value);
+    }
     if (modifiers.isEmpty() || name.equals("numeric") || name.startsWith("float")) {
       return value;
     }

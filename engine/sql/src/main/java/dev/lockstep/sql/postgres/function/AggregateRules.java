@@ -49,8 +49,7 @@ final class AggregateRules {
                     .selectValue(call.arguments(), values -> call.render(call.name(), values))
                 : call.render());
     rules.addRule(
-        "min max",
-        call -> call.arguments().size() == 1 ? renderWithArgumentType(call) : call.render());
+        "min max", call -> call.arguments().size() == 1 ? translateExtreme(call) : call.render());
     rules.addRule("nth_value", AggregateRules::translateNthValue);
     rules.addRule("lag lead", AggregateRules::translateOffset);
     rules.addRule("sum", AggregateRules::translateSum);
@@ -117,6 +116,15 @@ final class AggregateRules {
     return Expression.of(
         renderResolved(call, TEXT, INTEGER).getSql(),
         () -> resolveArgument(call, 0, TEXT).getType());
+  }
+
+  /** Of equal intervals, such as 1 month and 30 days, PostgreSQL returns the last. */
+  private static Expression translateExtreme(Call call) {
+    Expression extreme = renderWithArgumentType(call);
+    return call.getArgument(0).getKind() != Kind.INTERVAL || DateFieldRules.isTimestampDifference(call.getArgument(0))
+        ? extreme
+        : expandTemplate(
+            INTERVAL, "list_filter(%s, lambda candidate: candidate = %s)[-1]", call.render("list", call.arguments()), extreme);
   }
 
   private static Expression translateNthValue(Call call) {

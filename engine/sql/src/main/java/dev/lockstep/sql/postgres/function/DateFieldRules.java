@@ -125,9 +125,7 @@ final class DateFieldRules {
     }
     // A difference of timestamps has no years, so its epoch needs no correction.
     boolean isElapsedTime =
-        field.equals("epoch")
-            && value.getSql().startsWith("(CAST(")
-            && value.getSql().endsWith(" AS TIMESTAMP))");
+        field.equals("epoch") && isTimestampDifference(value);
     Expression count =
         expandTemplate(
             BIGINT, getCountTemplate(field, kind == Kind.INTERVAL && !isElapsedTime), local, value);
@@ -228,5 +226,9 @@ final class DateFieldRules {
           default -> "date_trunc('" + field + "', %s)";
         },
         local);
+  }
+
+static boolean isTimestampDifference(Expression interval) {
+    return interval.getSql().startsWith("(CAST(") && interval.getSql().endsWith(" AS TIMESTAMP))");
   }
 }
