@@ -3,7 +3,7 @@
 **Problem.** A Parquet load and an Arrow result should take at most twice as long as in plain DuckDB.
 On four cores, 5 million rows of 10 columns took 2.4 times as long to load over HTTP, 10 times through
 the Java client and 24 times through Python. The result took 8 times as long in Java.
-[Interface benchmarks](../docs/interface-benchmarks.md) has the method and the current figures.
+[Interface benchmarks](../docs/interface-benchmarks.md) has the current method.
 
 Client, two nodes, store and DuckDB shared four cores of a VM whose load average was 20 to 70. The
 steps below were timed one after another, so differences under 20% are noise. Only
@@ -111,3 +111,20 @@ The result went from 4.5-6.3 times DuckDB's time to 1.6-2.6 times. The load over
 benchmark at a load average of 52, and 2.1 times at 135. Hashing the upload while it arrives would
 save another 0.14 s, but the fingerprint begins with the commit's other fields, so the request would
 have to be parsed before its files. Small requests show no consistent change within this noise.
+
+## All interfaces on the Java executor
+
+One run of `bin/measure-interfaces` at `8494c241`, at raised priority on 32 cores with a load average near 200. Medians in ms.
+
+| Interface | Panel | One-row commit | Export of 1,000,000 rows | Load of those rows |
+|---|--:|--:|--:|--:|
+| HTTP | 2.6, also as Arrow | 32 | | |
+| Python | 2.9 | 32 | 349 | 935 |
+| Java | 3.9 | 82 | 321 | 453 |
+| psycopg | 1.2 | 64 | | |
+| JDBC | 1.2 | 53 | 2,402 | |
+| psql | 20 | 76 | 3,010 | 6,464 |
+| CLI | 1,429 | 1,674 | 3,242 for 100,000 | Parquet 2,453, CSV 5,539 |
+| Plain DuckDB, on all cores | | | 93 | Parquet 125, CSV 342 |
+
+`COPY FROM` and the start of the CLI have the most room. Neither was profiled.

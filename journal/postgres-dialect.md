@@ -68,12 +68,11 @@ Three batches of new statements in the style of BI tools were each run once befo
 JSON first used DuckDB's functions with regular expressions around them, to restore numbers and to find duplicate keys.
 It is now read and built by Java functions on the text, as [numerics](postgres-numeric.md) are, which also made `jsonb` cheap to normalize.
 
-Three differences were left:
+Two differences were left:
 
 - PostgreSQL adds `real` values in single precision, so 1,000 times 0.1 is 99.99905, and another row order gives another
   sum. DuckDB adds in double precision and has no user-defined aggregates. Reproducing the error needs a list of all rows,
   and a refusal would break a common dashboard query.
-- `min` and `max` of equal intervals such as `1 month` and `30 days` return another of them than PostgreSQL does for the same order.
 - `CREATE TABLE AS` does not copy the length of a `varchar(n)`, because the engine takes the new columns from DuckDB's result types.
   A later write of a longer value succeeds, and no value is changed.
 

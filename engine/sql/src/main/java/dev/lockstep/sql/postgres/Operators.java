@@ -204,8 +204,9 @@ final class Operators {
         context.format(
             SqlType.INTEGER, left.getKind() == Kind.BIGINT ? "(%s & 63)" : "(%s & 31)", right);
     if (operator.equals(">>")) {
-      Expression widened = left.getKind() == Kind.SMALLINT ? context.cast(left, SqlType.INTEGER) : left;
- return Casts.renderCast(renderOperator(context, operator, widened, count), left.getType());
+      Expression widened =
+          left.getKind() == Kind.SMALLINT ? context.cast(left, SqlType.INTEGER) : left;
+      return Casts.renderCast(renderOperator(context, operator, widened, count), left.getType());
     }
     int bitCount =
         left.getKind() == Kind.BIGINT

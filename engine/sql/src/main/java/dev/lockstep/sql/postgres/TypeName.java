@@ -1,12 +1,12 @@
 package dev.lockstep.sql.postgres;
 
-import com.google.common.base.Utf8;
-import dev.lockstep.sql.postgres.function.Templates;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -203,10 +203,14 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
   }
 
   private Expression applyModifier(Context context, Expression value) {
-    if (name.equals("name") && type.kind() == Kind.TEXT && value.findConstant().filter(text -> Utf8.encodedLength(text) <= 63).isEmpty()) {
+    if (name.equals("name")
+        && type.kind() == Kind.TEXT
+        && value.findConstant().filter(text -> Utf8.encodedLength(text) <= 63).isEmpty()) {
       return Templates.expandTemplate(
           type,
-          Templates.failIf("strlen(left(%1$s, 63)) > 63", "22001: a name has at most 63 bytes", "left(%1$s, 63)"),
+          Templates.failIf(
+              "strlen(left(%1$s, 63)) > 63",
+              "22001: a name has at most 63 bytes", "left(%1$s, 63)"),
           value);
     }
     if (modifiers.isEmpty() || name.equals("numeric") || name.startsWith("float")) {

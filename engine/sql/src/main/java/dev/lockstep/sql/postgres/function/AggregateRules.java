@@ -121,10 +121,14 @@ final class AggregateRules {
   /** Of equal intervals, such as 1 month and 30 days, PostgreSQL returns the last. */
   private static Expression translateExtreme(Call call) {
     Expression extreme = renderWithArgumentType(call);
-    return call.getArgument(0).getKind() != Kind.INTERVAL || DateFieldRules.isTimestampDifference(call.getArgument(0))
+    return call.getArgument(0).getKind() != Kind.INTERVAL
+            || DateFieldRules.isTimestampDifference(call.getArgument(0))
         ? extreme
         : expandTemplate(
-            INTERVAL, "list_filter(%s, lambda candidate: candidate = %s)[-1]", call.render("list", call.arguments()), extreme);
+            INTERVAL,
+            "list_filter(%s, lambda candidate: candidate = %s)[-1]",
+            call.render("list", call.arguments()),
+            extreme);
   }
 
   private static Expression translateNthValue(Call call) {

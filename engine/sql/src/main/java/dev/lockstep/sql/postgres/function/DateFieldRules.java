@@ -124,8 +124,7 @@ final class DateFieldRules {
           expandTemplate(BIGINT, "(epoch_us(%s) // 1000000)", value), SqlType.ofDecimal(18, 0));
     }
     // A difference of timestamps has no years, so its epoch needs no correction.
-    boolean isElapsedTime =
-        field.equals("epoch") && isTimestampDifference(value);
+    boolean isElapsedTime = field.equals("epoch") && isTimestampDifference(value);
     Expression count =
         expandTemplate(
             BIGINT, getCountTemplate(field, kind == Kind.INTERVAL && !isElapsedTime), local, value);
@@ -228,7 +227,7 @@ final class DateFieldRules {
         local);
   }
 
-static boolean isTimestampDifference(Expression interval) {
+  static boolean isTimestampDifference(Expression interval) {
     return interval.getSql().startsWith("(CAST(") && interval.getSql().endsWith(" AS TIMESTAMP))");
   }
 }
