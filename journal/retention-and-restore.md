@@ -56,3 +56,6 @@ could then commit under that key. This was first only documented, to keep the ga
 | Derive the refusal again after a restore | The same request is refused again, but nothing binds the key to it. |
 | One small object for each refusal | Also waits for a PUT, though not for earlier packs. Restore and cleanup would need a new kind of object. |
 | Wait for the pack, as a commit does | Chosen. It removes a state of the intent and a catalog write. A refusal takes one pack PUT longer. |
+
+At the reference load about 3% of the commits conflict, so they now set the p99. In one run on a busy machine, their median was
+105 to 116 ms against 54 to 64 for all commits, and the p99 was 128 to 132 ms against 102 to 123 without them (three intervals of 5 s).
