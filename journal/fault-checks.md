@@ -34,6 +34,7 @@ None was a wrong answer or a lost write. DuckDB's driver still builds a huge lis
   the tester's memory was level. A node's live heap grew to 583 MB, of which 357 MB were its bounded cache.
 - Eight differences looked like wrong answers. In each, plain DuckDB failed or was wrong: it skips an update between 0.0 and -0.0 (three), copies a fallible filter across
   a join (two), fails in its optimizer, fails in its index, or reports an overflowing constant that no result row needs.
+  In a ninth, the tester sorted by a name that two result columns shared, and expected the wrong one.
 - The first `node-wrong-secret` waited for `/health`. Such a node opens no port.
 - A simulation on one worker ran on a platform thread, and spent about half of its time waking virtual threads.
 - Checking only deletions caught a pin that was never written at seed 146 of 200. Checking the retention record catches it at seed 6.

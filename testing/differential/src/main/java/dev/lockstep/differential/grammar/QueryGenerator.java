@@ -150,6 +150,14 @@ final class QueryGenerator {
         .formatted(name, choices.pickOne("", "", "MATERIALIZED "), select.sql());
   }
 
+  /** A name that two result columns share may sort by the other one. */
+  private String generateSortKey(List<Field> fields, int index) {
+    String position = Integer.toString(index + 1);
+    String name = fields.get(index).name();
+    boolean isUnique = fields.stream().filter(field -> field.name().equals(name)).count() == 1;
+    return choices.pickOne(position, isUnique ? name : position);
+  }
+
   private Query addOrderAndLimit(Relation select, int limitPercent) {
     List<Integer> exactColumns =
         IntStream.range(0, select.fields().size())
@@ -164,7 +172,7 @@ final class QueryGenerator {
         sortColumns.stream()
             .map(
                 index ->
-                    choices.pickOne(Integer.toString(index + 1), select.fields().get(index).name())
+                    generateSortKey(select.fields(), index)
                         + choices.pickOne("", " DESC")
                         + choices.pickOne("", "", "", " NULLS FIRST", " NULLS LAST"))
             .collect(Collectors.joining(", "));
