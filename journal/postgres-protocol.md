@@ -56,3 +56,17 @@ would never end.
 
 The only bulk operation on a keyed table is an upsert, but PostgreSQL users expect COPY to refuse a
 duplicate. COPY therefore compares the row counts before and after, unless it has the option `UPSERT`.
+
+## Against JSON and Arrow, on the Java executor
+
+Three runs of `lockstep bench --scale 0.1`, one for each protocol, shared two nodes at the same time. The load average was
+above 200 on 32 cores. Query p50 / p99 in ms, from one run of 50 s:
+
+| Workload | JSON | Arrow | PostgreSQL |
+|---|--:|--:|--:|
+| `fleet` | 2.25 / 7.2 | 2.30 / 7.3 | 2.80 / 7.9 |
+| `dashboards` | 2.92 / 8.1 | 3.15 / 10.4 | 3.91 / 10.9 |
+
+With inline literals the translation cache misses, and parsing and translating take a quarter of a session's CPU time, in a flat
+profile. Each statement of a page is also forwarded by itself. Not tried: a cache of translations with slots for
+literals, and forwarding a pipeline as one page.

@@ -212,6 +212,10 @@ final class NumericMath {
       return BigDecimal.valueOf(1 - exponent.signum())
           .setScale(isSmallInteger ? chooseScale(0, base, base) : SIGNIFICANT_DIGITS);
     }
+    // The library negates the exponent as a long, and recurses forever on its minimum.
+    if (exponent.toBigInteger().abs().bitLength() >= Long.SIZE) {
+      throw createRangeError();
+    }
     int resultExponent = checkExponent(estimateLog10(base) * exponent.doubleValue());
     int scale =
         isSmallInteger ? chooseScale(0, base, base) : chooseScale(resultExponent, base, exponent);
