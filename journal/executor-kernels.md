@@ -50,3 +50,9 @@ For the 47 statements on a new JVM with C1, that cut the plans from 283 to 142, 
 Three plans per statement remain: for `store_id = 1`, for a list, and for no filter. Lists of parameters still have one plan per length.
 
 A plan takes about 8 ms of an idle core in DuckDB. Planning without DuckDB's optimizer would save about a fifth of that; it was not built.
+
+## Result
+
+One run of `bench --workload dashboards --history-rows 2000000 --warm-up 60s --duration 30s`, with two nodes at raised priority on the
+saturated machine, had a p50 / p99 of 2.9 / 10.3 ms. The p50 misses its target. The cheapest pages, which take about 0.13 ms in the harness,
+had a p50 of 2.0 to 2.2, so most of the median is not in the kernels. The p99 was 3.3 s in the first 10 s, 47 ms in the next 10, and then 12.

@@ -55,10 +55,18 @@ Appending to 128 partitions, and removing duplicates in each, took 6.5 and 7.8 m
 
 ## Correctness
 
-`ExecutorDifferentialTest` compares generated statements with plain DuckDB at five versions of four tables with pending upserts and deletes.
-A round has 250 shapes and 1,000 executions, of which about 92% run in Java. For a long run, add
-`-Dexecutor.seed=1000 -Dexecutor.rounds=20 -Dexecutor.runs=15 -Djunit.jupiter.execution.timeout.mode=disabled`.
-In about one execution in 3,000, DuckDB reports an error for a row that the Java plan never evaluates. The test counts those and bounds them.
+`ExecutorDifferentialTest` compares generated statements with plain DuckDB at six versions of four tables with pending upserts and deletes.
+`bin/test-executor` runs it for long. A result from DuckDB costs about 9 ms, and an execution in Java about 0.5. So the same rows are stored
+in 20 file layouts, which differ in order, files and pending changes, and **one result from DuckDB checks 20 executions**.
+Fingerprints of DuckDB's results are kept for later builds. After a shape's first 12 runs, DuckDB runs it without its optimizer.
+
+| Build | Executions in Java | Shapes, summed over seeds | Different results | Error in DuckDB only |
+|---|--:|--:|--:|--:|
+| `42890e00` before its last rebase. Its executor is that of `cece241d`; its scan is older. | 10,749,131 | 12,321 | 0 | 6 |
+| `cece241d`, on mostly the same seeds | 5,536,589 | 5,970 | 0 | 3 |
+
+In the last column, DuckDB reports an error for a row that the Java plan never evaluates. Each seed repeats 13 fixed shapes.
+`ExpressionDifferentialTest` fails if a function of the closed list is never compared. When that check was added, 26 were not.
 
 I planted 20 bugs, one at a time, and ran one round for each.
 
@@ -67,3 +75,10 @@ I planted 20 bugs, one at a time, and ran one round for each.
 | Caught by generated statements (14) | NULL keys match; hashes are not verified; -0.0 hashes apart; `IN` ignores a NULL; `NOT IN` as an anti join; `WHERE` pushed into the optional side; `ON` pushed into the preserved side; a dynamic filter on the preserved side; top-N drops ties; a filter below a window; below a rollup; `IS NULL` makes a join inner; a wrong quantile rank; an untyped number slot |
 | Survived, and are caught since a fixed statement was added for each (5) | An exclusive dynamic range; top-N drops `NULLS FIRST`; a sum wraps; an exclusive `RANGE` end; a CTE's filters joined with AND |
 | Caught only by `KeyTableTest` (1) | An off-by-one bound of the dense index |
+
+After the changes in [executor-kernels.md](executor-kernels.md), I planted 12 more.
+
+| Outcome | Bugs |
+|---|---|
+| Caught by one short round (9) | The dense index has an off-by-one bound, takes NULL for its minimum, or ignores a column; a stale dictionary translation; an exclusive code range; an outer join pairs with the first row; `CASE` keeps its default's NULL; a distinct count ignores the group; a sum adds NULL rows |
+| Caught by a dedicated test (3) | `hour` is memoized per day; a run of rows spans skipped blocks; a worker's counts are lost. The tests for the last two were added after they survived |
