@@ -1,4 +1,6 @@
 package dev.lockstep.server;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.Attempt;
@@ -74,7 +76,7 @@ public final class SyntheticSequencerLoad {
           DATASET_COUNT,
           index -> {
             SyntheticDataset dataset = new SyntheticDataset(index + 1, WRITERS_PER_DATASET);
-            var _ = commitChanges(commits.getCommitter(), _ -> dataset.createSchema());
+            var _ = commitWithRetries(commits, _ -> dataset.createSchema());
             runConcurrently(WRITERS_PER_DATASET, writer -> runWriter(commits, dataset, writer));
           });
       return commits.getHeadTracker().readLatest().version();
@@ -85,16 +87,29 @@ public final class SyntheticSequencerLoad {
     for (int count = 0; count < COMMITS_PER_WRITER; count++) {
       SyntheticDataset.Batch batch = dataset.drawBatch(writer);
       long baseVersion = commits.getHeadTracker().readLatest().version();
-      commitChanges(commits.getCommitter(), pack -> dataset.createChanges(batch, baseVersion, pack))
+      commitWithRetries(commits, pack -> dataset.createChanges(batch, baseVersion, pack))
           .ifPresent(version -> dataset.recordCommit(batch, version));
       var _ =
           dataset
               .planCompaction()
-              .map(compaction -> commitChanges(commits.getCommitter(), compaction));
+              .map(compaction -> commitWithRetries(commits, compaction));
     }
   }
 
-  private static void runConcurrently(int count, IntConsumer task) {
+  /** On a slow machine the writers overload the sequencer, which must not end the warm-up. */
+private static OptionalLong commitWithRetries(CommitService commits, Function<DataPack, ChangeSet> changes) {
+while (true) {
+try {
+return commitChanges(commits.getCommitter(), changes);
+} catch (LockstepException e) {
+if (e.getCode() != ErrorCode.OVERLOADED) {
+throw e;
+}
+}
+}
+}
+
+private static void runConcurrently(int count, IntConsumer task) {
     var _ =
         SystemScheduler.INSTANCE.mapConcurrently(
             IntStream.range(0, count).boxed().toList(),
