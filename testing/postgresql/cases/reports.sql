@@ -96,6 +96,7 @@ id FROM events ORDER BY array_position(ARRAY[9, 7], customer_id::int), id
 corr(speed, price), regr_slope(speed, extract(epoch FROM ts)), regr_intercept(n, id), covar_samp(ratio, id) FROM events
 corr(id, (id - 3) * (id - 3)), regr_intercept(2 * id, id) FROM events WHERE id < 6
 stddev(speed) / avg(speed), stddev(ratio), round(stddev(n), 2), avg(ratio), sum(ratio) FILTER (WHERE id < 3), max(ratio) * 1.1 FROM events
+sum(v) FROM (SELECT 0.1::real AS v FROM generate_series(1, 1000)) t
 sum(v::float8), avg(v) FROM (SELECT 0.1::real AS v FROM generate_series(1, 1000)) t
 sum(v), stddev(v) > 0 FROM (SELECT g * 0.1::float8 AS v FROM generate_series(1, 1000) g) t
 percentile_cont(0.95) WITHIN GROUP (ORDER BY g), percentile_disc(0.07) WITHIN GROUP (ORDER BY g), percentile_disc(ARRAY[0.29, 0.57, 0.58]) WITHIN GROUP (ORDER BY g) FROM generate_series(1, 100) g

@@ -1,6 +1,4 @@
 package dev.lockstep.server;
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.Attempt;
@@ -14,6 +12,8 @@ import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.edit.DatasetUpdate;
@@ -89,27 +89,25 @@ public final class SyntheticSequencerLoad {
       long baseVersion = commits.getHeadTracker().readLatest().version();
       commitWithRetries(commits, pack -> dataset.createChanges(batch, baseVersion, pack))
           .ifPresent(version -> dataset.recordCommit(batch, version));
-      var _ =
-          dataset
-              .planCompaction()
-              .map(compaction -> commitWithRetries(commits, compaction));
+      var _ = dataset.planCompaction().map(compaction -> commitWithRetries(commits, compaction));
     }
   }
 
   /** On a slow machine the writers overload the sequencer, which must not end the warm-up. */
-private static OptionalLong commitWithRetries(CommitService commits, Function<DataPack, ChangeSet> changes) {
-while (true) {
-try {
-return commitChanges(commits.getCommitter(), changes);
-} catch (LockstepException e) {
-if (e.getCode() != ErrorCode.OVERLOADED) {
-throw e;
-}
-}
-}
-}
+  private static OptionalLong commitWithRetries(
+      CommitService commits, Function<DataPack, ChangeSet> changes) {
+    while (true) {
+      try {
+        return commitChanges(commits.getCommitter(), changes);
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.OVERLOADED) {
+          throw e;
+        }
+      }
+    }
+  }
 
-private static void runConcurrently(int count, IntConsumer task) {
+  private static void runConcurrently(int count, IntConsumer task) {
     var _ =
         SystemScheduler.INSTANCE.mapConcurrently(
             IntStream.range(0, count).boxed().toList(),

@@ -168,7 +168,11 @@ final class AggregateRules {
     SqlType type = call.getArgumentType(0);
     return switch (type.kind()) {
       case SMALLINT, INTEGER -> castResult(call.render(), BIGINT);
-      case REAL -> castResult(call.render(), REAL);
+      // PostgreSQL rounds each partial sum to 24 bits, so its total depends on the order of the
+      // rows.
+      case REAL ->
+          throw DialectException.createUnsupported(
+              "sum of real values", "use sum(x::double precision)");
       case DOUBLE -> checkOverflow(call.render(), call.render());
       case INTERVAL -> sumIntervals(call);
       default -> call.render();
