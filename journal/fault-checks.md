@@ -24,6 +24,7 @@ a restore's incarnation or the feed.
 | 10,000 tokens | Each creation listed all tokens in the catalog. |
 | A missing file while the compactor moved | The previous compactor reported a failing table for 15 minutes. |
 | A disconnect during DML | The cancellation deleted a file that was being staged, which was counted as a 500. |
+| A full disk | `COPY` and imports fail with an internal error instead of `UNAVAILABLE`. Not yet fixed. |
 | One huge list value | Forced collections took 58% of the DuckDB process's CPU time. Pausing between them cut the statement from 17.3 to 7.9 CPU seconds, in one run each. |
 
 None was a wrong answer or a lost write. DuckDB's driver still builds a huge list in the child process before its size is checked.
