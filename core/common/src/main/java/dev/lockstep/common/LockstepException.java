@@ -1,5 +1,6 @@
 package dev.lockstep.common;
 
+import java.io.UncheckedIOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,5 +25,13 @@ public class LockstepException extends RuntimeException {
   @Override
   public final String getMessage() {
     return Objects.requireNonNull(super.getMessage());
+  }
+
+  /** Returns the error for a failed local read or write, which another node may not have. */
+  public static LockstepException createIoError(UncheckedIOException cause) {
+    return new LockstepException(
+        ErrorCode.UNAVAILABLE,
+        "a read or write failed on this node, whose disk may be full; retry on another node",
+        cause);
   }
 }

@@ -135,6 +135,7 @@ class AuthorizationTest extends SingleNodeTest {
     "PUT, /v1/tags/x, ''",
     "DELETE, /v1/tags/x, ''",
     "POST, /v1/gc, ''",
+    "POST, /v1/cache/clear, ''",
     "POST, /v1/verify, ''"
   })
   void refusesWarehouseWideOperations(String method, String path, String body) {

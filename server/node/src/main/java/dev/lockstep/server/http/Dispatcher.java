@@ -21,6 +21,7 @@ import io.helidon.webserver.CloseConnectionException;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -187,6 +188,10 @@ final class Dispatcher {
           LOG.error("request failed", e);
         }
         yield new ApiException(e, Json.createObject());
+      }
+      case UncheckedIOException e -> {
+        LOG.error("request failed", e);
+        yield toApiException(LockstepException.createIoError(e));
       }
       case RequestException e ->
           new ApiException(

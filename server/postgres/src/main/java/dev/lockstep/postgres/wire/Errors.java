@@ -4,6 +4,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.transaction.AlreadyCommittedException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -85,6 +86,10 @@ public final class Errors {
       case QueryCancelledException _ ->
           SqlState.QUERY_CANCELED.createError("canceling statement due to user request");
       case LockstepException error -> translateEngineError(error);
+      case UncheckedIOException error -> {
+        LOG.error("a PostgreSQL request failed", error);
+        yield translateEngineError(LockstepException.createIoError(error));
+      }
       default -> {
         LOG.error("a PostgreSQL request failed", failure);
         yield SqlState.INTERNAL_ERROR.createError("internal error; the node's log has the cause");
