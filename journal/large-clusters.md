@@ -1,7 +1,7 @@
 # Cold starts on separate machines
 
 **Problem.** Witnesses, the scheduler, replica warming, the new scan and the Java executor had run only on one machine.
-[Cluster benchmarks](../docs/cluster-benchmarks.md#latency) has the layout, the command and the last results. Every figure here is from one run.
+[Cluster benchmarks](../docs/cluster-benchmarks.md#latency) has the current results, and [ten-times-load.md](ten-times-load.md) the later runs. Every figure here is from one run.
 Most runs changed several things at once, so no change's own gain is known unless stated. No answer was wrong; runs 1 to 4 were stopped before their final audit.
 
 ## Six 8-core nodes, `dashboards`
@@ -52,7 +52,7 @@ All statements ran in Java, and commits were unaffected after the first 20 s.
   4,000 requests a second. The likely cause is that statements are refused when they are demoted, after their first quantum, and then retried. No profile confirms that.
 - Every replica plans every shape itself: 140 to 390 plans a second in the first 100 s.
 
-## Remaining
+## Remaining at `a3638bd`
 
 - A replica of the hottest dataset uses 0.4 to 0.5 cores and allocates 50 MB/s. In run 1's profile, 46% of the Java samples followed
   commits, and 13% ran queries. A replica per group of tables would divide that work; more replicas do not.
