@@ -248,6 +248,8 @@ public final class LiveRowScan implements Scan {
 
   private Optional<ParquetSplit> extractGroup(
       RowGroupWriter writer, List<SegmentSplit> group, Path path) {
+    // Read-ahead reorders row groups, and only a copy with the same order is reused.
+    group.sort(Comparator.comparingInt(split -> split.segment().getRowGroupIndex()));
     BitSet deletedRows = new BitSet();
     int rowCount = 0;
     for (SegmentSplit split : group) {
