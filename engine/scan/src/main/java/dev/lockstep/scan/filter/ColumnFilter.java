@@ -1,5 +1,6 @@
 package dev.lockstep.scan.filter;
 
+import java.util.Map;
 import com.google.common.collect.BoundType;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
@@ -234,7 +235,7 @@ final class ColumnFilter implements CompiledFilter {
   }
 
   @Override
-  public RowMatcher bindSegment(ScanContext context, Segment segment) {
+  public RowMatcher bindSegment(ScanContext context, Segment segment, Map<ColumnRef, DecodedColumn> loadedColumns) {
     if (segment.peekColumn(column.id()) == null) {
       if (mustMatch(segment)) {
         return RowMatcher.Constant.ALL;
@@ -243,7 +244,7 @@ final class ColumnFilter implements CompiledFilter {
         return RowMatcher.Constant.NONE;
       }
     }
-    DecodedColumn decoded = segment.loadOrderedColumn(context, column);
+    DecodedColumn decoded = loadedColumns.computeIfAbsent(column, _ -> segment.loadOrderedColumn(context, column));
     CodeRanges codes =
         decoded instanceof DictionaryColumn dictionary ? dictionary.findCodes(ranges) : plainCodes;
     return decoded.getCodes().isCoveredBy(codes)

@@ -1,5 +1,8 @@
 package dev.lockstep.scan.filter;
 
+import dev.lockstep.scan.column.DecodedColumn;
+import java.util.Map;
+import java.util.HashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -78,5 +81,14 @@ public sealed interface CompiledFilter permits ColumnFilter, Junction {
   void collectColumns(BoundsSource rows, Collection<ColumnRef> target);
 
   /** Loads the columns that it needs, and so may block. */
-  RowMatcher bindSegment(ScanContext context, Segment segment);
+  default RowMatcher bindSegment(ScanContext context, Segment segment) {
+    return bindSegment(context, segment, new HashMap<>());
+  }
+
+  /**
+   * Like {@link #bindSegment(ScanContext, Segment)}. All operands share {@code loadedColumns},
+   * because each would otherwise retain its own copy of a column that the cache has evicted.
+   */
+  RowMatcher bindSegment(
+      ScanContext context, Segment segment, Map<ColumnRef, DecodedColumn> loadedColumns);
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.filter;
 
+import dev.lockstep.scan.column.DecodedColumn;
 import com.google.common.collect.Iterables;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.file.BoundsSource;
@@ -70,13 +71,13 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
   }
 
   @Override
-  public RowMatcher bindSegment(ScanContext context, Segment segment) {
+  public RowMatcher bindSegment(ScanContext context, Segment segment, Map<ColumnRef, DecodedColumn> loadedColumns) {
 
     RowMatcher[] matchers = new RowMatcher[operands.size()];
     RowMatcher neutral = isConjunction ? RowMatcher.Constant.ALL : RowMatcher.Constant.NONE;
     int count = 0;
     for (int i = 0; i < matchers.length; i++) {
-      matchers[count] = operands.get(i).bindSegment(context, segment);
+      matchers[count] = operands.get(i).bindSegment(context, segment, loadedColumns);
       count += neutral.equals(matchers[count]) ? 0 : 1;
     }
     return switch (count) {
