@@ -128,6 +128,38 @@ class RandomScanTest extends ScanTestBase {
     }
   }
 
+  /** Other readers see later manifests with the same content version as the transaction's base. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 1", "4, 1", "5, 2"})
+  void matchesModelInTransactionsDuringMaintenance(long seed, int keyColumnCount) {
+    random = new Random(seed);
+    keyCount = keyColumnCount;
+    history.createTable(keyCount, TYPES);
+    List<Object[]> model = new ArrayList<>();
+    for (int round = 0; round < 6; round++) {
+      for (int i = random.nextInt(1, 8); i > 0; i--) {
+        history.commit(createWrite(model));
+      }
+      Snapshot snapshot = history.getSnapshot();
+      List<Object[]> rows = new ArrayList<>(model);
+      for (int i = random.nextInt(40); i > 0; i--) {
+        long packSequence = history.getSnapshot().getRootRef().pack().sequence();
+        Change compaction = random.nextInt(8) == 0 ? createCompaction(model) : null;
+        history.commit(
+            compaction == null ? new Change.Checkpoint(packSequence, packSequence) : compaction);
+      }
+      checkScan(scanner, new Version(history.getTable(), model));
+      for (int i = random.nextInt(8, 24); i > 0; i--) {
+        snapshot = ProvisionalSnapshots.apply(snapshot, List.of(createWrite(rows)));
+        history.uploadStagedFiles();
+        checkScan(scanner, new Version(snapshot.getTable(TableHistory.NAME), rows));
+        if (random.nextInt(4) == 0) {
+          checkScan(scanner, new Version(history.getTable(), model));
+        }
+      }
+    }
+  }
+
   /** Such writes have the sequences that the next commits will have. */
   private void checkUncommittedWrites(List<Object[]> model) {
     List<Object[]> rows = new ArrayList<>(model);

@@ -7,11 +7,20 @@ import com.google.common.io.MoreFiles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.edit.ProvisionalSnapshots;
+import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.cache.CacheBudget;
@@ -20,6 +29,7 @@ import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -28,6 +38,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -247,5 +258,55 @@ class ScanCacheTest extends ScanTestBase {
     assertThat(scanner.getMemoryCacheBytes()).isLessThanOrEqualTo(memoryBytes);
     assertThat(scanner.getDiskCacheBytes()).isLessThanOrEqualTo(diskBytes);
     stalledScans.forEach(Scan::close);
+  }
+
+  @Test
+  void decodesFilterColumnOnceForAllOperands() {
+    createFile(1_000);
+    scanner = openScanner(store, "small", 0, LARGE_CACHE_BYTES);
+    List<Filter> operands = new ArrayList<>();
+    for (Object[] row : createRows(0, 100)) {
+      operands.add(
+          new Filter.And(
+              List.of(
+                  Filter.equalTo(1, Value.ofLong((Long) row[0])),
+                  Filter.equalTo(2, Value.ofLong((Long) row[1])))));
+    }
+
+    assertThat(scanRows(new Filter.Or(operands))).hasSize(100);
+    assertThat(getCounters().get(Counter.DECODED_VALUES)).isEqualTo(2 * 1_000);
+  }
+
+  /** An aborted and a committed ADD COLUMN give different types the same ids. */
+  @Test
+  void sharesNothingDecodedForUncommittedImport() throws IOException {
+    history.createTable(0, List.of(BIGINT));
+    ParquetEncoder encoder =
+        new ParquetEncoder(List.of(new Column(2, "price", ColumnType.ofDecimal(9, 1), true)));
+    encoder.writeRowGroup(List.<Object[]>of(new Object[] {new BigDecimal("1.5")}));
+    Path file = Files.write(directory.resolve("import.parquet"), encoder.finish());
+    FileLocation location = ParquetTail.describeImport(file, "s3://archive/prices");
+    history.objects.overwriteObject(location.objectKey(), Files.readAllBytes(file));
+    Table base = history.getTable();
+    List<String> values = new ArrayList<>();
+
+    for (int scale : new int[] {2, 4}) {
+      Column price = new Column(2, "price", ColumnType.ofDecimal(18, scale), true);
+      TableSchema schema =
+          base.getSchema().evolve(List.of(base.getSchema().getColumn(1), price), List.of());
+      DataFile imported =
+          new DataFile(location, 1, schema.id(), List.of(2), List.of("c2"), new Bounds(Map.of()));
+      Table table =
+          ProvisionalSnapshots.apply(
+                  history.getSnapshot(),
+                  List.of(
+                      new Change.AlterTable(TableTarget.of(base), schema),
+                      history.createWrite(List.of(new EntryContent.Rows(imported)))))
+              .getTable(TableHistory.NAME);
+      ScanRequest request = ScanRequest.of(table, List.of(price), Filter.all());
+      values.add(readRows(scanner.openScan(this, request)).toString());
+    }
+
+    assertThat(values).containsExactly("[[150]]", "[[15000]]");
   }
 }

@@ -22,6 +22,11 @@ public record PackId(boolean checkpoint, long epoch, long sequence) {
   private static final int EPOCH_START = SEQUENCE_START + 17;
   private static final int SUFFIX_START = EPOCH_START + 16;
 
+  /** Returns whether this names uncommitted nodes, whose sequence has no order with later packs. */
+  public boolean isProvisional() {
+    return epoch == PROVISIONAL_EPOCH;
+  }
+
   /** Returns the id of the checkpoint that is written together with this pack. */
   public PackId toCheckpoint() {
     return new PackId(true, epoch, sequence);

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
@@ -50,7 +49,7 @@ public final class Table {
 
   /** Returns whether the table has uncommitted changes. Its references are then not unique. */
   public boolean isProvisional() {
-    return manifestRef.pack().epoch() == PackId.PROVISIONAL_EPOCH;
+    return manifestRef.pack().isProvisional();
   }
 
   /** Returns a committed content version that this table equals or extends; zero if none. */
@@ -58,7 +57,7 @@ public final class Table {
     Table table = this;
     while (table.isProvisional()) {
       NodeRef parent = table.manifest.lastChange().parent();
-      if (parent == null || parent.pack().epoch() != PackId.PROVISIONAL_EPOCH) {
+      if (parent == null || !parent.pack().isProvisional()) {
         return table.manifest.lastChange().parentVersion();
       }
       table = new Table(reader, name, parent);

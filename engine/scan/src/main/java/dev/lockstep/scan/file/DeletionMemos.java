@@ -22,8 +22,8 @@ public final class DeletionMemos {
   /**
    * The rows that are deleted at {@code contentVersion}.
    *
-   * @param packSequence that of the manifest from which they were computed. Index nodes in older
-   *     packs hold no later change.
+   * @param packSequence that of the manifest from which they were computed. Committed index nodes
+   *     in older packs hold no later change.
    */
   public record Memo(long entryId, long contentVersion, long packSequence, RowSet deletedRows) {}
 

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.filter;
 
-import java.util.Map;
 import com.google.common.collect.BoundType;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
@@ -21,6 +20,7 @@ import dev.lockstep.scan.vector.Layout;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -235,7 +235,8 @@ final class ColumnFilter implements CompiledFilter {
   }
 
   @Override
-  public RowMatcher bindSegment(ScanContext context, Segment segment, Map<ColumnRef, DecodedColumn> loadedColumns) {
+  public RowMatcher bindSegment(
+      ScanContext context, Segment segment, Map<ColumnRef, DecodedColumn> loadedColumns) {
     if (segment.peekColumn(column.id()) == null) {
       if (mustMatch(segment)) {
         return RowMatcher.Constant.ALL;
@@ -244,7 +245,8 @@ final class ColumnFilter implements CompiledFilter {
         return RowMatcher.Constant.NONE;
       }
     }
-    DecodedColumn decoded = loadedColumns.computeIfAbsent(column, _ -> segment.loadOrderedColumn(context, column));
+    DecodedColumn decoded =
+        loadedColumns.computeIfAbsent(column, _ -> segment.loadOrderedColumn(context, column));
     CodeRanges codes =
         decoded instanceof DictionaryColumn dictionary ? dictionary.findCodes(ranges) : plainCodes;
     return decoded.getCodes().isCoveredBy(codes)

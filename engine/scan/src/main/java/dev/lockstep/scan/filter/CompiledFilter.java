@@ -1,19 +1,19 @@
 package dev.lockstep.scan.filter;
 
-import dev.lockstep.scan.column.DecodedColumn;
-import java.util.Map;
-import java.util.HashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.file.BoundsSource;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.Segment;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.lockstep.scan.filter;
 
-import dev.lockstep.scan.column.DecodedColumn;
 import com.google.common.collect.Iterables;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.file.BoundsSource;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.Segment;
@@ -71,7 +71,8 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
   }
 
   @Override
-  public RowMatcher bindSegment(ScanContext context, Segment segment, Map<ColumnRef, DecodedColumn> loadedColumns) {
+  public RowMatcher bindSegment(
+      ScanContext context, Segment segment, Map<ColumnRef, DecodedColumn> loadedColumns) {
 
     RowMatcher[] matchers = new RowMatcher[operands.size()];
     RowMatcher neutral = isConjunction ? RowMatcher.Constant.ALL : RowMatcher.Constant.NONE;

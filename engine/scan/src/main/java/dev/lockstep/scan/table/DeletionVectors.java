@@ -271,7 +271,7 @@ public final class DeletionVectors {
     List<ScanEntry> changes = new ArrayList<>();
     view.visitEntries(
         subtree ->
-            subtree.ref().pack().sequence() >= minPackSequence
+            subtree.mayHoldChangesSince(minPackSequence)
                 && (primaryKey.isEmpty()
                     ? subtree.summary().deleteCount() > 0
                     : mayShareKey(primaryKey, rows, subtree)),

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableManifest;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,25 +58,39 @@ public final class IndexCache {
     }
     List<Node> encoded = table.getReader().readNodes(refs);
     if (index == null) {
-      index = decodeNode(table, encoded.getLast(), requireNonNull(slot));
+      index = decodeNode(table, refs.getLast(), encoded.getLast(), requireNonNull(slot));
     }
     int recentCount = manifest.recentEntries().size();
     List<ScanEntry> entries = new ArrayList<>(index.entries().size() + recentCount);
     entries.addAll(index.entries());
-    for (Node node : encoded.subList(0, recentCount)) {
-      entries.add(reuseEntry(table, node.decode(TableManifest.ENTRY_CODEC), reusableEntries));
+    for (int i = 0; i < recentCount; i++) {
+      FileEntry entry = encoded.get(i).decode(TableManifest.ENTRY_CODEC);
+      entries.add(reuseEntry(table, refs.get(i), entry, reusableEntries));
     }
     return new TableView(this, table, table.getSchema(), new IndexNode(index.subtrees(), entries));
   }
 
   @SuppressWarnings("ReferenceEquality") // A cached node always decodes to one instance.
-  private ScanEntry reuseEntry(Table table, FileEntry entry, List<ScanEntry> candidates) {
+  private ScanEntry reuseEntry(
+      Table table, NodeRef ref, FileEntry entry, List<ScanEntry> candidates) {
     for (int i = candidates.size() - 1; i >= 0; i--) {
       if (candidates.get(i).getEntry() == entry) {
         return candidates.get(i);
       }
     }
-    return new ScanEntry(store, table.getId(), entry);
+    return createEntry(table, ref, entry);
+  }
+
+  /**
+   * Uncommitted schemas can give different types the same ids, and an import is decoded with those
+   * types. So an import in a provisional node shares its decoded columns with no other view.
+   */
+  private ScanEntry createEntry(Table table, NodeRef ref, FileEntry entry) {
+    boolean isPrivate =
+        ref.pack().isProvisional()
+            && entry.content().findFile().filter(file -> file.location().isImported()).isPresent();
+    return new ScanEntry(
+        store, isPrivate ? ThreadLocalRandom.current().nextLong() : table.getId(), entry);
   }
 
   /** Returns the nodes of {@code subtrees}, and reads those that are not cached in one round. */
@@ -97,12 +111,15 @@ public final class IndexCache {
     List<IndexNode> loaded = new ArrayList<>(subtrees.size());
     for (int i = 0; i < subtrees.size(); i++) {
       IndexNode node = cached.get(i);
-      loaded.add(node == null ? decodeNode(table, encoded.next(), subtrees.get(i).slot()) : node);
+      Subtree subtree = subtrees.get(i);
+      loaded.add(
+          node == null ? decodeNode(table, subtree.ref(), encoded.next(), subtree.slot()) : node);
     }
     return loaded;
   }
 
-  private IndexNode decodeNode(Table table, Node encoded, CacheSlot<IndexNode> slot) {
+  private IndexNode decodeNode(
+      Table table, NodeRef nodeRef, Node encoded, CacheSlot<IndexNode> slot) {
     List<Subtree> subtrees = new ArrayList<>();
     TableManifest.FILE_INDEX
         .getSubtrees(encoded)
@@ -110,14 +127,14 @@ public final class IndexCache {
     List<ScanEntry> entries = new ArrayList<>();
     TableManifest.FILE_INDEX
         .getValues(encoded)
-        .forEach(entry -> entries.add(new ScanEntry(store, table.getId(), entry)));
+        .forEach(entry -> entries.add(createEntry(table, nodeRef, entry)));
     IndexNode node = new IndexNode(subtrees, entries);
     slot.set(node, EXPANSION_FACTOR * encoded.toBytes().size());
     return node;
   }
 
   CacheSlot<IndexNode> getSlot(NodeRef ref) {
-    return ref.pack().epoch() == PackId.PROVISIONAL_EPOCH
+    return ref.pack().isProvisional()
         ? new CacheSlot<>(store.getMemoryBudget())
         : nodes.getSlot(ref);
   }

@@ -17,4 +17,12 @@ record Subtree(NodeRef ref, EntrySummary summary, CacheSlot<IndexNode> slot) imp
   public long getRowCount() {
     return summary.rowCount();
   }
+
+  /**
+   * Returns false only if the subtree was written before the pack with {@code packSequence}. The
+   * nodes of a transaction are numbered from its base, but follow all maintenance since that base.
+   */
+  boolean mayHoldChangesSince(long packSequence) {
+    return ref.pack().isProvisional() || ref.pack().sequence() >= packSequence;
+  }
 }

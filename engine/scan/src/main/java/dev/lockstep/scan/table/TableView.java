@@ -168,7 +168,7 @@ public final class TableView {
   public List<ScanEntry> listEntriesAfter(TableView older, long version) {
     List<ScanEntry> entries = new ArrayList<>();
     visitEntries(
-        subtree -> subtree.ref().pack().sequence() >= older.getPackSequence(),
+        subtree -> subtree.mayHoldChangesSince(older.getPackSequence()),
         entry -> {
           if (entry.getEntry().getAddedVersion() > version) {
             entries.add(entry);
