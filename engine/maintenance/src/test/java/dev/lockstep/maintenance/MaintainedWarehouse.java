@@ -187,9 +187,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
   public long deleteRows(TableName name, String condition) {
     Table table = getTable(name);
     RowPredicate predicate =
-        engine
-            .bindPredicate(name, table.getSchema(), condition, /* foldsClock= */ true)
-            .orElseThrow();
+        engine.bindPredicate(name, table.getSchema(), condition, engine.readClock()).orElseThrow();
     return commit(
         _ ->
             List.of(

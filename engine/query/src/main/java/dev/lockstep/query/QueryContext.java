@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileLocation;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     for the engine's default
  * @param localFiles the content of files that are not in the object store yet
  * @param yieldPoint the scheduler's part of {@link #runCheckpoint}
+ * @param now the value of {@code now()}; if null, each statement reads the clock once
  */
 public record QueryContext(
     Snapshot snapshot,
@@ -23,36 +25,77 @@ public record QueryContext(
     @Nullable Duration timeout,
     Cancellation cancellation,
     Function<FileLocation, Optional<byte[]>> localFiles,
-    Runnable yieldPoint) {
+    Runnable yieldPoint,
+    @Nullable Instant now) {
 
   public static QueryContext of(Snapshot snapshot, AccessPolicy accessPolicy) {
     return new QueryContext(
-        snapshot, accessPolicy, null, null, new Cancellation(), _ -> Optional.empty(), () -> {});
+        snapshot,
+        accessPolicy,
+        null,
+        null,
+        new Cancellation(),
+        _ -> Optional.empty(),
+        () -> {},
+        null);
   }
 
   public QueryContext withDefaultDataset(@Nullable String dataset) {
     return new QueryContext(
-        snapshot, accessPolicy, dataset, timeout, cancellation, localFiles, yieldPoint);
+        snapshot, accessPolicy, dataset, timeout, cancellation, localFiles, yieldPoint, now);
   }
 
   public QueryContext withTimeout(@Nullable Duration newTimeout) {
     return new QueryContext(
-        snapshot, accessPolicy, defaultDataset, newTimeout, cancellation, localFiles, yieldPoint);
+        snapshot,
+        accessPolicy,
+        defaultDataset,
+        newTimeout,
+        cancellation,
+        localFiles,
+        yieldPoint,
+        now);
   }
 
   public QueryContext withCancellation(Cancellation newCancellation) {
     return new QueryContext(
-        snapshot, accessPolicy, defaultDataset, timeout, newCancellation, localFiles, yieldPoint);
+        snapshot,
+        accessPolicy,
+        defaultDataset,
+        timeout,
+        newCancellation,
+        localFiles,
+        yieldPoint,
+        now);
   }
 
   public QueryContext withLocalFiles(Function<FileLocation, Optional<byte[]>> files) {
     return new QueryContext(
-        snapshot, accessPolicy, defaultDataset, timeout, cancellation, files, yieldPoint);
+        snapshot, accessPolicy, defaultDataset, timeout, cancellation, files, yieldPoint, now);
   }
 
   public QueryContext withYieldPoint(Runnable newYieldPoint) {
     return new QueryContext(
-        snapshot, accessPolicy, defaultDataset, timeout, cancellation, localFiles, newYieldPoint);
+        snapshot,
+        accessPolicy,
+        defaultDataset,
+        timeout,
+        cancellation,
+        localFiles,
+        newYieldPoint,
+        now);
+  }
+
+  public QueryContext withNow(@Nullable Instant newNow) {
+    return new QueryContext(
+        snapshot,
+        accessPolicy,
+        defaultDataset,
+        timeout,
+        cancellation,
+        localFiles,
+        yieldPoint,
+        newNow);
   }
 
   /**

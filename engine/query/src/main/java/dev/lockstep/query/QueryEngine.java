@@ -10,6 +10,7 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.sql.ResultColumn;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -60,12 +61,15 @@ public interface QueryEngine extends AutoCloseable {
   /**
    * Translates an untrusted condition on the columns of {@code table} to an equivalent predicate.
    *
-   * @param foldsClock whether {@code now()} is the current time; if not, it has no translation
+   * @param now the value of {@code now()}; if null, that function has no translation
    * @return empty if there is none; the caller then runs the condition as a query, which also
    *     validates it
    */
   Optional<RowPredicate> bindPredicate(
-      TableName table, TableSchema schema, String condition, boolean foldsClock);
+      TableName table, TableSchema schema, String condition, @Nullable Instant now);
+
+  /** Returns the current time, for statements that must share one {@code now()}. */
+  Instant readClock();
 
   /** Opens a session for trusted SQL. The access policy applies only to its {@code bindSelect}. */
   InternalSession openSession(QueryContext context);

@@ -104,7 +104,7 @@ final class OperationExecutor {
     Optional<RowPredicate> predicate =
         workspace
             .getEngine()
-            .bindPredicate(table.name(), table.schema(), where.toString(), /* foldsClock= */ false);
+            .bindPredicate(table.name(), table.schema(), where.toString(), /* now= */ null);
     if (predicate.isPresent()) {
       workspace.getReads().recordRead(table, predicate.get());
       return;

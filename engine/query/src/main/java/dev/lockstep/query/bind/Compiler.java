@@ -11,6 +11,7 @@ import dev.lockstep.sql.ResultColumn;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The caches that the binders of all statements share. Thread-safe. */
@@ -21,7 +22,7 @@ public final class Compiler {
   private final StatementParser parser = new StatementParser();
   final ConstantEvaluator constants = new ConstantEvaluator();
   final IntegerParameters integerParameters = new IntegerParameters();
-  final InstantSource clock;
+  private final InstantSource clock;
   final boolean pruningEnabled;
 
   private final Cache<String, List<ResultColumn>> viewColumns =
@@ -55,6 +56,11 @@ public final class Compiler {
 
   public Instant readClock() {
     return clock.instant();
+  }
+
+  /** Returns the {@code now()} of {@code context}, or else the current time. */
+  public Instant resolveNow(QueryContext context) {
+    return Objects.requireNonNullElseGet(context.now(), clock::instant);
   }
 
   /** Returns the columns of a view's query over empty tables. */

@@ -115,7 +115,7 @@ public final class PlanCache {
             parsed,
             parameters,
             context,
-            compiler.readClock(),
+            compiler.resolveNow(context),
             sql -> compiler.getParser().parseForPlanning(execution, sql));
     Shape shape = shapes.get(statement.shapeKey, _ -> new Shape());
     checkSupported(shape.failureCount.get() < MAX_FAILURE_COUNT, shape.lastFailure);

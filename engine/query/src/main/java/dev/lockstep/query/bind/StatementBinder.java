@@ -62,7 +62,7 @@ public final class StatementBinder {
     this.compiler = compiler;
     this.execution = execution;
     this.context = context;
-    this.now = compiler.clock.instant();
+    this.now = compiler.resolveNow(context);
     this.filters = new FilterBinder(compiler.constants, execution);
   }
 

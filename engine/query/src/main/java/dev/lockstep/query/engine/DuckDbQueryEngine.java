@@ -27,7 +27,6 @@ import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.BoundStatement;
-import dev.lockstep.query.bind.Compiler;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.ConstantFolder;
@@ -40,6 +39,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
@@ -239,14 +239,17 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   @Override
   public Optional<RowPredicate> bindPredicate(
-      TableName table, TableSchema schema, String condition, boolean foldsClock) {
+      TableName table, TableSchema schema, String condition, @Nullable Instant now) {
     try (Execution execution =
         components.database().openExecution(components.config().defaultTimeout())) {
-      Compiler compiler = components.compiler();
-      ConstantFolder folder =
-          compiler.createFolder(execution, foldsClock ? compiler.readClock() : null);
+      ConstantFolder folder = components.compiler().createFolder(execution, now);
       return new PredicateCompiler(table, schema, folder).compile(condition);
     }
+  }
+
+  @Override
+  public Instant readClock() {
+    return components.compiler().readClock();
   }
 
   @Override

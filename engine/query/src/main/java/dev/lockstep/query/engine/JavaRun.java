@@ -65,7 +65,8 @@ final class JavaRun {
     this.components = components;
     this.resources = resources;
     this.execution = execution;
-    this.context = context;
+    // The fallback's scan filters come from the plan, so both need the same now().
+    this.context = context.withNow(components.compiler().resolveNow(context));
     this.runContext = new JavaRunContext(components, resources, execution, context);
     this.sql = sql;
     this.parameters = parameters;

@@ -160,7 +160,7 @@ class StoredPredicateTest extends EngineTestBase {
         new TableName("f", "t"),
         warehouse.getTable("f.t").getSchema(),
         condition,
-        /* foldsClock= */ true);
+        engine.readClock());
   }
 
   @Test

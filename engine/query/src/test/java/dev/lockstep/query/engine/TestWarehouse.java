@@ -175,10 +175,7 @@ final class TestWarehouse {
     return new EntryContent.PredicateDelete(
         engine
             .bindPredicate(
-                TableName.parse(table),
-                getTable(table).getSchema(),
-                predicate,
-                /* foldsClock= */ true)
+                TableName.parse(table), getTable(table).getSchema(), predicate, engine.readClock())
             .orElseThrow());
   }
 

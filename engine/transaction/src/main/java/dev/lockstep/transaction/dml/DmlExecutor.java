@@ -152,7 +152,7 @@ public final class DmlExecutor {
             || Identifiers.normalize(condition).contains(Identifiers.normalize(name.name()));
     return predicates.computeIfAbsent(
         new PredicateKey(condition, schema.columns(), mayNameTable ? name : null),
-        _ -> workspace.getEngine().bindPredicate(name, schema, condition, /* foldsClock= */ true));
+        _ -> workspace.getEngine().bindPredicate(name, schema, condition, workspace.getNow()));
   }
 
   /** A stored predicate takes effect in commit order, so this reads nothing. */

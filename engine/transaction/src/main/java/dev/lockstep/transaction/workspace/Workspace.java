@@ -26,6 +26,7 @@ import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class Workspace {
   private UnaryOperator<QueryContext> statementSettings = UnaryOperator.identity();
   private Cancellation cancellation = new Cancellation();
   private @Nullable Stager stager;
+  private Instant now;
 
   /**
    * Creates an empty workspace.
@@ -79,6 +81,17 @@ public final class Workspace {
     this.resolvedTables = new HashMap<>(assumedTables);
     this.reads = new ReadTracker(numericBase.isPresent());
     this.overlay = new Overlay(this.baseSnapshot);
+    this.now = engine.readClock();
+  }
+
+  /** Returns the {@code now()} of all statements, by default the time of this object's creation. */
+  public Instant getNow() {
+    return now;
+  }
+
+  /** Replaces {@link #getNow}. Call it before the first statement. */
+  public void setNow(Instant newNow) {
+    now = newNow;
   }
 
   /** Sets the signal that stops the queries of later operations. */
@@ -128,6 +141,7 @@ public final class Workspace {
     Map<FileLocation, byte[]> packedFiles = stager == null ? Map.of() : stager.getPackedFiles();
     return statementSettings.apply(
         QueryContext.of(getSnapshot().withObserver(observer), rights.readPolicy())
+            .withNow(now)
             .withCancellation(cancellation)
             .withLocalFiles(location -> Optional.ofNullable(packedFiles.get(location))));
   }
