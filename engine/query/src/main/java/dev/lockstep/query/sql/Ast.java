@@ -143,6 +143,16 @@ final class Ast {
     return getText(node, "class").equals(expressionClass);
   }
 
+  /** Returns whether {@code node} is a FROM item. */
+  static boolean isRelation(JsonNode node) {
+    return node.has("sample") && !node.has("cte_map");
+  }
+
+  /** Returns whether {@code node} names a column in the EXCLUDE or RENAME list of a star. */
+  static boolean isStarOption(JsonNode node) {
+    return node.has("table") && node.has("column");
+  }
+
   static String getFunctionName(JsonNode node) {
     return Identifiers.normalize(getText(node, "function_name"));
   }

@@ -63,7 +63,7 @@ final class TableReferences {
 
   private void rewrite(JsonNode node, Map<String, Cte> outerScope) {
     Map<String, Cte> scope = defineCtes(node, outerScope);
-    if (node instanceof ObjectNode object && node.has("sample") && !node.has("cte_map")) {
+    if (node instanceof ObjectNode object && Ast.isRelation(node)) {
       relations.add(object);
     }
     if (Ast.hasType(node, "BASE_TABLE")) {
@@ -165,9 +165,15 @@ final class TableReferences {
     Set<TableName> tables = Set.copyOf(qualifiedNames.values());
     for (ObjectNode node : Ast.listNodes(query)) {
       List<String> path = Ast.getTexts(node.path("column_names"));
-      if (path.size() >= 3 && tables.contains(new TableName(path.get(0), path.get(1)))) {
+      String dataset = Ast.getText(node, "schema");
+      if (Ast.isStarOption(node) && !dataset.isEmpty()) {
+        TableName table = new TableName(dataset, Ast.getText(node, "table"));
+        if (tables.contains(table)) {
+          node.put("schema", "").put("table", aliases.computeIfAbsent(table, this::chooseAlias));
+        }
+      } else if (path.size() >= 3 && tables.contains(new TableName(path.get(0), path.get(1)))) {
         String alias =
-            aliases.computeIfAbsent(new TableName(path.get(0), path.get(1)), this::assignAlias);
+            aliases.computeIfAbsent(new TableName(path.get(0), path.get(1)), this::chooseAlias);
         path.subList(2, path.size()).forEach(node.putArray("column_names").add(alias)::add);
       } else if (path.size() >= 3 && namesOnlyUnqualifiedTables(path.get(1))) {
         path.subList(2, path.size())
@@ -176,6 +182,14 @@ final class TableReferences {
                     ::add);
       }
     }
+    IdentityHashMap<ObjectNode, String> newAliases = new IdentityHashMap<>();
+    for (ObjectNode relation : relations) {
+      String alias = aliases.get(qualifiedNames.get(relation));
+      if (alias != null && !Ascii.equalsIgnoreCase(alias, Ast.getText(relation, "alias"))) {
+        newAliases.put(relation, alias);
+      }
+    }
+    TableRenamer.renameTables(query, newAliases);
   }
 
   private boolean namesOnlyUnqualifiedTables(String name) {
@@ -187,19 +201,13 @@ final class TableReferences {
   }
 
   /** Returns the table's own name, unless that could denote another relation of the statement. */
-  private String assignAlias(TableName table) {
+  private String chooseAlias(TableName table) {
     boolean ambiguous =
         relations.stream()
             .anyMatch(
                 relation ->
                     Ascii.equalsIgnoreCase(Ast.getText(relation, "alias"), table.name())
                         && !table.equals(qualifiedNames.get(relation)));
-    if (!ambiguous) {
-      return table.name();
-    }
-    relations.stream()
-        .filter(relation -> table.equals(qualifiedNames.get(relation)))
-        .forEach(relation -> relation.put("alias", table.toString()));
-    return table.toString();
+    return ambiguous ? table.toString() : table.name();
   }
 }

@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Builds the user SQL that lists the row changes of a statement. Its columns are {@value
  * #REMOVES_ROW}, {@value #ADDS_ROW}, the identity of the removed row ({@code oN}) and the added row
  * ({@code cN}). An update both removes and adds.
+ *
+ * @param hasOtherTables whether the statement is an UPDATE with FROM or a DELETE with USING
  */
-record ChangeQuery(BoundTable table, Target target, ValueOrigins origins) {
+record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolean hasOtherTables) {
   static final String REMOVES_ROW = "removes_row";
   static final String ADDS_ROW = "adds_row";
 
@@ -50,7 +52,10 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins) {
   }
 
   String renderTargetColumn(Column column) {
-    return getAlias() + "." + quote(column.name());
+    // One of the other tables may have the target's name in another dataset.
+    String qualifier =
+        hasOtherTables && target.alias() == null ? target.table().toSql() : getAlias();
+    return qualifier + "." + quote(column.name());
   }
 
   /** Returns the target as a FROM item. */

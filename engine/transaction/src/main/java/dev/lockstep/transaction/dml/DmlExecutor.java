@@ -201,10 +201,15 @@ public final class DmlExecutor {
   private OptionalLong runInSession(
       DmlStatement statement, Target target, ToLongBiFunction<ChangeQuery, TableSession> executor) {
     BoundTable table = workspace.resolveWritableTable(target.table());
+    boolean hasOtherTables =
+        (statement instanceof Update update && update.from() != null)
+            || (statement instanceof Delete delete && delete.using() != null);
     try (TableSession session = workspace.openSession(table)) {
       long rowCount =
           executor.applyAsLong(
-              new ChangeQuery(table, target, ValueOrigins.analyzeStatement(statement)), session);
+              new ChangeQuery(
+                  table, target, ValueOrigins.analyzeStatement(statement), hasOtherTables),
+              session);
       if (rowCount == 0) {
         // No write carries the schema that the statement was bound on.
         workspace.getReads().recordClientDefinitionRead(table);
