@@ -171,18 +171,20 @@ final class ObjectWriter {
   private boolean putMultipart(String key, Address address, ByteSource content, long size) {
     for (int uploadCount = 0; uploadCount < MAX_UPLOAD_COUNT; uploadCount++) {
       String uploadId =
-          runner
-              .runRequest(
-                  "CreateMultipartUpload " + key,
-                  client ->
-                      client.createMultipartUpload(
-                          request ->
-                              request
-                                  .bucket(address.bucket())
-                                  .key(address.key())
-                                  .serverSideEncryption(encryption)
-                                  .ssekmsKeyId(kmsKeyId)))
-              .uploadId();
+          runner.runRequest(
+              "CreateMultipartUpload " + key,
+              client ->
+                  S3Errors.requireField(
+                      "UploadId",
+                      client
+                          .createMultipartUpload(
+                              request ->
+                                  request
+                                      .bucket(address.bucket())
+                                      .key(address.key())
+                                      .serverSideEncryption(encryption)
+                                      .ssekmsKeyId(kmsKeyId))
+                          .uploadId()));
       // After an exception the upload stays open: the store is failing, and cleanup aborts it.
       Completion completion =
           completeUpload(address, uploadId, uploadParts(address, uploadId, content, size));
@@ -249,14 +251,17 @@ final class ObjectWriter {
         "CompleteMultipartUpload " + address.key(),
         client -> {
           try {
-            client.completeMultipartUpload(
-                request ->
-                    request
-                        .bucket(address.bucket())
-                        .key(address.key())
-                        .uploadId(uploadId)
-                        .ifNoneMatch("*")
-                        .multipartUpload(upload -> upload.parts(parts)));
+            var response =
+                client.completeMultipartUpload(
+                    request ->
+                        request
+                            .bucket(address.bucket())
+                            .key(address.key())
+                            .uploadId(uploadId)
+                            .ifNoneMatch("*")
+                            .multipartUpload(upload -> upload.parts(parts)));
+            // S3 sends the status before it assembles the object, so only the body proves success.
+            S3Errors.requireField("ETag", response.eTag());
             return Completion.CREATED;
           } catch (S3Exception e) {
             // A retry finds no upload if the first attempt completed it and lost the response.

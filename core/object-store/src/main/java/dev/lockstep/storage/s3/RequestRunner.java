@@ -5,6 +5,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -79,7 +80,8 @@ final class RequestRunner {
     var endpoint = endpoints.acquireEndpoint();
     try {
       return attempt.send(endpoint.getClient());
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
+      // The SDK throws the latter if a response ends before its first byte.
       endpoint.recordFailure();
       throw SdkClientException.create(e.toString(), e);
     } catch (SdkException e) {

@@ -2,8 +2,10 @@ package dev.lockstep.storage.s3;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -24,6 +26,14 @@ final class S3Errors {
 
   private S3Errors() {}
 
+  /** The SDK parses an empty 200 as a response without fields. The exception causes a retry. */
+  static <T> T requireField(String name, @Nullable T value) throws IOException {
+    if (value == null) {
+      throw new IOException("the response has no " + name);
+    }
+    return value;
+  }
+
   /** Returns whether the same request can succeed later. All network errors can. */
   static boolean isTransient(SdkException error) {
     if (!(error instanceof S3Exception response)) {
@@ -31,6 +41,7 @@ final class S3Errors {
     }
     // CompleteMultipartUpload reports late errors in the body of a 200, so the code decides.
     return !isPreconditionFailure(response)
+        && !isDataCorrupted(response)
         && (TRANSIENT_STATUSES.contains(response.statusCode())
             || TRANSIENT_CODES.contains(getErrorCode(response))
             || isThrottling(response)
@@ -55,7 +66,8 @@ final class S3Errors {
 
   /** Returns whether the object or upload is missing. A missing bucket is a different error. */
   static boolean isNotFound(S3Exception error) {
-    return error.statusCode() == 404 && !getErrorCode(error).equals("NoSuchBucket");
+    return (error.statusCode() == 404 && !getErrorCode(error).equals("NoSuchBucket"))
+        || getErrorCode(error).equals("NoSuchUpload");
   }
 
   static boolean isRangeUnsatisfiable(S3Exception error) {
@@ -64,6 +76,13 @@ final class S3Errors {
 
   /** Converts a permanent error that has no special meaning for its request. */
   static LockstepException convertError(S3Exception error, String description) {
+    if (isDataCorrupted(error)) {
+      return new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "the object store has no intact copy for %s: %s"
+              .formatted(description, error.awsErrorDetails().errorMessage()),
+          error);
+    }
     boolean isDenied = error.statusCode() == 401 || error.statusCode() == 403;
     // A denial concerns this process's credentials, not the rights of the caller's token.
     return new LockstepException(
@@ -77,6 +96,11 @@ final class S3Errors {
                 error.awsErrorDetails() == null ? "" : error.awsErrorDetails().errorMessage(),
                 isDenied ? "store credentials and bucket policy" : "bucket, region and endpoint"),
         error);
+  }
+
+  /** The bundled store's answer if every copy fails its checksum. */
+  private static boolean isDataCorrupted(S3Exception error) {
+    return getErrorCode(error).equals("DataCorrupted");
   }
 
   /** The response to a HEAD has no body, and so no code that tells one 400 from another. */

@@ -184,7 +184,13 @@ public final class S3ObjectStore implements ObjectStore {
 
   private ListObjectsV2Response fetchPage(ListObjectsV2Request request) {
     return runner.runHedgedRequest(
-        listHedger, "LIST " + request.prefix(), client -> client.listObjectsV2(request));
+        listHedger,
+        "LIST " + request.prefix(),
+        client -> {
+          ListObjectsV2Response response = client.listObjectsV2(request);
+          S3Errors.requireField("IsTruncated", response.isTruncated());
+          return response;
+        });
   }
 
   private String toRelativeKey(String fullKey) {

@@ -71,7 +71,7 @@ final class AwsDeploymentTest {
 
   @Test
   void namesTheKmsKeyInSingleAndMultipartUploads() throws IOException {
-    HttpHandler created = recordRequest("<Result><UploadId>u</UploadId></Result>");
+    HttpHandler created = recordRequest("<Result><UploadId>u</UploadId><ETag>e</ETag></Result>");
     try (ScriptedServer server = new ScriptedServer(created);
         ObjectStore store = openStore(server, STATIC_KEY, "alias/warehouse")) {
       store.putIfAbsent("a", new byte[17 << 20]);

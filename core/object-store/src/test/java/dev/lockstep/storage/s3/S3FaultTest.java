@@ -32,6 +32,15 @@ class S3FaultTest {
   private static final HttpHandler OK = respondWith(200, "");
   private static final HttpHandler OBJECT = respondWith(200, "content");
   private static final HttpHandler LOST_RESPONSE = HttpExchange::close;
+  private static final HttpHandler UPLOAD =
+      respondWith(200, "<Result><UploadId>u</UploadId></Result>");
+  private static final HttpHandler COMPLETED = respondWith(200, "<Result><ETag>e</ETag></Result>");
+  private static final HttpHandler CUT_AFTER_HEADERS =
+      exchange -> {
+        exchange.sendResponseHeaders(200, 100);
+        exchange.getResponseBody().flush();
+        throw new IOException("injected disconnect");
+      };
 
   private final CountDownLatch testFinished = new CountDownLatch(1);
   private ScriptedServer server;
@@ -64,18 +73,39 @@ class S3FaultTest {
 
   @Test
   void startsNewMultipartUploadAfterConflict() throws IOException {
-    HttpHandler created =
-        respondWith(
-            200,
-            "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>");
     HttpHandler conflict = failWith(409, "ConditionalRequestConflict");
-    HttpHandler completed = respondWith(200, "<CompleteMultipartUploadResult/>");
-    startServer(created, OK, OK, conflict, OK, created, OK, OK, completed);
+    startServer(UPLOAD, OK, OK, conflict, OK, UPLOAD, OK, OK, COMPLETED);
 
     store.putIfAbsent("a", new byte[17 << 20]);
 
     assertThat(String.join(" ", server.getMethods()))
         .isEqualTo("POST PUT PUT POST DELETE POST PUT PUT POST");
+  }
+
+  @Test
+  void repeatsMultipartRequestsWhoseResponsesAreEmptyOrCut() throws IOException {
+    startServer(OK, UPLOAD, OK, OK, OK, CUT_AFTER_HEADERS, COMPLETED);
+
+    store.putIfAbsent("a", new byte[17 << 20]);
+
+    assertThat(String.join(" ", server.getMethods())).isEqualTo("POST POST PUT PUT POST POST POST");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ", "<Result/>", "<Error><Code>NoSuchUpload</Code></Error>"})
+  void doesNotTakeTheStatusOfACompletionAsProof(String body) throws IOException {
+    startServer(UPLOAD, OK, OK, respondWith(200, body), failWith(404, "NoSuchUpload"));
+
+    assertThatThrownBy(() -> store.putIfAbsent("a", new byte[17 << 20]))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void doesNotTakeAnEmptyResponseForAnEmptyListing() throws IOException {
+    startServer(OK);
+
+    assertThatThrownBy(() -> store.listObjects("", null))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
   }
 
   @Test
