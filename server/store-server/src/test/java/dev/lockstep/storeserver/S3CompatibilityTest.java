@@ -64,6 +64,17 @@ class S3CompatibilityTest {
   }
 
   @Test
+  void verifiesCrc64Nvme() {
+    // The check value of CRC-64/NVME, 0xae8b14860a799888.
+    PutObjectRequest request = createPut("a").checksumCRC64NVME("rosUhgp5mIg=").build();
+
+    assertFailsWith(
+        "BadDigest", () -> client.putObject(request, RequestBody.fromString("12345678")));
+    client.putObject(request, RequestBody.fromString("123456789"));
+    assertThat(getObject("a")).asString().isEqualTo("123456789");
+  }
+
+  @Test
   void overwritesOnlyIfTheEtagMatches() {
     String etag = putObject(createPut("a"));
 

@@ -1,10 +1,15 @@
 package dev.lockstep.storeserver;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.common.LoopbackPorts;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
 import dev.lockstep.storage.s3.S3ObjectStore;
+import dev.lockstep.storeserver.disk.Disk;
+import dev.lockstep.storeserver.proto.Entry;
+import dev.lockstep.storeserver.proto.Register;
+import dev.lockstep.storeserver.replication.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -87,6 +92,44 @@ public final class TestCluster implements AutoCloseable {
 
   public void stopMember(int index) {
     serversByIndex.remove(index).close();
+  }
+
+  /** Afterwards every member holds all objects of its shards. */
+  public void restartMembersInTurn() {
+    for (int index = 0; index < urls.size(); index++) {
+      stopMember(index);
+      startMember(index);
+      waitUntilReady();
+    }
+  }
+
+  public void restartWithOldDisks() throws IOException {
+    for (int index = 0; index < urls.size(); index++) {
+      stopMember(index);
+      downgradeDisk(index);
+    }
+    for (int index = 0; index < urls.size(); index++) {
+      startMember(index);
+    }
+    waitUntilReady();
+  }
+
+  /** Removes the store id and the block checksums, which earlier releases did not write. */
+  public void downgradeDisk(int index) throws IOException {
+    String layout = new Topology(urls.size(), index).describeMember(index);
+    try (Disk disk = Disk.open(getDataDirectory(index), layout)) {
+      for (int shardIndex = 0; shardIndex < urls.size(); shardIndex++) {
+        disk.putStoreId(shardIndex, "");
+        for (Entry entry :
+            disk.scanRegisters(shardIndex, ByteString.EMPTY, ByteString.EMPTY, 1000)
+                .getEntriesList()) {
+          Register.Builder register = entry.getRegister().toBuilder();
+          register.getVersionBuilder().clearBlockChecksums();
+          disk.replaceRegister(
+              shardIndex, entry.getKey(), entry.getRegister(), register.build(), null);
+        }
+      }
+    }
   }
 
   public void waitUntilReady() {

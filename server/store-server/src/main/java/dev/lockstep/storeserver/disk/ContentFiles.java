@@ -75,6 +75,7 @@ public final class ContentFiles {
 
   void writeFile(String versionId, ByteString content) throws IOException {
     Path file = resolveId(objectDirectory, versionId);
+    deleteFile(versionId);
     try (OutputStream output = Files.newOutputStream(file)) {
       content.writeTo(output);
     }

@@ -3,6 +3,7 @@ package dev.lockstep.storeserver.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Comparators;
+import com.google.common.io.ByteSource;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -13,6 +14,7 @@ import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -28,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * The registers and contents in one data directory. Thread-safe, except that callers serialize the
  * updates of one key.
  *
- * <p>Index rows: {@code r shard key} holds a register, and {@code c versionId} holds inline content
- * or an empty marker for a content file.
+ * <p>Index rows: {@code r shard key} holds a register, {@code c versionId} holds inline content or
+ * an empty marker for a content file, and {@code i shard} holds the store's id.
  */
 public final class Disk implements AutoCloseable {
   /**
@@ -76,6 +78,18 @@ public final class Disk implements AutoCloseable {
 
   public DiskUsage getUsage() {
     return database.getUsage();
+  }
+
+  /** Returns an empty string if no id was stored. */
+  public String getStoreId(int shardIndex) {
+    byte[] value = database.findValue(getStoreIdKey(shardIndex));
+    return value == null ? "" : new String(value, UTF_8);
+  }
+
+  public void putStoreId(int shardIndex, String storeId) {
+    database.commitMutations(
+        List.of(new Mutation(getStoreIdKey(shardIndex), storeId.getBytes(UTF_8))),
+        DiskUsage.getDefaultInstance());
   }
 
   /** Returns the default instance for an unknown key. */
@@ -151,6 +165,28 @@ public final class Disk implements AutoCloseable {
     }
   }
 
+  /** Reads the whole copy of {@code version}. A read error counts as damage. */
+  public boolean hasIntactContent(ObjectVersion version) {
+    ByteSource content =
+        new ByteSource() {
+          @Override
+          public InputStream openStream() throws IOException {
+            return openContent(version, 0, version.getSize()).orElseThrow(EOFException::new);
+          }
+        };
+    try {
+      return ContentChecksums.isIntact(version, content);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Durably replaces the copy of a version that a register references. */
+  public void replaceContent(ObjectVersion version, StagedContent content) throws IOException {
+    database.commitMutations(
+        List.of(storeContent(version, content)), DiskUsage.getDefaultInstance());
+  }
+
   /** Opens a range of the content of {@code version}, or returns empty if it is not here. */
   public Optional<InputStream> openContent(ObjectVersion version, long offset, long length)
       throws IOException {
@@ -211,6 +247,10 @@ public final class Disk implements AutoCloseable {
     ByteBuffer buffer = ByteBuffer.allocate(REGISTER_KEY_HEADER_BYTES + key.size());
     key.copyTo(buffer.put((byte) 'r').putInt(shardIndex));
     return buffer.array();
+  }
+
+  private static byte[] getStoreIdKey(int shardIndex) {
+    return ("i" + shardIndex).getBytes(UTF_8);
   }
 
   private static byte[] getContentKey(String versionId) {

@@ -1,7 +1,10 @@
 package dev.lockstep.storeserver.disk;
 
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -11,6 +14,8 @@ public sealed interface StagedContent extends AutoCloseable {
   int MAX_INLINE_BYTES = 512 << 10;
 
   long size();
+
+  ByteSource asByteSource();
 
   @Override
   void close() throws IOException;
@@ -23,11 +28,26 @@ public sealed interface StagedContent extends AutoCloseable {
     }
 
     @Override
+    public ByteSource asByteSource() {
+      return new ByteSource() {
+        @Override
+        public InputStream openStream() {
+          return bytes.newInput();
+        }
+      };
+    }
+
+    @Override
     public void close() {}
   }
 
   /** Large content, in a file that is deleted on close. */
   record Spilled(Path file, long size) implements StagedContent {
+    @Override
+    public ByteSource asByteSource() {
+      return MoreFiles.asByteSource(file);
+    }
+
     @Override
     public void close() throws IOException {
       Files.deleteIfExists(file);

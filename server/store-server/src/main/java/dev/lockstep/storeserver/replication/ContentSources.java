@@ -1,9 +1,14 @@
 package dev.lockstep.storeserver.replication;
 
+import com.google.protobuf.ByteString;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.storeserver.disk.ContentChecksums;
 import dev.lockstep.storeserver.disk.ContentFiles;
 import dev.lockstep.storeserver.disk.StagedContent;
 import dev.lockstep.storeserver.proto.ContentRequest;
 import dev.lockstep.storeserver.proto.ObjectVersion;
+import dev.lockstep.storeserver.proto.ReplicaRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Comparator;
@@ -12,45 +17,132 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds content on any of several members. Content is immutable, so every copy is as good. */
+/** The copies of one version's content. A member whose copy is bad is asked to replace it. */
 final class ContentSources {
   private static final Logger LOG = LoggerFactory.getLogger(ContentSources.class);
 
-  private ContentSources() {}
+  private final List<Member> members;
+  private final int shardIndex;
+  private final ByteString key;
+  private final ObjectVersion version;
 
-  static Optional<InputStream> openContent(
-      List<Member> members, ObjectVersion version, long offset, long length) {
-    ContentRequest request =
-        ContentRequest.newBuilder().setVersion(version).setOffset(offset).setLength(length).build();
-    for (Member member :
-        members.stream()
-            .distinct()
-            .sorted(Comparator.comparingInt(Member::estimateCost))
-            .toList()) {
-      try {
-        Optional<InputStream> content = member.openContent(request);
-        if (content.isPresent()) {
-          return content;
-        }
-      } catch (IOException | RuntimeException e) {
-        LOG.debug("Cannot read version {} from {}", version.getId(), member, e);
-      }
-    }
-    return Optional.empty();
+  ContentSources(List<Member> members, int shardIndex, ByteString key, ObjectVersion version) {
+    this.members =
+        members.stream().distinct().sorted(Comparator.comparingInt(Member::estimateCost)).toList();
+    this.shardIndex = shardIndex;
+    this.key = key;
+    this.version = version;
   }
 
-  /** Copies the content of {@code version} to this member's staging area. */
-  static StagedContent fetchContent(List<Member> members, ObjectVersion version, ContentFiles files)
-      throws IOException {
+  List<Member> getMembers() {
+    return members;
+  }
+
+  InputStream openContent(long offset, long length) {
+    return ContentChecksums.hasChecksums(version)
+        ? new VerifiedContent(this, version, offset, length)
+        : openUnverifiedContent(offset, length);
+  }
+
+  /** Copies the content to this member's staging area. */
+  StagedContent fetchContent(ContentFiles files) throws IOException {
     if (version.getSize() > StagedContent.MAX_INLINE_BYTES) {
       Optional<StagedContent> staged = files.linkStagedContent(version);
       if (staged.isPresent()) {
         return staged.get();
       }
     }
-    try (InputStream input =
-        openContent(members, version, 0, version.getSize())
-            .orElseThrow(() -> new IOException("no member has version " + version.getId()))) {
+    Optional<StagedContent> intactContent = fetchIntactContent(files);
+    return intactContent.isPresent() ? intactContent.get() : fetchUnverifiedContent(files);
+  }
+
+  /** Returns empty if the version has no checksums and no copy matches its ETag. */
+  Optional<StagedContent> fetchIntactContent(ContentFiles files) throws IOException {
+    if (ContentChecksums.hasChecksums(version)) {
+      return Optional.of(stageContent(openContent(0, version.getSize()), files));
+    }
+    for (Member member : members) {
+      try {
+        Optional<InputStream> input = openCopy(member, 0, version.getSize());
+        if (input.isPresent()) {
+          StagedContent content = stageContent(input.get(), files);
+          if (ContentChecksums.isIntact(version, content.asByteSource())) {
+            return Optional.of(content);
+          }
+          content.close();
+          reportBadCopy(member);
+        }
+      } catch (IOException | RuntimeException e) {
+        reportFailure(member, e);
+      }
+    }
+    return Optional.empty();
+  }
+
+  StagedContent fetchUnverifiedContent(ContentFiles files) throws IOException {
+    return stageContent(openUnverifiedContent(0, version.getSize()), files);
+  }
+
+  /** Returns empty if the member lacks the content, or holds a file of another size. */
+  Optional<InputStream> openCopy(Member member, long offset, long length) throws IOException {
+    Optional<InputStream> content =
+        member.openContent(
+            ContentRequest.newBuilder()
+                .setVersion(version.toBuilder().clearBlockChecksums())
+                .setOffset(offset)
+                .setLength(length)
+                .build());
+    if (content.isEmpty()) {
+      reportBadCopy(member);
+    }
+    return content;
+  }
+
+  void reportFailure(Member member, Exception cause) {
+    LOG.debug("Cannot read version {} from {}", version.getId(), member, cause);
+    // A disk that fails one file's reads may still accept a new file.
+    reportBadCopy(member);
+  }
+
+  /** The member checks its copy itself, so a false report costs only a read. */
+  void reportBadCopy(Member member) {
+    var check = ReplicaRequest.CheckContent.newBuilder().setKey(key).setVersionId(version.getId());
+    var request =
+        ReplicaRequest.newBuilder().setShardIndex(shardIndex).setCheckContent(check).build();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            member.sendRequest(request);
+          } catch (IOException | RuntimeException e) {
+            LOG.debug("{} did not check version {}", member, version.getId(), e);
+          }
+        });
+  }
+
+  LockstepException createUnavailableError() {
+    return new LockstepException(
+        ErrorCode.UNAVAILABLE,
+        "version %s was replaced during the read, or no reachable replica has intact content"
+            .formatted(version.getId()));
+  }
+
+  private InputStream openUnverifiedContent(long offset, long length) {
+    for (Member member : members) {
+      try {
+        Optional<InputStream> content = openCopy(member, offset, length);
+        if (content.isPresent()) {
+          return content.get();
+        }
+      } catch (IOException | RuntimeException e) {
+        reportFailure(member, e);
+      }
+    }
+    throw createUnavailableError();
+  }
+
+  private static StagedContent stageContent(InputStream input, ContentFiles files)
+      throws IOException {
+    try (input) {
       return files.stageContent(ContentFiles.generateId(), input);
     }
   }

@@ -3,9 +3,7 @@ package dev.lockstep.storeserver.replication;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
-import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.storeserver.disk.Keys;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
@@ -54,16 +52,13 @@ public final class Keyspace {
     }
   }
 
-  /** Opens a range of {@code version}. Fails with UNAVAILABLE if it was replaced meanwhile. */
-  public InputStream openContent(ByteString key, ObjectVersion version, long offset, long length)
-      throws IOException {
-    return getShard(key)
-        .openContent(version, offset, length)
-        .orElseThrow(
-            () ->
-                new LockstepException(
-                    ErrorCode.UNAVAILABLE,
-                    "the object was replaced during the read, or no replica has intact content"));
+  /**
+   * Opens a range of {@code version}. Reads fail with UNAVAILABLE if it was replaced meanwhile, and
+   * with {@link DamagedContentException} if no copy is intact.
+   */
+  public InputStream openContent(ByteString key, ObjectVersion version, long offset, long length) {
+    return new ContentSources(getShard(key).getMembers(), topology.getShardIndex(key), key, version)
+        .openContent(offset, length);
   }
 
   /** Lazily lists the objects that start with {@code prefix}, from {@code startKey} inclusive. */

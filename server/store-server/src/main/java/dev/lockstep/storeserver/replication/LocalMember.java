@@ -45,7 +45,7 @@ public final class LocalMember implements Member, AutoCloseable {
     this.disk = disk;
     this.clock = clock;
     if (topology.memberCount() == 1) {
-      keyspace = new Keyspace(topology, List.of(new UnreplicatedShard(disk)));
+      keyspace = new Keyspace(topology, List.of(new UnreplicatedShard(disk, this)));
       return;
     }
     List<Member> members =
@@ -61,8 +61,9 @@ public final class LocalMember implements Member, AutoCloseable {
       shards.add(new ReplicatedShard(quorum, topology.selfIndex(), clock, wallClock, random));
       if (shardMembers.contains(this)) {
         List<Member> peers = shardMembers.stream().filter(member -> !member.equals(this)).toList();
+        var identity = new StoreIdentity(disk, shardIndex, shardMembers.getFirst().equals(this));
         replicasByShardIndex.put(
-            shardIndex, new Replica(shardIndex, disk, peers, members::get, random));
+            shardIndex, new Replica(shardIndex, disk, identity, peers, members::get, random));
       }
     }
     keyspace = new Keyspace(topology, shards);

@@ -1,5 +1,7 @@
 package dev.lockstep.storeserver.replication;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import dev.lockstep.storeserver.disk.Disk;
@@ -24,6 +26,8 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This member's copy of one shard: a Paxos acceptor for each key.
@@ -35,15 +39,22 @@ import org.jspecify.annotations.Nullable;
  * or can no longer complete.
  */
 final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final int KEY_LOCK_COUNT = 1 << 14;
+  private static final Duration MIN_CHECK_INTERVAL = Duration.ofMinutes(1);
 
   private final int shardIndex;
   private final Disk disk;
+  private final StoreIdentity identity;
   private final List<Member> peers;
   private final IntFunction<Member> memberLookup;
   private final RandomGenerator random;
   private final Striped<Lock> keyLocks = Striped.lazyWeakLock(KEY_LOCK_COUNT);
   private final Semaphore repairRequests = new Semaphore(0);
+
+  /** Limits the checks of a version, because each read of a damaged object reports it again. */
+  private final Cache<String, Boolean> recentlyCheckedVersions =
+      CacheBuilder.newBuilder().expireAfterWrite(MIN_CHECK_INTERVAL).build();
 
   /** Held for reading from a vote's session check until it is durable, so a fence waits for it. */
   private final ReadWriteLock sessionLock = new ReentrantReadWriteLock();
@@ -54,11 +65,13 @@ final class Replica {
   Replica(
       int shardIndex,
       Disk disk,
+      StoreIdentity identity,
       List<Member> peers,
       IntFunction<Member> memberLookup,
       RandomGenerator random) {
     this.shardIndex = shardIndex;
     this.disk = disk;
+    this.identity = identity;
     this.peers = peers;
     this.memberLookup = memberLookup;
     this.random = random;
@@ -67,6 +80,10 @@ final class Replica {
 
   int getShardIndex() {
     return shardIndex;
+  }
+
+  StoreIdentity getIdentity() {
+    return identity;
   }
 
   List<Member> getPeers() {
@@ -107,6 +124,10 @@ final class Replica {
         repairRequests.release();
         yield createResponse(Status.OK).build();
       }
+      case CHECK_CONTENT -> {
+        repairContent(request.getCheckContent());
+        yield createResponse(Status.OK).build();
+      }
       case OPERATION_NOT_SET -> throw new IOException("the replica request has no operation");
     };
   }
@@ -121,9 +142,49 @@ final class Replica {
   void mergeEntry(Entry entry) throws IOException {
     Register local = disk.getRegister(shardIndex, entry.getKey());
     ObjectVersion version = mergeRegisters(local, entry.getRegister()).getVersion();
-    try (StagedContent content = fetchMissingContent(local, version, peers)) {
+    try (StagedContent content =
+        Disk.needsContent(local.getVersion(), version)
+            ? copyContent(entry.getKey(), version)
+            : null) {
       updateRegister(
           entry.getKey(), current -> mergeRegisters(current, entry.getRegister()), content);
+    }
+  }
+
+  private StagedContent copyContent(ByteString key, ObjectVersion version) throws IOException {
+    ContentSources sources = new ContentSources(peers, shardIndex, key, version);
+    try {
+      return sources.fetchContent(disk.getFiles());
+    } catch (DamagedContentException e) {
+      // One lost block must not keep this replica out. The checksums still reveal the damage.
+      LOG.error("Copying damaged object {}", key.toStringUtf8(), e);
+      return sources.fetchUnverifiedContent(disk.getFiles());
+    }
+  }
+
+  /** Replaces this replica's copy with an intact one of a peer, if it is missing or damaged. */
+  private void repairContent(ReplicaRequest.CheckContent request) throws IOException {
+    ByteString key = request.getKey();
+    ObjectVersion version = disk.getRegister(shardIndex, key).getVersion();
+    if (!version.getId().equals(request.getVersionId())
+        || recentlyCheckedVersions.asMap().putIfAbsent(version.getId(), true) != null
+        || disk.hasIntactContent(version)) {
+      return;
+    }
+    try (StagedContent content =
+        new ContentSources(peers, shardIndex, key, version)
+            .fetchIntactContent(disk.getFiles())
+            .orElse(null)) {
+      Lock lock = keyLocks.get(key);
+      lock.lock();
+      try {
+        if (content != null && disk.getRegister(shardIndex, key).getVersion().equals(version)) {
+          disk.replaceContent(version, content);
+          LOG.warn("Replaced the damaged copy of {}; check the disk", key.toStringUtf8());
+        }
+      } finally {
+        lock.unlock();
+      }
     }
   }
 
@@ -185,13 +246,9 @@ final class Replica {
     }
     List<Member> sources = new ArrayList<>(peers);
     sources.addFirst(memberLookup.apply(accept.getCoordinatorIndex()));
-    return fetchMissingContent(current, accept.getVersion(), sources);
-  }
-
-  private @Nullable StagedContent fetchMissingContent(
-      Register current, ObjectVersion version, List<Member> sources) throws IOException {
-    return Disk.needsContent(current.getVersion(), version)
-        ? ContentSources.fetchContent(sources, version, disk.getFiles())
+    return Disk.needsContent(current.getVersion(), accept.getVersion())
+        ? new ContentSources(sources, shardIndex, accept.getKey(), accept.getVersion())
+            .fetchContent(disk.getFiles())
         : null;
   }
 
@@ -249,6 +306,9 @@ final class Replica {
   }
 
   private ReplicaResponse.Builder createResponse(Status status) {
-    return ReplicaResponse.newBuilder().setStatus(status).setSessionId(sessionId);
+    return ReplicaResponse.newBuilder()
+        .setStatus(status)
+        .setSessionId(sessionId)
+        .setStoreId(identity.getStoreId());
   }
 }

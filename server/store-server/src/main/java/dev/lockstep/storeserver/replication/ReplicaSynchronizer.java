@@ -2,6 +2,7 @@ package dev.lockstep.storeserver.replication;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storeserver.disk.Keys;
 import dev.lockstep.storeserver.proto.Entry;
@@ -11,7 +12,11 @@ import dev.lockstep.storeserver.proto.ReplicaResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -41,6 +46,9 @@ final class ReplicaSynchronizer implements Runnable {
   private final Replica replica;
   private final MonotonicClock clock;
 
+  /** A peer cannot change its disk within one session. */
+  private final Map<Member, Long> checkedSessionIds = new ConcurrentHashMap<>();
+
   ReplicaSynchronizer(Replica replica, MonotonicClock clock) {
     this.replica = replica;
     this.clock = clock;
@@ -67,15 +75,18 @@ final class ReplicaSynchronizer implements Runnable {
   /** Needs every peer: a write that this replica has forgotten may be on only one of them. */
   private void catchUp(ExecutorService copiers) throws InterruptedException {
     for (Member peer : replica.getPeers()) {
-      retryStep(peer, () -> sendRequest(peer, ReplicaRequest.newBuilder().setFence(true)));
+      retryStep(List.of(peer), () -> sendRequest(peer, ReplicaRequest.newBuilder().setFence(true)));
     }
+    // An empty replica would otherwise become a copy of whichever store it reads first.
+    retryStep(replica.getPeers(), () -> replica.getIdentity().findCommonId(probePeers()));
     for (Member peer : replica.getPeers()) {
       EntryPage page = null;
       do {
         ByteString startKey = page == null ? ByteString.EMPTY : getNextStartKey(page);
-        page = retryStep(peer, () -> copyPage(peer, startKey, copiers));
+        page = retryStep(List.of(peer), () -> copyPage(peer, startKey, copiers));
       } while (page.getTruncated());
     }
+    retryStep(replica.getPeers(), this::adoptStoreId);
     replica.markCaughtUp();
     LOG.info("Shard {} has caught up", replica.getShardIndex());
   }
@@ -87,6 +98,7 @@ final class ReplicaSynchronizer implements Runnable {
         while (page.getTruncated()) {
           page = copyPage(peer, getNextStartKey(page), copiers);
         }
+        adoptStoreId();
       } catch (IOException | RuntimeException e) {
         LOG.info(
             "Shard {} was not repaired from {}: {}", replica.getShardIndex(), peer, e.getMessage());
@@ -106,7 +118,7 @@ final class ReplicaSynchronizer implements Runnable {
     try {
       try {
         replica.mergeEntry(entry);
-      } catch (IOException e) {
+      } catch (IOException | LockstepException e) {
         // The version may have been replaced, and its content dropped, since the scan.
         for (Entry currentEntry : scanPeer(peer, entry.getKey(), 1).getEntriesList()) {
           replica.mergeEntry(currentEntry);
@@ -118,10 +130,42 @@ final class ReplicaSynchronizer implements Runnable {
     }
   }
 
+  private String adoptStoreId() throws IOException {
+    StoreIdentity identity = replica.getIdentity();
+    if (identity.getStoreId().isEmpty()) {
+      identity.adoptId(probePeers());
+    }
+    return identity.getStoreId();
+  }
+
+  private List<ReplicaResponse> probePeers() throws IOException {
+    List<ReplicaResponse> responses = new ArrayList<>();
+    for (Member peer : replica.getPeers()) {
+      responses.add(checkPeer(peer, sendScan(peer, ByteString.EMPTY, 1)));
+    }
+    return responses;
+  }
+
+  /** Returns {@code response} if the peer's disk belongs to this store. */
+  private ReplicaResponse checkPeer(Member peer, ReplicaResponse response) throws IOException {
+    StoreIdentity identity = replica.getIdentity();
+    identity.findCommonId(List.of(response));
+    boolean hasBothIds = !identity.getStoreId().isEmpty() && !response.getStoreId().isEmpty();
+    if (!hasBothIds && !Objects.equals(checkedSessionIds.get(peer), response.getSessionId())) {
+      identity.checkHistory(startKey -> sendScan(peer, startKey, PAGE_SIZE).getPage());
+      checkedSessionIds.put(peer, response.getSessionId());
+    }
+    return response;
+  }
+
   private EntryPage scanPeer(Member peer, ByteString startKey, int limit) throws IOException {
+    return checkPeer(peer, sendScan(peer, startKey, limit)).getPage();
+  }
+
+  private ReplicaResponse sendScan(Member peer, ByteString startKey, int limit) throws IOException {
     var scan =
         ReplicaRequest.Scan.newBuilder().setStartKey(startKey).setLimit(limit).setForCatchUp(true);
-    return sendRequest(peer, ReplicaRequest.newBuilder().setScan(scan)).getPage();
+    return sendRequest(peer, ReplicaRequest.newBuilder().setScan(scan));
   }
 
   private ReplicaResponse sendRequest(Member peer, ReplicaRequest.Builder request)
@@ -134,20 +178,20 @@ final class ReplicaSynchronizer implements Runnable {
     return response;
   }
 
-  private <T> T retryStep(Member peer, Step<T> step) throws InterruptedException {
+  private <T> T retryStep(List<Member> peers, Step<T> step) throws InterruptedException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return step.run();
       } catch (IOException | RuntimeException e) {
         if (attemptCount % RETRIES_PER_LOG_MESSAGE == 0) {
-          LOG.warn("Shard {} cannot catch up without {}", replica.getShardIndex(), peer, e);
+          LOG.warn("Shard {} cannot catch up without {}", replica.getShardIndex(), peers, e);
         }
         Thread.sleep(RETRY_DELAY);
       }
     }
   }
 
-  private static ByteString getNextStartKey(EntryPage page) {
+  static ByteString getNextStartKey(EntryPage page) {
     return Keys.getSuccessor(page.getEntriesList().getLast().getKey());
   }
 }

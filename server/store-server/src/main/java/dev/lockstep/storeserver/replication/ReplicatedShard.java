@@ -20,7 +20,6 @@ import dev.lockstep.storeserver.proto.ReplicaRequest;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
 import dev.lockstep.storeserver.replication.Quorum.Majority;
 import dev.lockstep.storeserver.replication.Quorum.NoMajority;
-import java.io.InputStream;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -125,8 +124,8 @@ final class ReplicatedShard implements Shard {
   }
 
   @Override
-  public Optional<InputStream> openContent(ObjectVersion version, long offset, long length) {
-    return ContentSources.openContent(quorum.getMembers(), version, offset, length);
+  public List<Member> getMembers() {
+    return quorum.getMembers();
   }
 
   /** Makes the newest version durable on a majority, so that no later read can miss it. */

@@ -4,8 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.Optional;
+import java.util.List;
 
 /** Linearizable access to the keys of one shard. Everything that it returns is durable. */
 interface Shard {
@@ -17,7 +16,6 @@ interface Shard {
   /** Returns current versions from {@code startKey} on, tombstones included. */
   EntryPage scanEntries(ByteString prefix, ByteString startKey, int limit);
 
-  /** Returns empty if the content is gone or unreachable. */
-  Optional<InputStream> openContent(ObjectVersion version, long offset, long length)
-      throws IOException;
+  /** Returns the members that hold the content. */
+  List<Member> getMembers();
 }

@@ -6,16 +6,17 @@ import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.Optional;
+import java.util.List;
 
 /** The only shard of a single-member store. It needs neither ballots nor tombstones. */
 final class UnreplicatedShard implements Shard {
   private static final int SHARD_INDEX = 0;
 
   private final Disk disk;
+  private final Member member;
 
-  UnreplicatedShard(Disk disk) {
+  UnreplicatedShard(Disk disk, Member member) {
+    this.member = member;
     this.disk = disk;
   }
 
@@ -44,8 +45,7 @@ final class UnreplicatedShard implements Shard {
   }
 
   @Override
-  public Optional<InputStream> openContent(ObjectVersion version, long offset, long length)
-      throws IOException {
-    return disk.openContent(version, offset, length);
+  public List<Member> getMembers() {
+    return List.of(member);
   }
 }

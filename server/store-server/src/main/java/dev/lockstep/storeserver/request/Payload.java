@@ -8,19 +8,21 @@ import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingInputStream;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.lockstep.storeserver.disk.ContentChecksums;
 import dev.lockstep.storeserver.request.S3Error.Code;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A decoded request body. Read the stream to its end, then call {@link #verifyContent}. */
 public final class Payload {
-  /** S3 defines ETags and Content-MD5 by this function; nothing relies on it for security. */
-  @SuppressWarnings("deprecation")
-  public static final HashFunction MD5 = Hashing.md5();
+  private static final String CRC64_HEADER = "x-amz-checksum-crc64nvme";
 
   @SuppressWarnings("deprecation") // SHA-1 is one of the checksums that a client may choose.
   private static final Map<String, HashFunction> CHECKSUMS_BY_HEADER =
@@ -35,7 +37,7 @@ public final class Payload {
 
   private final S3Request request;
   private final String declaredHash;
-  private final Map<String, HashingInputStream> checksumStreams = new HashMap<>();
+  private final Map<String, Supplier<HashCode>> checksumsByHeader = new HashMap<>();
   private final CountingInputStream countingStream;
   private final HashingInputStream md5Stream;
   private Map<String, String> trailers = Map.of();
@@ -57,15 +59,20 @@ public final class Payload {
     }
     for (var checksum : CHECKSUMS_BY_HEADER.entrySet()) {
       String header = checksum.getKey();
-      if (request.findHeader(header) != null
-          || header.equalsIgnoreCase(request.findHeader("x-amz-trailer"))) {
+      if (hasChecksum(request, header)) {
         var checksumStream = new HashingInputStream(checksum.getValue(), stream);
-        checksumStreams.put(header, checksumStream);
+        checksumsByHeader.put(header, checksumStream::hash);
         stream = checksumStream;
       }
     }
+    if (hasChecksum(request, CRC64_HEADER)) {
+      Crc64Nvme crc = new Crc64Nvme();
+      checksumsByHeader.put(
+          CRC64_HEADER, () -> HashCode.fromBytes(Longs.toByteArray(crc.getValue())));
+      stream = new CheckedInputStream(stream, crc);
+    }
     countingStream = new CountingInputStream(ByteStreams.limit(stream, MAX_OBJECT_BYTES + 1));
-    md5Stream = new HashingInputStream(MD5, countingStream);
+    md5Stream = new HashingInputStream(ContentChecksums.MD5, countingStream);
   }
 
   public InputStream getStream() {
@@ -86,12 +93,12 @@ public final class Payload {
       checkDigest(
           SignatureVerifier.PAYLOAD_HASH_HEADER, declaredHash, sha256Stream.hash().toString());
     }
-    checksumStreams.forEach(
-        (header, stream) ->
+    checksumsByHeader.forEach(
+        (header, checksum) ->
             checkDigest(
                 header,
                 trailers.containsKey(header) ? trailers.get(header) : request.findHeader(header),
-                encodeChecksum(stream.hash())));
+                encodeChecksum(checksum.get())));
     HashCode md5 = md5Stream.hash();
     if (request.findHeader("content-md5") != null) {
       checkDigest("Content-MD5", request.findHeader("content-md5"), encodeChecksum(md5));
@@ -105,10 +112,15 @@ public final class Payload {
     checkSize(document.length, MAX_DOCUMENT_BYTES);
     if (request.query().containsKey("uploadId")) {
       // On CompleteMultipartUpload they describe the assembled object instead.
-      checksumStreams.clear();
+      checksumsByHeader.clear();
     }
     verifyContent();
     return document;
+  }
+
+  private static boolean hasChecksum(S3Request request, String header) {
+    return request.findHeader(header) != null
+        || header.equalsIgnoreCase(request.findHeader("x-amz-trailer"));
   }
 
   private static String encodeChecksum(HashCode hash) {

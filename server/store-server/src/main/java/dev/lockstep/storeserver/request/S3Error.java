@@ -25,6 +25,8 @@ public final class S3Error extends RuntimeException {
     NO_SUCH_UPLOAD(404),
     PRECONDITION_FAILED(412),
     INVALID_RANGE(416),
+    /** Not a code of Amazon S3. */
+    DATA_CORRUPTED(500),
     INTERNAL_ERROR(500),
     NOT_IMPLEMENTED(501),
     SERVICE_UNAVAILABLE(503),

@@ -8,12 +8,12 @@ import com.google.common.io.ByteSource;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Futures;
+import dev.lockstep.storeserver.disk.ContentChecksums;
 import dev.lockstep.storeserver.disk.ContentFiles;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.replication.Keyspace;
 import dev.lockstep.storeserver.replication.Keyspace.ListedObject;
 import dev.lockstep.storeserver.replication.Write;
-import dev.lockstep.storeserver.request.Payload;
 import dev.lockstep.storeserver.request.S3Error;
 import dev.lockstep.storeserver.request.S3Error.Code;
 import dev.lockstep.storeserver.request.S3Request;
@@ -106,7 +106,7 @@ final class MultipartOperations {
   private XmlDocument assembleObject(
       Exchange exchange, ObjectVersion upload, List<ListedObject> parts) throws IOException {
     S3Request request = exchange.request();
-    Hasher hasher = Payload.MD5.newHasher();
+    Hasher hasher = ContentChecksums.MD5.newHasher();
     parts.forEach(part -> hasher.putBytes(HashCode.fromString(part.version().getEtag()).asBytes()));
     String etag = hasher.hash() + "-" + parts.size();
     ObjectVersion version;
@@ -180,7 +180,7 @@ final class MultipartOperations {
   private ByteSource asByteSource(ListedObject part) {
     return new ByteSource() {
       @Override
-      public InputStream openStream() throws IOException {
+      public InputStream openStream() {
         return keyspace.openContent(part.key(), part.version(), 0, part.version().getSize());
       }
     };

@@ -1,5 +1,6 @@
 package dev.lockstep.storeserver.s3;
 
+import com.google.common.io.ByteStreams;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.replication.Keyspace;
 import dev.lockstep.storeserver.request.Responses;
@@ -17,6 +18,9 @@ import org.eclipse.jetty.server.Response;
 
 /** GetObject and HeadObject. */
 final class ReadOperations {
+  /** Damage beyond this many bytes of a response can only break the connection. */
+  private static final long MAX_PRECHECKED_BYTES = 16 << 20;
+
   private final Keyspace keyspace;
   private final TrafficShaper shaper;
   private final RequestCounters counters;
@@ -61,6 +65,15 @@ final class ReadOperations {
     if (request.method().equals("HEAD")) {
       headers.put(HttpHeader.CONTENT_LENGTH, range.length());
       return;
+    }
+    // The status is sent with the first bytes, so damage must be found before them.
+    try (InputStream head =
+        keyspace.openContent(
+            exchange.getObjectKey(),
+            version,
+            range.offset(),
+            Math.min(range.length(), MAX_PRECHECKED_BYTES))) {
+      ByteStreams.exhaust(head);
     }
     try (InputStream content =
         keyspace.openContent(exchange.getObjectKey(), version, range.offset(), range.length())) {

@@ -3,6 +3,7 @@ package dev.lockstep.storeserver.s3;
 import com.google.common.io.ByteStreams;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.storeserver.disk.ContentFiles;
+import dev.lockstep.storeserver.replication.DamagedContentException;
 import dev.lockstep.storeserver.replication.Keyspace;
 import dev.lockstep.storeserver.request.S3Error;
 import dev.lockstep.storeserver.request.S3Error.Code;
@@ -80,6 +81,9 @@ public final class S3Handler extends Handler.Abstract {
       return new S3Error(Code.SERVICE_UNAVAILABLE, error.getMessage());
     }
     LOG.error("Request failed", exception);
+    if (exception instanceof DamagedContentException damage) {
+      return new S3Error(Code.DATA_CORRUPTED, String.valueOf(damage.getMessage()));
+    }
     return new S3Error(Code.INTERNAL_ERROR, "the request failed; see the store's log");
   }
 

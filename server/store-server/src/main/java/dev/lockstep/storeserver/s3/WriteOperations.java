@@ -3,6 +3,7 @@ package dev.lockstep.storeserver.s3;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Futures;
+import dev.lockstep.storeserver.disk.ContentChecksums;
 import dev.lockstep.storeserver.disk.ContentFiles;
 import dev.lockstep.storeserver.disk.StagedContent;
 import dev.lockstep.storeserver.proto.ObjectVersion;
@@ -116,6 +117,8 @@ final class WriteOperations {
               .setEtag(verifier.apply(content.size()))
               .setLastModifiedMillis(wallClock.millis())
               .putAllHeaders(headers)
+              .addAllBlockChecksums(
+                  ContentChecksums.computeChecksums(content.asByteSource(), content.size()))
               .build();
       Write write =
           new Write(

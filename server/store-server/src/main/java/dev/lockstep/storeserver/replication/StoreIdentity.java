@@ -1,0 +1,120 @@
+package dev.lockstep.storeserver.replication;
+
+import com.google.protobuf.ByteString;
+import dev.lockstep.storeserver.disk.Disk;
+import dev.lockstep.storeserver.proto.Entry;
+import dev.lockstep.storeserver.proto.EntryPage;
+import dev.lockstep.storeserver.proto.ObjectVersion;
+import dev.lockstep.storeserver.proto.ReplicaResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Keeps a replica from copying the disk of another store, whose ballots could override its own.
+ *
+ * <p>The first replica of a shard generates a random id, and the others adopt it after they have
+ * caught up. A disk without an id is empty, or was written before ids were stored.
+ */
+final class StoreIdentity {
+  /** Reads a peer's entries from a key on. */
+  @FunctionalInterface
+  interface PageSource {
+    EntryPage fetchPage(ByteString startKey) throws IOException;
+  }
+
+  private final Disk disk;
+  private final int shardIndex;
+  private final boolean isFirstReplica;
+  private volatile String storeId;
+
+  StoreIdentity(Disk disk, int shardIndex, boolean isFirstReplica) {
+    this.disk = disk;
+    this.shardIndex = shardIndex;
+    this.isFirstReplica = isFirstReplica;
+    this.storeId = disk.getStoreId(shardIndex);
+  }
+
+  /** Returns an empty string until the id is known. */
+  String getStoreId() {
+    return storeId;
+  }
+
+  /** Returns the id that this replica and its peers have, or an empty string if none has one. */
+  String findCommonId(List<ReplicaResponse> responses) throws IOException {
+    String commonId = storeId;
+    for (ReplicaResponse response : responses) {
+      if (commonId.isEmpty()) {
+        commonId = response.getStoreId();
+      } else if (!response.getStoreId().isEmpty() && !response.getStoreId().equals(commonId)) {
+        throw createForeignDiskError(
+            "the replicas have store_id=%s and store_id=%s; this one has '%s'"
+                .formatted(commonId, response.getStoreId(), storeId));
+      }
+    }
+    return commonId;
+  }
+
+  /**
+   * Stores the id of the peers that this replica has copied.
+   *
+   * @param responses one of each peer, in the order of the shard's replicas
+   */
+  void adoptId(List<ReplicaResponse> responses) throws IOException {
+    String commonId = findCommonId(responses);
+    if (commonId.isEmpty() && isFirstReplica) {
+      commonId = UUID.randomUUID().toString();
+    }
+    if (!commonId.isEmpty()) {
+      disk.putStoreId(shardIndex, commonId);
+      storeId = commonId;
+    } else if (responses.getFirst().hasStoreId()) {
+      // In a rolling upgrade the field is absent, and waiting would keep this replica out.
+      throw new IOException("the first replica has not generated the store id yet");
+    }
+  }
+
+  /**
+   * Compares two disks of which one has no id. Version ids are random, so one in common proves a
+   * common history. Without any, two first versions of one key are two histories.
+   */
+  void checkHistory(PageSource peer) throws IOException {
+    if (disk.scanRegisters(shardIndex, ByteString.EMPTY, ByteString.EMPTY, 1).getEntriesCount()
+        == 0) {
+      return;
+    }
+    String conflictingKey = null;
+    EntryPage page = null;
+    do {
+      page =
+          peer.fetchPage(
+              page == null ? ByteString.EMPTY : ReplicaSynchronizer.getNextStartKey(page));
+      for (Entry entry : page.getEntriesList()) {
+        ObjectVersion remote = entry.getRegister().getVersion();
+        ObjectVersion local = disk.getRegister(shardIndex, entry.getKey()).getVersion();
+        if (local.getId().isEmpty() || remote.getId().isEmpty()) {
+          continue;
+        }
+        if (local.getId().equals(remote.getId())
+            || local.getId().equals(remote.getParentId())
+            || remote.getId().equals(local.getParentId())) {
+          return;
+        }
+        if (local.getParentId().isEmpty() && remote.getParentId().isEmpty()) {
+          conflictingKey = entry.getKey().toStringUtf8();
+        }
+      }
+    } while (page.getTruncated());
+    if (conflictingKey != null) {
+      throw createForeignDiskError(
+          "two replicas have no version in common, and differ on key '%s'"
+              .formatted(conflictingKey));
+    }
+  }
+
+  private static IOException createForeignDiskError(String evidence) {
+    return new IOException(
+        "a data directory belongs to another store: %s. Start the member whose directory was changed with its own or an empty one"
+            .formatted(evidence));
+  }
+}
