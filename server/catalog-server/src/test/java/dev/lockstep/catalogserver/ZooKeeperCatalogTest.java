@@ -1,5 +1,11 @@
 package dev.lockstep.catalogserver;
 
+import org.apache.zookeeper.server.util.SerializeUtils;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.apache.zookeeper.server.ServerCnxn.DisconnectReason;
+import dev.lockstep.catalog.Operation;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static dev.lockstep.catalogserver.Fixtures.createEntry;
 import static dev.lockstep.catalogserver.Fixtures.readText;
 import static dev.lockstep.catalogserver.Fixtures.toBytes;
@@ -122,6 +128,34 @@ final class ZooKeeperCatalogTest extends CatalogContractTest {
           return revision;
         },
         Futures.VIRTUAL_THREADS);
+  }
+
+  @Test
+  void reusesNoXidWhenItResumesTheSession() {
+    catalog.transact(new Operation.CreateEphemeral("/members/own", toBytes("x")));
+    long sessionId = getStat(0, chroot + "/entries/members.d/own").getEphemeralOwner();
+    for (int connection = 0; connection < 4; connection++) {
+      getServer(0).getServerCnxnFactory().closeSession(sessionId, DisconnectReason.UNKNOWN);
+      for (int read = 0; read < 10; read++) {
+        assertThat(catalog.read("/members/own")).isPresent();
+      }
+    }
+
+    List<Integer> xids =
+        getServer(0).getZKDatabase().getCommittedLog().stream()
+            .map(proposal -> readHeader(proposal.getQuorumPacket().getData()))
+            .filter(header -> header.getClientId() == sessionId)
+            .map(TxnHeader::getCxid)
+            .toList();
+    assertThat(xids).hasSizeGreaterThan(40).doesNotHaveDuplicates();
+  }
+
+  private static TxnHeader readHeader(byte[] transaction) {
+    try {
+      return SerializeUtils.deserializeTxn(transaction).getHeader();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.lockstep.catalog.zookeeper;
 
+import org.apache.zookeeper.ClientCnxn;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import com.google.common.net.HostAndPort;
 import dev.lockstep.common.TlsFiles;
 import java.io.IOException;
@@ -18,6 +21,9 @@ import org.apache.zookeeper.common.ZKConfig;
 final class ClientHandle extends ZooKeeper {
   /** Bounds one directory listing: about 200,000 names. */
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+  /** ZooKeeper has no setter for the next xid. */
+  private static final VarHandle NEXT_XID = findXidField();
 
   private ClientHandle(
       InetSocketAddress server,
@@ -43,6 +49,7 @@ final class ClientHandle extends ZooKeeper {
       Watcher stateWatcher)
       throws IOException {
     ClientHandle handle = new ClientHandle(server, session, config, stateWatcher);
+    NEXT_XID.setVolatile(handle.cnxn, session.firstXid());
     if (config.secret() != null) {
       handle.addAuthInfo(DigestAccess.SCHEME, DigestAccess.createCredentials(config.secret()));
     }
@@ -51,6 +58,20 @@ final class ClientHandle extends ZooKeeper {
 
   void disconnect() {
     cnxn.disconnect();
+  }
+
+  /** Returns an xid that no request has used so far. */
+  int allocateXid() {
+    return cnxn.getXid();
+  }
+
+  private static VarHandle findXidField() {
+    try {
+      return MethodHandles.privateLookupIn(ClientCnxn.class, MethodHandles.lookup())
+          .findVarHandle(ClientCnxn.class, "xid", int.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of ZooKeeper has no field ClientCnxn.xid", e);
+    }
   }
 
   private static ZKClientConfig createClientConfig(ZooKeeperCatalogConfig config) {

@@ -56,12 +56,16 @@ final class Connection {
     this.handle = ClientHandle.open(server, session, config, this::handleStateChange);
   }
 
-  /** Waits for the handshake and returns the session that the server created or resumed. */
-  SessionCredentials awaitSession(Duration timeout)
+  /** Waits until the server has created or resumed the session. */
+  void awaitSession(Duration timeout)
       throws ExecutionException, TimeoutException, InterruptedException {
     // ZooKeeper sends no event when a first connection is refused, but it fails queued requests.
     var _ = getData("/");
     connected.get(timeout.toNanos(), NANOSECONDS);
+  }
+
+  /** Returns what the next connection needs to resume the session of this one. */
+  SessionCredentials getNextCredentials() {
     return SessionCredentials.copyFrom(handle);
   }
 

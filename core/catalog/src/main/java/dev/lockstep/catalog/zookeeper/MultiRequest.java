@@ -1,5 +1,6 @@
 package dev.lockstep.catalog.zookeeper;
 
+import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Operation.Check;
@@ -67,6 +68,9 @@ final class MultiRequest {
   }
 
   TransactionResult decodeResponse(List<OpResult> results) {
+    if (!isOwnResponse(results)) {
+      return new Unknown("ZooKeeper returned the results of another request");
+    }
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof OpResult.ErrorResult error
           && error.getErr() != Code.OK.intValue()) {
@@ -74,6 +78,16 @@ final class MultiRequest {
       }
     }
     return new Applied(newRevisions);
+  }
+
+  /** The paths of the revision markers are random, so no other request creates them. */
+  private boolean isOwnResponse(List<OpResult> results) {
+    return results.size() == steps.size()
+        && IntStream.range(0, steps.size())
+            .allMatch(
+                index ->
+                    !(results.get(index) instanceof OpResult.CreateResult created)
+                        || created.getPath().equals(steps.get(index).op().getPath()));
   }
 
   private static TransactionResult decodeFailure(Step step, Code code) {

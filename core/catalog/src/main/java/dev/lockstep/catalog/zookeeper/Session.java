@@ -147,9 +147,11 @@ final class Session {
   private boolean serveConnection(InetSocketAddress server, Duration handshakeTimeout)
       throws InterruptedException {
     Connection candidate = null;
+    boolean hasSession = false;
     try {
       candidate = new Connection(server, credentials, config, clock);
-      credentials = candidate.awaitSession(handshakeTimeout);
+      candidate.awaitSession(handshakeTimeout);
+      hasSession = true;
       initializer.initializeConnection(candidate);
       consecutiveTimeoutCount = 0;
       publishConnection(candidate);
@@ -164,7 +166,7 @@ final class Session {
       return false;
     } finally {
       if (candidate != null) {
-        discardConnection(candidate);
+        discardConnection(candidate, hasSession);
       }
     }
   }
@@ -176,17 +178,19 @@ final class Session {
     }
     if (replacementPending) {
       replacementPending = false;
-      LOG.warn("catalog session expired and was replaced: session={}", credentials);
+      LOG.warn("catalog session expired and was replaced: session={}", candidate.getNextCredentials());
       onSessionReplaced.run();
     }
   }
 
-  private void discardConnection(Connection candidate) {
+  private void discardConnection(Connection candidate, boolean hasSession) {
+    candidate.fail(new IOException("the connection is closed"));
     if (candidate.isSessionExpired()) {
       credentials = SessionCredentials.NEW_SESSION;
       replacementPending = true;
+    } else if (hasSession) {
+      credentials = candidate.getNextCredentials();
     }
-    candidate.fail(new IOException("the connection is closed"));
     candidate.disconnect();
   }
 
