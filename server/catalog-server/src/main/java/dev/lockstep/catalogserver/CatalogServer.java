@@ -97,7 +97,7 @@ public final class CatalogServer implements AutoCloseable {
 
   /** Returns whether this member has caught up and answers clients. */
   public boolean isReady() {
-    return startupCompleted && peer.isServing();
+    return startupCompleted && !termination.isDone() && peer.isServing();
   }
 
   /** Blocks until {@link #isReady}, or throws with the reason why the member is waiting. */
@@ -117,7 +117,10 @@ public final class CatalogServer implements AutoCloseable {
     }
   }
 
-  /** Blocks until the member is closed, and throws if it failed instead. */
+  /**
+   * Blocks until the member is closed, and throws if it failed instead. A failed member, as after a
+   * write to a full disk, recovers only by a restart.
+   */
   public void awaitTermination() {
     Futures.await(termination);
   }
@@ -138,14 +141,16 @@ public final class CatalogServer implements AutoCloseable {
     try {
       startPeer();
       guard.completeStartup();
+      // A start begins a new log in a new epoch, so no zxid would reveal a truncation of the
+      // previous log. After this snapshot, no replay needs that log.
+      while (!peer.takeSnapshot()) {
+        Thread.sleep(POLL_INTERVAL);
+      }
       startupCompleted = true;
       LOG.info("catalog member is ready: address={}", config.getOwnAddress());
       purgeLogsUntilFailure();
     } catch (IOException | InterruptedException | RuntimeException e) {
-      if (!closed) {
-        termination.completeExceptionally(
-            new LockstepException(ErrorCode.INTERNAL, "the catalog member failed: " + e, e));
-      }
+      reportFailure(e);
     } finally {
       // A pending interrupt would abort the flush of the transaction log.
       Thread.interrupted();
@@ -156,8 +161,16 @@ public final class CatalogServer implements AutoCloseable {
     }
   }
 
+  private void reportFailure(Throwable cause) {
+    if (!closed) {
+      termination.completeExceptionally(
+          new LockstepException(ErrorCode.INTERNAL, "the catalog member failed: " + cause, cause));
+    }
+  }
+
   private void startPeer() throws IOException, InterruptedException {
     guard.prepareDisk();
+    var _ = peer.getLogFailure().thenAccept(this::reportFailure);
     resources.register(peer::close);
     peer.start(
         config, dataDirectory.getCurrent().root(), security.getAuthentication().getLoginContext());

@@ -3,6 +3,7 @@ package dev.lockstep.catalogserver;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,10 +18,12 @@ import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
+import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One ZooKeeper quorum peer. */
@@ -66,9 +69,13 @@ final class EmbeddedPeer implements AutoCloseable {
   // Set before the peer starts, so that isInQuorum() never misses a leader or follower.
   private volatile @Nullable QuorumPeer peer;
 
+  private final CompletableFuture<Throwable> logFailure = new CompletableFuture<>();
+
   /** Must run before any ZooKeeper server class is initialized. */
   static void setSystemProperties() {
     SYSTEM_PROPERTIES.forEach(System::setProperty);
+    // ZooKeeper exits on its own threads, which a shutdown hook that closes the peer would join.
+    ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
   }
 
   /** Returns once the peer has loaded {@code dataDirectory} and begun its election. */
@@ -96,6 +103,29 @@ final class EmbeddedPeer implements AutoCloseable {
     } catch (CompletionException e) {
       throw new IOException(
           "cannot start ZooKeeper on %s: %s".formatted(config.getOwnAddress(), e.getCause()), e);
+    }
+  }
+
+  /**
+   * Completes with the first failed write to the log, after which the peer acknowledges nothing.
+   */
+  CompletableFuture<Throwable> getLogFailure() {
+    return logFailure;
+  }
+
+  /** Saves the tree, and returns false if the peer is not serving. */
+  boolean takeSnapshot() throws IOException {
+    ZooKeeperServer server = getServer().orElse(null);
+    if (server == null) {
+      return false;
+    }
+    // Delays a shutdown of the server, after which the next leader may replace the tree.
+    synchronized (server) {
+      if (!server.isRunning()) {
+        return false;
+      }
+      var _ = server.takeSnapshot(/* syncSnap= */ true, /* isSevere= */ false);
+      return true;
     }
   }
 
@@ -176,6 +206,15 @@ final class EmbeddedPeer implements AutoCloseable {
     @Override
     protected QuorumPeer getQuorumPeer() throws SaslException {
       return new QuorumPeer() {
+        @Override
+        public void setTxnFactory(FileTxnSnapLog log) {
+          try {
+            super.setTxnFactory(new FailStopTxnLog(log, logFailure));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        }
+
         @Override
         public synchronized void start() {
           peer = this;

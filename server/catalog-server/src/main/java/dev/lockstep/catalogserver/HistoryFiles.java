@@ -10,9 +10,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -22,7 +25,9 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Quotas;
 import org.apache.zookeeper.common.AtomicFileWritingIdiom;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
@@ -45,13 +50,19 @@ record HistoryFiles(Path root) {
   }
 
   /**
-   * Replays the files as ZooKeeper would, and returns nothing if they are absent or corrupt. The
-   * replay can delete an empty log, so no server may be running on {@code root}.
+   * Replays the files as ZooKeeper would, and returns nothing if they are absent, corrupt or have a
+   * gap. The replay can delete an empty log, so no server may be running on {@code root}.
    */
   Optional<History> loadHistory() throws IOException {
     FileTxnSnapLog snapLog = new FileTxnSnapLog(root.toFile(), root.toFile());
     try {
-      long lastZxid = snapLog.restore(new DataTree(), new ConcurrentHashMap<>(), (_, _, _) -> {});
+      GapDetector gaps = new GapDetector(listSnapshotZxids());
+      long lastZxid =
+          snapLog.restore(
+              new DataTree(),
+              new ConcurrentHashMap<>(),
+              (header, _, _) ->
+                  gaps.checkTransaction(snapLog.getLastSnapshotInfo().zxid, header.getZxid()));
       if (lastZxid < 0) {
         return Optional.empty();
       }
@@ -141,6 +152,13 @@ record HistoryFiles(Path root) {
 
   private static boolean isHistoryFile(String name) {
     return FILE_NAME.matcher(name).matches();
+  }
+
+  private NavigableSet<Long> listSnapshotZxids() throws IOException {
+    return listFiles().stream()
+        .map(file -> Util.getZxidFromName(file.toFile().getName(), FileSnap.SNAPSHOT_FILE_PREFIX))
+        .filter(zxid -> zxid >= 0)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private Path getFileDirectory() {

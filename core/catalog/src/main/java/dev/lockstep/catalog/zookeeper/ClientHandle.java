@@ -1,13 +1,13 @@
 package dev.lockstep.catalog.zookeeper;
 
-import org.apache.zookeeper.ClientCnxn;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import com.google.common.net.HostAndPort;
 import dev.lockstep.common.TlsFiles;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.apache.zookeeper.ClientCnxn;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;

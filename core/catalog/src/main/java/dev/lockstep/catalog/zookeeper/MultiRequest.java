@@ -1,6 +1,5 @@
 package dev.lockstep.catalog.zookeeper;
 
-import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Operation.Check;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;

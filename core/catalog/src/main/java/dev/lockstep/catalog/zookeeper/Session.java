@@ -178,7 +178,8 @@ final class Session {
     }
     if (replacementPending) {
       replacementPending = false;
-      LOG.warn("catalog session expired and was replaced: session={}", candidate.getNextCredentials());
+      LOG.warn(
+          "catalog session expired and was replaced: session={}", candidate.getNextCredentials());
       onSessionReplaced.run();
     }
   }

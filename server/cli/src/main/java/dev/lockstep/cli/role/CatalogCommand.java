@@ -5,10 +5,14 @@ import dev.lockstep.catalogserver.CatalogServerConfig;
 import dev.lockstep.catalogserver.MemberAddress;
 import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
+import dev.lockstep.common.LockstepException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -18,6 +22,8 @@ import picocli.CommandLine.Option;
     description = "Run one member of the catalog.",
     subcommands = {CatalogBootstrapCommand.class, CatalogRestoreCommand.class})
 public final class CatalogCommand implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogCommand.class);
+
   @Mixin final ConfigFileOption configFile = new ConfigFileOption();
   @Mixin final TlsOptions tls = new TlsOptions();
 
@@ -58,7 +64,13 @@ public final class CatalogCommand implements Runnable {
   public void run() {
     CatalogServer server = CatalogServer.start(createConfig());
     ServerProcess.closeOnShutdown(server);
-    server.awaitTermination();
+    try {
+      server.awaitTermination();
+    } catch (LockstepException e) {
+      LOG.error("halting; restart the member once the cause is removed", e);
+      // The shutdown hook would wait for threads that the failure may have blocked.
+      Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+    }
   }
 
   private CatalogServerConfig createConfig() {

@@ -1,0 +1,70 @@
+package dev.lockstep.catalogserver;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+
+/**
+ * A transaction log that accepts no write after its first failed one. A failure can leave a partial
+ * record, at which every replay stops. ZooKeeper itself would append after that record, and
+ * acknowledge transactions that a restart loses.
+ */
+final class FailStopTxnLog extends FileTxnSnapLog {
+  private interface Write {
+    boolean run() throws IOException;
+  }
+
+  private final CompletableFuture<Throwable> failure;
+
+  /** Opens the directories of {@code log}, and completes {@code failure} at the first error. */
+  FailStopTxnLog(FileTxnSnapLog log, CompletableFuture<Throwable> failure) throws IOException {
+    super(log.getDataLogDir().getParentFile(), log.getSnapDir().getParentFile());
+    this.failure = failure;
+  }
+
+  @Override
+  public boolean append(Request request) throws IOException {
+    return runWrite(() -> super.append(request));
+  }
+
+  @Override
+  public void commit() throws IOException {
+    var _ =
+        runWrite(
+            () -> {
+              super.commit();
+              return true;
+            });
+  }
+
+  @Override
+  public void rollLog() throws IOException {
+    var _ =
+        runWrite(
+            () -> {
+              super.rollLog();
+              return true;
+            });
+  }
+
+  @Override
+  public void close() throws IOException {
+    // Closing flushes the buffer, of which a failed write may already have stored a prefix.
+    if (!failure.isDone()) {
+      super.close();
+    }
+  }
+
+  private synchronized boolean runWrite(Write write) throws IOException {
+    if (failure.isDone()) {
+      throw new IOException("an earlier write to the transaction log failed", failure.resultNow());
+    }
+    try {
+      return write.run();
+    } catch (IOException | RuntimeException | Error e) {
+      failure.complete(e);
+      throw e;
+    }
+  }
+}
