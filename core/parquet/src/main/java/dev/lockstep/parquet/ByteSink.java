@@ -3,6 +3,8 @@ package dev.lockstep.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -40,6 +42,17 @@ final class ByteSink extends OutputStream {
     reserve(length);
     System.arraycopy(source, offset, bytes, size, length);
     size += length;
+  }
+
+  void copyFrom(DataInput source, int length) throws IOException {
+    reserve(length);
+    source.readFully(bytes, size, length);
+    size += length;
+  }
+
+  /** Returns a little-endian view of the content. */
+  ByteBuffer toBuffer() {
+    return ByteBuffer.wrap(bytes, 0, size).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** Allocates nothing for ASCII text. */

@@ -1,14 +1,38 @@
 package dev.lockstep.parquet;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
-/** The bytes of a Parquet file. Thread-safe. */
+/** The bytes of a Parquet file. The sources that this interface creates are thread-safe. */
 @FunctionalInterface
-interface ByteSource {
+public interface ByteSource {
   /** Returns a heap buffer that must not be modified. It is shorter if the source ends. */
   ByteBuffer readRange(long offset, int length) throws IOException;
+
+  /** Returns a stream of the {@code length} bytes from {@code startOffset} on. */
+  default InputStream openStream(long startOffset, long length) {
+    return new InputStream() {
+      private long offset = startOffset;
+
+      @Override
+      public int read() throws IOException {
+        byte[] target = new byte[1];
+        return read(target, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(target[0]);
+      }
+
+      @Override
+      public int read(byte[] target, int index, int maxCount) throws IOException {
+        ByteBuffer part =
+            readRange(offset, (int) Math.min(maxCount, startOffset + length - offset));
+        int count = part.remaining();
+        part.get(target, index, count);
+        offset += count;
+        return count == 0 && maxCount > 0 ? -1 : count;
+      }
+    };
+  }
 
   /** Reads {@code file} without changing its position. The caller closes it. */
   static ByteSource ofFile(FileChannel file) {

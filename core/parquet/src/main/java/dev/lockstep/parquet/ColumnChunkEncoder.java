@@ -50,6 +50,9 @@ final class ColumnChunkEncoder {
     this.values = values;
     checkArgument(
         column.nullable() || values.getNullCount() == 0, "NULL in NOT NULL column %s", column);
+    if (values.getDecodedBytes() > RowGroupLimits.MAX_VALUE_BYTES) {
+      RowGroupLimits.checkValueLength(column, values.getMaxLength());
+    }
     TypeKind kind = column.type().kind();
     int valueCount = values.getValueCount();
     boolean allowsDictionaryPage =

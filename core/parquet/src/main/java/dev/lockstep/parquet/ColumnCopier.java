@@ -45,6 +45,7 @@ public final class ColumnCopier {
   private final ParquetColumn fileColumn;
   private final Column column;
   private final UnaryOperator<Object> converter;
+  private final int minStreamedBytes;
   private final int[] entryIndexes = new int[MAX_RUN_LENGTH];
   private @Nullable PageReader pages;
   private @Nullable ColumnBuffer dictionary;
@@ -64,6 +65,18 @@ public final class ColumnCopier {
       ParquetColumn fileColumn,
       Column column,
       UnaryOperator<Object> converter) {
+    this(file, rowGroups, fileColumn, column, converter, Integer.MAX_VALUE);
+  }
+
+  /** Also streams the data pages that exceed {@code minStreamedBytes}. */
+  ColumnCopier(
+      FileChannel file,
+      List<RowGroup> rowGroups,
+      ParquetColumn fileColumn,
+      Column column,
+      UnaryOperator<Object> converter,
+      int minStreamedBytes) {
+    this.minStreamedBytes = minStreamedBytes;
     this.source = ByteSource.ofFile(file);
     this.rowGroups = rowGroups.iterator();
     this.fileColumn = fileColumn;
@@ -108,7 +121,9 @@ public final class ColumnCopier {
         }
         RowGroup rowGroup = rowGroups.next();
         remainingChunkRowCount = rowGroup.getNum_rows();
-        pages = new PageReader(source, rowGroup, fileColumn);
+        pages =
+            new PageReader(
+                source, fileColumn, ChunkLocation.of(rowGroup, fileColumn), minStreamedBytes);
         dictionary = null;
       }
       openPage(requireNonNull(pages).readPage());

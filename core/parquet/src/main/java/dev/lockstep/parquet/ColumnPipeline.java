@@ -19,16 +19,22 @@ public final class ColumnPipeline {
   private static final int MAX_PENDING_ROW_GROUPS = 3;
 
   /** Bounds the fixed-width values of a row group, and separately its binary values. */
-  private static final int MAX_ROW_GROUP_BYTES = 32 << 20;
+  private static final int MAX_ROW_GROUP_BYTES = RowGroupLimits.TARGET_BYTES;
 
   private final List<Column> columns;
   private final ColumnReader reader;
+  private final int maxPendingCount;
   private final List<ColumnBuffer> buffers = new ArrayList<>();
   private final Queue<List<CompletableFuture<EncodedChunk.Buffered>>> pending = new ArrayDeque<>();
   private boolean exhausted;
 
   /** Those of {@code columns} that {@code reader} lacks are NULL. */
   public ColumnPipeline(List<Column> columns, ColumnReader reader) {
+    this(columns, reader, MAX_PENDING_ROW_GROUPS);
+  }
+
+  ColumnPipeline(List<Column> columns, ColumnReader reader, int maxPendingCount) {
+    this.maxPendingCount = maxPendingCount;
     this.columns = List.copyOf(columns);
     this.reader = reader;
     int maxRowCount =
@@ -43,7 +49,7 @@ public final class ColumnPipeline {
   }
 
   public boolean hasRowGroup() throws IOException {
-    while (!exhausted && pending.size() < MAX_PENDING_ROW_GROUPS) {
+    while (!exhausted && pending.size() < maxPendingCount) {
       reader.fillBuffers(buffers);
       int rowCount = buffers.stream().mapToInt(ColumnBuffer::getRowCount).min().orElseThrow();
       exhausted = rowCount == 0;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads, verifies and decompresses the pages of one column chunk. */
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
 final class PageReader {
-  /** DuckDB, whose pages are the largest, ends a page at 100 MiB. */
+  /** The limit of a page that is not streamed. */
   private static final int MAX_PAGE_BYTES = 128 << 20;
 
   private static final int TYPICAL_HEADER_BYTES = 1 << 10;
@@ -49,14 +49,22 @@ final class PageReader {
   private final ParquetColumn column;
   private final CompressionCodec codec;
   private final long endOffset;
+  private final int minStreamedBytes;
+  private final boolean mayHaveLargePage;
   private long offset;
   private boolean hasDictionary;
 
+  /** The data page that {@link #readPage} is returning in parts. */
+  private @Nullable LargePage streamedPage;
+
   PageReader(ByteSource source, RowGroup rowGroup, ParquetColumn column) {
-    this(source, column, ChunkLocation.of(rowGroup, column));
+    this(source, column, ChunkLocation.of(rowGroup, column), Integer.MAX_VALUE);
   }
 
-  PageReader(ByteSource source, ParquetColumn column, ChunkLocation chunk) {
+  /** Streams the pages of strings and blobs that exceed {@code minStreamedBytes}. */
+  PageReader(ByteSource source, ParquetColumn column, ChunkLocation chunk, int minStreamedBytes) {
+    this.minStreamedBytes = minStreamedBytes;
+    this.mayHaveLargePage = chunk.uncompressedLength() > minStreamedBytes;
     this.source = source;
     this.column = column;
     this.codec = chunk.codec();
@@ -64,10 +72,13 @@ final class PageReader {
     this.endOffset = offset + chunk.length();
   }
 
-  /** Skips whole data pages with at most {@code maxRowCount} rows, and returns their row count. */
+  /**
+   * Skips whole data pages, and the first rows of a streamed one. Returns the number of skipped
+   * rows, at most {@code maxRowCount}.
+   */
   long skipDataPages(long maxRowCount) throws IOException {
     long skippedCount = 0;
-    while (skippedCount < maxRowCount) {
+    while (skippedCount < maxRowCount && streamedPage == null) {
       long pageOffset = offset;
       PageHeader header = readHeader();
       int rowCount =
@@ -83,11 +94,65 @@ final class PageReader {
       offset += header.getCompressed_page_size();
       skippedCount += rowCount;
     }
+    if (skippedCount < maxRowCount && startStreaming()) {
+      for (; skippedCount < maxRowCount; skippedCount++) {
+        var _ = streamedPage.skipValue();
+      }
+    }
     return skippedCount;
   }
 
+  /** Takes the next page if it is to be streamed, and otherwise returns null. */
+  @Nullable LargePage openLargePage() throws IOException {
+    return openLargePage(/* acceptsDictionary= */ true, /* acceptsData= */ true);
+  }
+
+  /** Like {@link #openLargePage()}, for a dictionary page. */
+  @Nullable LargePage openLargeDictionary() throws IOException {
+    return openLargePage(/* acceptsDictionary= */ true, /* acceptsData= */ false);
+  }
+
+  private @Nullable LargePage openLargePage(boolean acceptsDictionary, boolean acceptsData)
+      throws IOException {
+    if (!mayHaveLargePage) {
+      return null;
+    }
+    long pageOffset = offset;
+    PageHeader header = readHeader();
+    if (header.getUncompressed_page_size() <= minStreamedBytes
+        || !LargePage.canStream(header, codec, column)
+        || !(header.isSetDictionary_page_header() ? acceptsDictionary : acceptsData)) {
+      offset = pageOffset;
+      return null;
+    }
+    checkState(header.getCompressed_page_size() <= endOffset - offset, "a page is truncated");
+    LargePage page = new LargePage(source, offset, header, codec, column);
+    offset += header.getCompressed_page_size();
+    return page;
+  }
+
+  private void closeFinishedPage() throws IOException {
+    if (streamedPage != null && streamedPage.getRemainingCount() == 0) {
+      streamedPage.close();
+      streamedPage = null;
+    }
+  }
+
+  private boolean startStreaming() throws IOException {
+    if (streamedPage == null) {
+      streamedPage = openLargePage(/* acceptsDictionary= */ false, /* acceptsData= */ true);
+    }
+    return streamedPage != null;
+  }
+
+  /** Returns the next page, or the next part of a streamed data page. */
   Page readPage() throws IOException {
     while (true) {
+      if (startStreaming()) {
+        Page part = streamedPage.readPart();
+        closeFinishedPage();
+        return part;
+      }
       PageHeader header = readHeader();
       ByteBuffer content = readContent(header);
       int size = header.getUncompressed_page_size();

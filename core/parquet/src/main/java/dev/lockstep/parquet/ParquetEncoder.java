@@ -55,7 +55,7 @@ public final class ParquetEncoder {
   private final Map<Integer, ColumnBounds> bounds = new HashMap<>();
   private long rowCount;
   private long decodedBytes;
-  private int drainedBytes;
+  private long drainedBytes;
 
   public ParquetEncoder(List<Column> columns) {
     this(columns, EncodingProfile.PORTABLE);
@@ -99,7 +99,7 @@ public final class ParquetEncoder {
    */
   public void writeRowGroup(int groupRowCount, ObjIntConsumer<ColumnBuffer> filler) {
     checkArgument(groupRowCount > 0, "groupRowCount=%s is not positive", groupRowCount);
-    int offset = getSize();
+    long offset = getSize();
     PageWriter writer = startRowGroup(groupRowCount);
     ColumnBuffer values = new ColumnBuffer(columns.getFirst(), groupRowCount);
     List<EncodedChunk> chunks = new ArrayList<>(columns.size());
@@ -113,7 +113,7 @@ public final class ParquetEncoder {
 
   /** Writes a row group, given the values of each column. */
   public void writeColumns(List<ColumnBuffer> buffers) {
-    int offset = getSize();
+    long offset = getSize();
     PageWriter writer = startRowGroup(buffers.getFirst().getRowCount());
     List<EncodedChunk> chunks = new ArrayList<>(buffers.size());
     buffers.forEach(values -> chunks.add(EncodedChunk.encodeColumn(values, profile, writer)));
@@ -129,13 +129,13 @@ public final class ParquetEncoder {
 
   /** Writes a row group, given the chunk of each column. */
   void writeChunks(List<EncodedChunk.Buffered> chunks) {
-    int offset = getSize();
+    long offset = getSize();
     chunks.forEach(chunk -> output.write(chunk.pages().getArray(), 0, chunk.pages().getSize()));
     addRowGroup(Lists.transform(chunks, EncodedChunk.Buffered::chunk), offset);
   }
 
   /** Records the metadata of chunks whose pages were written from {@code offset} on. */
-  private void addRowGroup(List<EncodedChunk> encodedChunks, int offset) {
+  private void addRowGroup(List<EncodedChunk> encodedChunks, long offset) {
     long groupRowCount = encodedChunks.getFirst().metadata().getNum_values();
     long chunkOffset = offset;
     List<ColumnChunk> chunks = new ArrayList<>();
@@ -178,7 +178,7 @@ public final class ParquetEncoder {
     return output.toByteArray();
   }
 
-  public int getSize() {
+  public long getSize() {
     return drainedBytes + output.getSize();
   }
 

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.parquet.Annotation.Simple;
 import dev.lockstep.parquet.PageReader.Page;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.IntBuffer;
@@ -35,6 +36,7 @@ final class ValueConverter {
   private final @Nullable List<Object> objects;
   private long objectBytes;
   private long[] dictionary = {};
+  private boolean isDictionaryDeferred;
 
   /** Entries are converted on first use, because a range of rows may use few of them. */
   private final List<byte[]> storedDictionary = new ArrayList<>();
@@ -72,11 +74,31 @@ final class ValueConverter {
     }
   }
 
+  /** Gives each used entry a placeholder, until {@link #readUsedEntries} is called. */
+  void deferDictionary(int entryCount) {
+    dictionary = new long[entryCount];
+    Arrays.fill(dictionary, UNCONVERTED);
+    isDictionaryDeferred = true;
+  }
+
+  void readUsedEntries(LargePage page) throws IOException {
+    List<Object> values = requireNonNull(objects);
+    for (long objectIndex : dictionary) {
+      if (objectIndex == UNCONVERTED) {
+        var _ = page.skipValue();
+      } else {
+        var _ = convertBytes(page.readBytes(page.readLength()));
+        values.set((int) objectIndex, values.removeLast());
+      }
+    }
+  }
+
   void resolveIndexes(int[] indexes, long[] target, int offset, int count) {
     if (isBinary()) {
       for (int i = 0; i < count; i++) {
         if (dictionary[indexes[i]] == UNCONVERTED) {
-          dictionary[indexes[i]] = convertBytes(storedDictionary.get(indexes[i]));
+          dictionary[indexes[i]] =
+              isDictionaryDeferred ? addObject("") : convertBytes(storedDictionary.get(indexes[i]));
         }
       }
     }

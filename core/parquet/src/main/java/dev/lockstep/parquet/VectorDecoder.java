@@ -37,13 +37,11 @@ public final class VectorDecoder {
   /**
    * Fills {@code values}, from row {@code firstRow} of the chunk on.
    *
-   * @param content the part of the file from {@code contentOffset} on, which includes the chunk
    * @param scale the scale to which decimals are converted, at least that of the column
    * @throws InvalidInputException if the values exceed a limit of size
    */
   public static Result decodeRows(
-      byte[] content,
-      long contentOffset,
+      ByteSource source,
       ParquetColumn column,
       ChunkLocation chunk,
       int scale,
@@ -52,7 +50,11 @@ public final class VectorDecoder {
       throws IOException {
     ValueConverter converter = new ValueConverter(column, scale);
     VectorDecoder decoder = new VectorDecoder(converter, values);
-    PageReader pages = new PageReader(ByteSource.ofRange(content, contentOffset), column, chunk);
+    PageReader pages = new PageReader(source, column, chunk, RowGroupLimits.TARGET_BYTES);
+    LargePage dictionary = pages.openLargeDictionary();
+    if (dictionary != null) {
+      converter.deferDictionary(dictionary.getRemainingCount());
+    }
     long skipCount = firstRow;
     while (decoder.rowCount < values.length) {
       skipCount -= pages.skipDataPages(skipCount);
@@ -63,6 +65,10 @@ public final class VectorDecoder {
         decoder.decodePage(page, Math.toIntExact(skipCount));
         skipCount = 0;
       }
+    }
+    if (dictionary != null) {
+      converter.readUsedEntries(dictionary);
+      dictionary.close();
     }
     return new Result(
         decoder.values, decoder.nulls, converter.getObjects(), converter.isFloatingPoint());

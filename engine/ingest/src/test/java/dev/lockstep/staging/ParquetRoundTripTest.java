@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.ChunkLocation;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetColumn;
@@ -91,7 +92,9 @@ class ParquetRoundTripTest extends StagingTestBase {
     ParquetFooter footer = ParquetFooter.read(content);
     for (ParquetColumn column : footer.getColumns()) {
       ChunkLocation chunk = ChunkLocation.of(footer.getRowGroups().getFirst(), column);
-      var vector = VectorDecoder.decodeRows(content, 0, column, chunk, 0, 0, new long[rows.size()]);
+      var vector =
+          VectorDecoder.decodeRows(
+              ByteSource.ofRange(content, 0), column, chunk, 0, 0, new long[rows.size()]);
       assertThat(
               IntStream.range(0, rows.size())
                   .mapToObj(

@@ -7,6 +7,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.ChunkLocation;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetDecoder;
@@ -164,8 +165,7 @@ class ScanBenchmark extends ScanTestBase {
       byteCount +=
           DecodedColumn.of(
                   VectorDecoder.decodeRows(
-                      content,
-                      0,
+                      ByteSource.ofRange(content, 0),
                       column,
                       chunk,
                       column.getScale(),

@@ -1,10 +1,14 @@
 package dev.lockstep.maintenance.compaction;
 
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.parquet.RowGroupLimits;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.scan.vector.CanonicalValues;
@@ -92,13 +96,33 @@ final class BatchEncoder {
         .forEach(key -> sorter.sortByColumn(vectors.get(columns.indexOf(key)), key.type()));
   }
 
-  void writeRows(int[] range, int rowGroupRowCount, ParquetEncoder encoder) {
-    for (int start = 0; start < range.length; start += rowGroupRowCount) {
-      int[] rowIndexes =
-          Arrays.copyOfRange(range, start, Math.min(range.length, start + rowGroupRowCount));
+  void writeRows(int[] range, int maxRowGroupRowCount, ParquetEncoder encoder) {
+    List<Vector> objectVectors =
+        vectors.stream().filter(vector -> vector.getLayout() == Layout.OBJECTS).toList();
+    for (int end = 0; end < range.length; ) {
+      int start = end;
+      for (long byteCount = 0;
+          end < range.length
+              && end - start < maxRowGroupRowCount
+              && byteCount < RowGroupLimits.TARGET_BYTES;
+          end++) {
+        byteCount += (long) vectors.size() * DataFile.BYTES_PER_VALUE;
+        for (Vector vector : objectVectors) {
+          byteCount += measureValue(vector, range[end]);
+        }
+      }
+      int[] rowIndexes = Arrays.copyOfRange(range, start, end);
       encoder.writeRowGroup(
           rowIndexes.length, (target, index) -> copyValues(vectors.get(index), rowIndexes, target));
     }
+  }
+
+  private static int measureValue(Vector vector, int row) {
+    return switch (vector.isNull(row) ? null : vector.getObjects()[row]) {
+      case String text -> Utf8.encodedLength(text);
+      case ByteString bytes -> bytes.size();
+      case null, default -> 0;
+    };
   }
 
   private static void copyValues(Vector source, int[] rowIndexes, ColumnBuffer target) {

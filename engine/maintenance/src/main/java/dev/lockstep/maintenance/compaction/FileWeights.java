@@ -84,6 +84,11 @@ final class FileWeights {
     return entries.stream().mapToLong(this::getWeight).sum();
   }
 
+  /** Returns the weight of {@code valueCount} NULLs in columns that a rewrite adds. */
+  static long getNullWeight(long valueCount) {
+    return valueCount * DataFile.BYTES_PER_VALUE / DECODED_BYTES_PER_WEIGHT;
+  }
+
   /** Returns 0 if the writer recorded no size and {@link #measureFiles} has not seen the file. */
   long getDecodedBytes(FileEntry entry) {
     DataFile file = getFile(entry);
@@ -175,7 +180,7 @@ final class FileWeights {
     return (Long) requireNonNull(session.query(sql).readAllRows().getFirst().getFirst());
   }
 
-  private static List<Column> listStringColumns(List<Column> columns) {
+  static List<Column> listStringColumns(List<Column> columns) {
     Set<TypeKind> kinds = Set.of(TypeKind.VARCHAR, TypeKind.JSON, TypeKind.BLOB);
     return columns.stream().filter(column -> kinds.contains(column.type().kind())).toList();
   }

@@ -50,11 +50,13 @@ final class OutputRanges {
     if (rangeCount <= 1) {
       return List.of("TRUE");
     }
-    // A sort key is a BLOB that is never NULL, so it orders NULL and NaN too.
+    // A sort key is never NULL, so it orders NULL and NaN too. That of a short key is a BIGINT.
+    List<Column> columns = listRangeColumns(schema);
     String key =
-        listRangeColumns(schema).stream()
-            .map(column -> column.getPhysicalName() + ", 'ASC NULLS LAST'")
-            .collect(Collectors.joining(", ", "create_sort_key(", ")[:" + MAX_KEY_BYTES + "]"));
+        columns.stream()
+                .map(column -> column.getPhysicalName() + ", 'ASC NULLS LAST'")
+                .collect(Collectors.joining(", ", "create_sort_key(", ")"))
+            + (FileWeights.listStringColumns(columns).isEmpty() ? "" : "[:" + MAX_KEY_BYTES + "]");
     String sql =
         """
         SELECT DISTINCT min(range_key) FROM (

@@ -6,8 +6,10 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.parquet.RowGroupLimits;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.staging.StagedFile;
@@ -15,6 +17,7 @@ import dev.lockstep.staging.Stager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,9 +25,6 @@ import java.util.stream.Stream;
 final class TableRewriter {
   /** Small enough that a selective historical query skips most of a file. */
   private static final int ROW_GROUP_ROW_COUNT = 61_440;
-
-  /** Writers and readers hold a decoded row group in memory. */
-  private static final long MAX_ROW_GROUP_BYTES = 32 << 20;
 
   /** A merge of fewer decoded bytes waits for no memory. */
   private static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
@@ -39,7 +39,10 @@ final class TableRewriter {
   private final TableSchema schema;
   private final List<Column> sortColumns;
   private final long inputRowCount;
+
+  // These include the columns that an input lacks.
   private final long inputDecodedBytes;
+  private final long inputWeight;
 
   TableRewriter(
       CompactionPlan plan,
@@ -60,7 +63,19 @@ final class TableRewriter {
     this.sortColumns = sortColumns;
     this.inputRowCount =
         merge.inputs().stream().map(FileWeights::getFile).mapToLong(DataFile::rowCount).sum();
-    this.inputDecodedBytes = merge.inputs().stream().mapToLong(weights::getDecodedBytes).sum();
+    long missingValueCount =
+        merge.inputs().stream().map(FileWeights::getFile).mapToLong(this::countMissingValues).sum();
+    this.inputDecodedBytes =
+        merge.inputs().stream().mapToLong(weights::getDecodedBytes).sum()
+            + missingValueCount * DataFile.BYTES_PER_VALUE;
+    this.inputWeight =
+        weights.sumWeights(merge.inputs()) + FileWeights.getNullWeight(missingValueCount);
+  }
+
+  private long countMissingValues(DataFile file) {
+    Set<Integer> storedIds = Set.copyOf(file.columnIds());
+    return file.rowCount()
+        * schema.columns().stream().filter(column -> !storedIds.contains(column.id())).count();
   }
 
   List<EntryContent> writeOutputs() {
@@ -85,8 +100,8 @@ final class TableRewriter {
 
   private List<DataFile> writeLiveRows() {
     if (merge.output() == CompactionPlan.Output.INPUT_IF_LIVE && countLiveRows() == inputRowCount) {
-      return List.of(
-          FileWeights.getFile(merge.inputs().getFirst()).withDecodedBytes(inputDecodedBytes));
+      FileEntry input = merge.inputs().getFirst();
+      return List.of(FileWeights.getFile(input).withDecodedBytes(weights.getDecodedBytes(input)));
     }
     if (inputDecodedBytes <= Math.min(MAX_SMALL_MERGE_BYTES, weights.getMaxOutputWeight())) {
       return writeInMemory();
@@ -96,7 +111,7 @@ final class TableRewriter {
             schema.columns(),
             inputRowCount,
             inputDecodedBytes,
-            Math.min(weights.sumWeights(merge.inputs()), weights.getMaxOutputWeight()));
+            Math.min(inputWeight, weights.getMaxOutputWeight()));
     // DuckDB can spill, and sorts many distinct strings faster.
     boolean sortsObjects =
         Stream.concat(sortColumns.stream(), OutputRanges.listRangeColumns(schema).stream())
@@ -112,7 +127,7 @@ final class TableRewriter {
   }
 
   private int countRanges(long liveRowCount) {
-    double liveWeight = (double) weights.sumWeights(merge.inputs()) * liveRowCount / inputRowCount;
+    double liveWeight = (double) inputWeight * liveRowCount / inputRowCount;
     return (int) Math.ceil(liveWeight / weights.getMaxOutputWeight());
   }
 
@@ -160,13 +175,14 @@ final class TableRewriter {
                 target.stageFile(
                     schema,
                     range.length,
-                    encoder -> batches.writeRows(range, computeRowGroupRowCount(), encoder)))
+                    encoder -> batches.writeRows(range, ROW_GROUP_ROW_COUNT, encoder)))
         .toList();
   }
 
+  /** DuckDB needs a row count. A row group that long values make too large is split afterwards. */
   private int computeRowGroupRowCount() {
     long rowBytes = Math.max(1, inputDecodedBytes / Math.max(1, inputRowCount));
-    return Math.clamp(MAX_ROW_GROUP_BYTES / rowBytes, 1, ROW_GROUP_ROW_COUNT);
+    return Math.clamp(RowGroupLimits.TARGET_BYTES / rowBytes, 1, ROW_GROUP_ROW_COUNT);
   }
 
   // A key whose live row is in a newer file must not be listed: the delete would be newer still.

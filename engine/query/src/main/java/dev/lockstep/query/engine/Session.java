@@ -14,6 +14,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.parquet.RowGroupLimits;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
@@ -26,6 +27,8 @@ import dev.lockstep.query.sql.FilterSql;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.sql.SqlLiterals;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -144,7 +147,7 @@ final class Session implements InternalSession {
       String sql, List<Column> columns, int rowGroupRowCount, boolean usesDictionaries) {
     Path pipe = createTemporaryPath();
     String copy =
-        "COPY (SELECT %s FROM (%s)) TO %s (FORMAT parquet, USE_TMP_FILE false, COMPRESSION zstd, ROW_GROUP_SIZE %d, %sFIELD_IDS {%s})"
+        "COPY (SELECT %s FROM (%s)) TO %s (FORMAT parquet, USE_TMP_FILE false, COMPRESSION zstd, ROW_GROUP_SIZE %d, STRING_DICTIONARY_PAGE_SIZE_LIMIT %d, %sFIELD_IDS {%s})"
             .formatted(
                 columns.stream()
                     .map(
@@ -155,14 +158,22 @@ final class Session implements InternalSession {
                     .collect(joining(", ")),
                 sql,
                 SqlLiterals.quote(pipe.toString()),
-                rowGroupRowCount,
+                Math.min(rowGroupRowCount, RowGroupLimits.getMaxRowCount(columns.size())),
+                RowGroupLimits.getMaxDictionaryBytes(columns),
                 usesDictionaries ? "" : "DICTIONARY_SIZE_LIMIT 0, ",
                 columns.stream()
                     .map(column -> column.getPhysicalName() + ": " + column.id())
                     .collect(joining(", ")));
     Path file = createTemporaryPath();
     Execution.CopyResult result = execution.copyToFile(copy, pipe, file);
-    return new ParquetOutput(new LocalFile(file, result.checksum()), result.rowCount());
+    try {
+      return new ParquetOutput(
+          RowGroupLimits.splitLargeRowGroups(
+              new LocalFile(file, result.checksum()), columns, createTemporaryPath()),
+          result.rowCount());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot split the row groups of " + file, e);
+    }
   }
 
   @Override

@@ -14,13 +14,19 @@ import dev.lockstep.parquet.ChunkLocation;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.parquet.RowGroupLimits;
+import dev.lockstep.parquet.ValueSizes;
 import dev.lockstep.scan.ScanContext;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +43,10 @@ record FileFooter(
     @Nullable ParquetTail blocks,
     List<ParquetColumn> columns) {
   private static final long MAX_SEGMENT_COLUMN_BYTES = 32 << 20;
+
+  /** A filter or a rewrite can hold all columns of a segment at once. */
+  private static final long MAX_SEGMENT_BYTES = Runtime.getRuntime().maxMemory() / 6;
+
   private static final int BYTES_PER_FILE = 600;
   private static final int BYTES_PER_COLUMN = 200;
   private static final int BYTES_PER_CHUNK = 100;
@@ -79,7 +89,7 @@ record FileFooter(
   }
 
   /** Returns a segment for each row group, or several if its decoded columns would be too large. */
-  List<Segment> createSegments(FileStore store, List<Column> tableColumns) {
+  List<Segment> createSegments(FileStore store, ScanContext context, List<Column> tableColumns) {
     Segment.Source source =
         new Segment.Source(store, file, blocks, Ints.toArray(file.columnIds()), columns);
     List<Segment> segments = new ArrayList<>();
@@ -87,27 +97,54 @@ record FileFooter(
     for (int index = 0; index < rowGroups.size(); index++) {
       RowGroup rowGroup = rowGroups.get(index);
       long rowCount = rowGroup.getNum_rows();
-      long segmentCount = Math.ceilDiv(rowCount, Segment.MAX_ROW_COUNT);
       List<ChunkLocation> chunks = new ArrayList<>(columns.size());
-      for (ParquetColumn column : columns) {
-        chunks.add(ChunkLocation.of(rowGroup, column));
-        long byteCount = column.getChunk(rowGroup).getTotal_uncompressed_size();
-        segmentCount = Math.max(segmentCount, Math.ceilDiv(byteCount, MAX_SEGMENT_COLUMN_BYTES));
-      }
+      columns.forEach(column -> chunks.add(ChunkLocation.of(rowGroup, column)));
       Bounds fileBounds = file.bounds();
       BoundsSource bounds =
           rowGroups.size() == 1
               ? columnId -> fileBounds.findColumn(columnId)
               : computeBounds(rowGroup, source, tableColumns);
       Segment.RowGroupInfo info = new Segment.RowGroupInfo(index, rowCount, chunks, bounds);
-      long segmentRowCount = Math.ceilDiv(rowCount, segmentCount);
-      for (long firstRow = 0; firstRow < rowCount; firstRow += segmentRowCount) {
-        segments.add(
-            new Segment(
-                source, info, firstRow, (int) Math.min(segmentRowCount, rowCount - firstRow)));
+      long firstRow = 0;
+      for (long endRow : listSegmentEnds(context, source, info)) {
+        segments.add(new Segment(source, info, firstRow, (int) (endRow - firstRow)));
+        firstRow = endRow;
       }
     }
     return List.copyOf(segments);
+  }
+
+  /** Returns the row after each segment of {@code rowGroup}, in ascending order. */
+  private Collection<Long> listSegmentEnds(
+      ScanContext context, Segment.Source source, Segment.RowGroupInfo rowGroup) {
+    long rowCount = rowGroup.rowCount();
+    long segmentCount = Math.ceilDiv(rowCount, Segment.MAX_ROW_COUNT);
+    long totalBytes = 0;
+    SortedSet<Long> ends = new TreeSet<>(List.of(rowCount));
+    for (int index = 0; index < columns.size(); index++) {
+      ParquetColumn column = columns.get(index);
+      ChunkLocation chunk = rowGroup.chunks().get(index);
+      totalBytes += Math.max(chunk.uncompressedLength(), rowCount * DataFile.BYTES_PER_VALUE);
+      // Long values can be adjacent, so equal row counts would not bound the segments.
+      if (chunk.uncompressedLength() > RowGroupLimits.MAX_BYTES
+          && column.getElement().getType() == Type.BYTE_ARRAY
+          && !file.location().isImported()) {
+        ends.addAll(
+            new ChunkSource(context, source, index, chunk, Map.of())
+                .decodeWith(bytes -> ValueSizes.measureChunk(bytes, column, chunk, rowCount))
+                .getRangeStarts());
+      } else {
+        segmentCount =
+            Math.max(
+                segmentCount, Math.ceilDiv(chunk.uncompressedLength(), MAX_SEGMENT_COLUMN_BYTES));
+      }
+    }
+    segmentCount = Math.max(segmentCount, Math.ceilDiv(totalBytes, MAX_SEGMENT_BYTES));
+    long segmentRowCount = Math.ceilDiv(rowCount, segmentCount);
+    for (long end = segmentRowCount; end < rowCount; end += segmentRowCount) {
+      ends.add(end);
+    }
+    return ends;
   }
 
   private BoundsSource computeBounds(

@@ -47,7 +47,7 @@ public final class FileHandle {
       return segments;
     }
     FileFooter footer = FileFooter.read(store, context, file);
-    segments = footer.createSegments(store, tableColumns);
+    segments = footer.createSegments(store, context, tableColumns);
     if (slot == null) {
       return segments;
     }

@@ -48,6 +48,7 @@ public final class RowGroupWriter {
   /** Returns the size of the chunks to copy; zero if {@code segment} cannot be copied. */
   public long measureSegment(Segment segment) {
     return segment.isRowGroupOfLargeFile()
+            && listColumnIndexes(segment).stream().allMatch(segment::isFetchedWhole)
         ? listColumnIndexes(segment).stream()
             .mapToLong(index -> segment.getRange(index).getLength())
             .sum()

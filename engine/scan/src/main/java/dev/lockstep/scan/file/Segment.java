@@ -5,15 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Equivalence;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.parquet.ChunkLocation;
-import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.VectorDecoder;
 import dev.lockstep.scan.ScanContext;
@@ -22,7 +18,6 @@ import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.column.DictionaryColumn;
 import dev.lockstep.scan.column.KeyIndex;
-import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,10 +38,6 @@ public final class Segment implements BoundsSource {
 
   private static final Supplier<DecodedColumn> NULL_COLUMN =
       Suppliers.memoize(() -> DecodedColumn.ofNulls(MAX_ROW_COUNT));
-
-  /** A chunk is in memory as a whole while it is decoded. */
-  private static final long MAX_CHUNK_BYTES =
-      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
 
   /** What the segments of one file share. */
   @SuppressWarnings("ArrayRecordComponent") // It is searched for each column of each scan.
@@ -240,18 +231,12 @@ public final class Segment implements BoundsSource {
   }
 
   FileRange getRange(int columnIndex) {
-    FileLocation location = source.file.location();
-    if (source.blocks == null) {
-      return FileRange.ofFooter(location);
-    }
-    ChunkLocation chunk = rowGroup.chunks.get(columnIndex);
-    if (chunk.length() > MAX_CHUNK_BYTES) {
-      throw new LockstepException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "%s has %d bytes in one row group, but this node's limit is %d; write smaller row groups"
-              .formatted(describeColumn(columnIndex), chunk.length(), MAX_CHUNK_BYTES));
-    }
-    return new FileRange(location, chunk.offset(), chunk.offset() + chunk.length(), source.blocks);
+    return ChunkSource.getFirstRange(source, rowGroup.chunks.get(columnIndex));
+  }
+
+  /** Returns whether {@link #getRange} has all of the column's chunk. */
+  boolean isFetchedWhole(int columnIndex) {
+    return ChunkSource.isFetchedWhole(rowGroup.chunks.get(columnIndex));
   }
 
   /**
@@ -267,14 +252,11 @@ public final class Segment implements BoundsSource {
       return createMissingColumn(column.id());
     }
     context.checkActive();
-    FileRange range = getRange(index);
-    byte[] content = fetchedChunks.get(range);
-    if (content == null) {
-      content = source.store.readRanges(context, List.of(range)).getFirst();
-    }
+    ChunkSource chunk =
+        new ChunkSource(context, source, index, rowGroup.chunks.get(index), fetchedChunks);
     source.store.addCount(context, Counter.DECODED_VALUES, rowCount);
     if (pinnedColumns != null) {
-      decoded = decodeColumn(index, column.scale(), content, range.start());
+      decoded = decodeColumn(index, column.scale(), chunk);
       pinnedColumns[index] = decoded;
       return decoded;
     }
@@ -282,7 +264,7 @@ public final class Segment implements BoundsSource {
     synchronized (slot) {
       decoded = slot.peek();
       if (decoded == null) {
-        decoded = decodeColumn(index, column.scale(), content, range.start());
+        decoded = decodeColumn(index, column.scale(), chunk);
         if (retains) {
           slot.set(decoded, decoded.getByteCount());
         }
@@ -320,37 +302,24 @@ public final class Segment implements BoundsSource {
             index, slot -> slot == null ? new CacheSlot<>(source.store.getMemoryBudget()) : slot));
   }
 
-  private DecodedColumn decodeColumn(int index, int scale, byte[] content, long contentOffset) {
-    try {
-      long[] buffer = DecodingBuffers.takeBuffer(rowCount);
-      DecodedColumn decoded =
-          DecodedColumn.of(
-              VectorDecoder.decodeRows(
-                  content,
-                  contentOffset,
-                  source.columns.get(index),
-                  rowGroup.chunks.get(index),
-                  scale,
-                  firstRow,
-                  buffer));
-      if (!decoded.getCodes().retainsArray(buffer)) {
-        DecodingBuffers.releaseBuffer(buffer);
-      }
-      return decoded;
-    } catch (InvalidInputException e) {
-      throw new LockstepException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "%s cannot be read: %s".formatted(describeColumn(index), e.getMessage()),
-          e);
-    } catch (IOException | RuntimeException e) {
-      // The decoders leave bounds checks to ByteBuffer and to the decompressors.
-      throw new LockstepException(
-          ErrorCode.DATA_CORRUPTED, "%s is damaged: %s".formatted(describeColumn(index), e), e);
-    }
-  }
-
-  private String describeColumn(int index) {
-    return "column %s of file %s".formatted(source.columns.get(index), source.file.location());
+  private DecodedColumn decodeColumn(int index, int scale, ChunkSource chunk) {
+    return chunk.decodeWith(
+        bytes -> {
+          long[] buffer = DecodingBuffers.takeBuffer(rowCount);
+          DecodedColumn decoded =
+              DecodedColumn.of(
+                  VectorDecoder.decodeRows(
+                      bytes,
+                      source.columns.get(index),
+                      rowGroup.chunks.get(index),
+                      scale,
+                      firstRow,
+                      buffer));
+          if (!decoded.getCodes().retainsArray(buffer)) {
+            DecodingBuffers.releaseBuffer(buffer);
+          }
+          return decoded;
+        });
   }
 
   /** Returns the columns of the file, with their stored scales. */
