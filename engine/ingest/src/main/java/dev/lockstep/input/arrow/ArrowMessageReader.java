@@ -38,6 +38,7 @@ final class ArrowMessageReader extends MessageChannelReader {
   private static final int MAX_DECOMPRESSED_BUFFER_BYTES = 64 << 20;
 
   private final InputStream input;
+  private boolean hasFooter;
 
   /** Reads from {@code input}, which supports {@link InputStream#mark}. */
   ArrowMessageReader(InputStream input, BufferAllocator allocator) {
@@ -49,6 +50,7 @@ final class ArrowMessageReader extends MessageChannelReader {
   public @Nullable MessageResult readNext() throws IOException {
     if (bytesRead() == 0 && Arrays.equals(peekBytes(FILE_PREFIX.length), FILE_PREFIX)) {
       input.skipNBytes(FILE_PREFIX.length);
+      hasFooter = true;
     }
     ByteBuffer prefix = ByteBuffer.wrap(peekBytes(Long.BYTES)).order(ByteOrder.LITTLE_ENDIAN);
     // The format allows a stream to end without its marker, but so does a truncated file.
@@ -61,6 +63,10 @@ final class ArrowMessageReader extends MessageChannelReader {
               : "the Arrow stream is damaged, or its writer was not closed");
     }
     MessageResult result = super.readNext();
+    if (result == null && !hasFooter && input.read() >= 0) {
+      throw new InvalidInputException(
+          "data follows the end of the Arrow stream; load concatenated streams one by one");
+    }
     try {
       if (result != null) {
         checkMessage(result);

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * A column whose values are in a file's path or metadata instead of its rows.
  *
  * @param values maps a row index to the unconverted value
+ * @param isOptional whether it is ignored if the table lacks it, as any directory of a path is
  */
-public record ImpliedColumn(String name, LongFunction<@Nullable Object> values) {
+public record ImpliedColumn(String name, LongFunction<@Nullable Object> values, boolean isOptional) {
   /**
-   * Returns the first of {@code candidates} for each table column that {@code storedNames} omits.
+   * Returns the first of {@code candidates} for each table column that {@code storedNames} omits. Also returns unknown candidates that are not optional, so that matching refuses them.
    */
   public static List<ImpliedColumn> selectOmitted(
       List<ImpliedColumn> candidates, List<String> storedNames, ColumnMatcher matcher) {
@@ -27,7 +28,7 @@ public record ImpliedColumn(String name, LongFunction<@Nullable Object> values) 
     List<ImpliedColumn> selected = new ArrayList<>();
     for (ImpliedColumn candidate : candidates) {
       Integer index = matcher.findIndex(candidate.name);
-      if (index != null && suppliedIndexes.add(index)) {
+      if (index == null ? !candidate.isOptional : suppliedIndexes.add(index)) {
         selected.add(candidate);
       }
     }

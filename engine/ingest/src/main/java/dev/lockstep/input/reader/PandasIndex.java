@@ -51,6 +51,6 @@ public record PandasIndex(String name, long start, long stop, long step) {
                     .formatted(name, valueCount, rowCount.getAsLong()));
           }
           return start + rowIndex * step;
-        });
+        }, /* isOptional= */ false);
   }
 }
