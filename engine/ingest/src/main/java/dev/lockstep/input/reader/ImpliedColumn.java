@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param values maps a row index to the unconverted value
  * @param isOptional whether it is ignored if the table lacks it, as any directory of a path is
  */
-public record ImpliedColumn(String name, LongFunction<@Nullable Object> values, boolean isOptional) {
+public record ImpliedColumn(
+    String name, LongFunction<@Nullable Object> values, boolean isOptional) {
   /**
-   * Returns the first of {@code candidates} for each table column that {@code storedNames} omits. Also returns unknown candidates that are not optional, so that matching refuses them.
+   * Returns the first of {@code candidates} for each table column that {@code storedNames} omits.
+   * Also returns unknown candidates that are not optional, so that matching refuses them.
    */
   public static List<ImpliedColumn> selectOmitted(
       List<ImpliedColumn> candidates, List<String> storedNames, ColumnMatcher matcher) {

@@ -51,6 +51,7 @@ public record PandasIndex(String name, long start, long stop, long step) {
                     .formatted(name, valueCount, rowCount.getAsLong()));
           }
           return start + rowIndex * step;
-        }, /* isOptional= */ false);
+        },
+        /* isOptional= */ false);
   }
 }

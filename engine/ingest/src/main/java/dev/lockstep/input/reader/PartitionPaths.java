@@ -42,7 +42,10 @@ public final class PartitionPaths {
         String text = unescapeText(directory.substring(separatorIndex + 1));
         String value = text.equals(NULL_VALUE) ? null : text;
         columns.add(
-            new ImpliedColumn(unescapeText(directory.substring(0, separatorIndex)), _ -> value, /* isOptional= */ true));
+            new ImpliedColumn(
+                unescapeText(directory.substring(0, separatorIndex)),
+                _ -> value,
+                /* isOptional= */ true));
       }
     }
     return columns;

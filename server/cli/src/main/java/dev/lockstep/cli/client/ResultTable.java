@@ -98,9 +98,15 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
     Set<String> names = new LinkedHashSet<>();
     for (String name : columnNames) {
       String candidate = name;
-      for (int suffix = 1; !names.add(candidate); suffix++) {
-        candidate = name + "_" + suffix;
+      if (names.contains(name)) {
+        // A generated name must not take that of a later column.
+        for (int suffix = 1;
+            names.contains(candidate) || columnNames.contains(candidate);
+            suffix++) {
+          candidate = name + "_" + suffix;
+        }
       }
+      names.add(candidate);
     }
     return List.copyOf(names);
   }

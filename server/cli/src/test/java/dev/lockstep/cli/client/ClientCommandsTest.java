@@ -88,6 +88,12 @@ class ClientCommandsTest {
   }
 
   @Test
+  void jsonOutputKeepsTheValueOfEachUniqueColumnName() {
+    assertThat(runSuccessfully("sql", "--format", "json", "SELECT 1 AS a, 2 AS a, 3 AS a_1"))
+        .isEqualTo("[{\"a\":1,\"a_2\":2,\"a_1\":3}]\n");
+  }
+
+  @Test
   void runsScriptFileThatStartsWithByteOrderMark() throws IOException {
     String file = writeFile("marked.sql", "\uFEFFCREATE TABLE fleet.marked (id BIGINT)");
 
