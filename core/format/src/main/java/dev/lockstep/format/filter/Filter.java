@@ -55,6 +55,11 @@ public sealed interface Filter {
       return !endsBefore(min, true) && !startsAfter(max, true);
     }
 
+    boolean intersects(Range other) {
+      return !endsBefore(other.lower, other.lowerInclusive)
+          && !startsAfter(other.upper, other.upperInclusive);
+    }
+
     private boolean endsBefore(@Nullable Value start, boolean startInclusive) {
       return isBefore(upper, start, upperInclusive && startInclusive);
     }
@@ -147,17 +152,28 @@ public sealed interface Filter {
 
   /** Returns false only if no row satisfies both filters. */
   default boolean mayOverlap(Filter other) {
+    return new FilterOverlap().mayOverlap(this, other);
+  }
+
+  /** Returns the number of comparisons and operators. */
+  default long countTerms() {
+    return 1 + getOperands().stream().mapToLong(Filter::countTerms).sum();
+  }
+
+  default long estimateHeapBytes() {
+    long termBytes = 200;
+    if (this instanceof Range range) {
+      termBytes += range.lower == null ? 0 : range.lower.getLength();
+      termBytes += range.upper == null ? 0 : range.upper.getLength();
+    }
+    return termBytes + getOperands().stream().mapToLong(Filter::estimateHeapBytes).sum();
+  }
+
+  private List<Filter> getOperands() {
     return switch (this) {
-      case Or(var operands) -> operands.stream().anyMatch(other::mayOverlap);
-      case Filter _ when other instanceof Or -> other.mayOverlap(this);
-      case And(var operands) -> operands.stream().allMatch(other::mayOverlap);
-      case Filter _ when other instanceof And -> other.mayOverlap(this);
-      case Range range when other instanceof Range that ->
-          range.columnId != that.columnId
-              || !(range.endsBefore(that.lower, that.lowerInclusive)
-                  || range.startsAfter(that.upper, that.upperInclusive));
-      case Range range -> !other.equals(new IsNull(range.columnId));
-      case IsNull(int columnId) -> !(other instanceof Range range && range.columnId == columnId);
+      case And(var operands) -> operands;
+      case Or(var operands) -> operands;
+      case Range _, IsNull _ -> List.of();
     };
   }
 

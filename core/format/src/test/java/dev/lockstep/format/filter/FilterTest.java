@@ -2,15 +2,19 @@ package dev.lockstep.format.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class FilterTest {
   /** Every row of two columns over NULL and 0 to 3. */
@@ -84,6 +88,71 @@ class FilterTest {
     Filter second = Filter.and(List.of(Filter.equalTo(1, Value.ofLong(9)), createIn(0, 2, 6)));
     assertThat(first.mayOverlap(second)).isFalse();
     assertThat(first.mayOverlap(createIn(0, 5, 6))).isTrue();
+  }
+
+  /** Comparing every pair of values would take minutes. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void comparesLongInListsExactly() {
+    Filter tenant = Filter.equalTo(1, Value.ofLong(9));
+    Filter even = createList(200_000, index -> Filter.equalTo(0, Value.ofLong(2 * index)));
+    Filter odd = createList(200_000, index -> Filter.equalTo(0, Value.ofLong(2 * index + 1)));
+
+    assertThat(even.mayOverlap(odd)).isFalse();
+    assertThat(Filter.and(List.of(tenant, even)).mayOverlap(Filter.and(List.of(odd, tenant))))
+        .isFalse();
+    assertThat(Filter.or(List.of(odd, createIn(0, -1, 399_998))).mayOverlap(even)).isTrue();
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void leavesLongListsOfTuplesUndecided() {
+    LongFunction<Filter> tuple =
+        id ->
+            Filter.and(
+                List.of(Filter.equalTo(0, Value.ofLong(id)), Filter.equalTo(1, Value.ofLong(id))));
+
+    assertThat(createList(100_000, tuple).mayOverlap(createList(100_000, id -> tuple.apply(~id))))
+        .isTrue();
+  }
+
+  @Property(tries = 2_000, seed = "1")
+  void findsSameOverlapInIndexedListAsInItsOperands(@ForAll long seed) {
+    Random random = new Random(seed);
+    Supplier<Filter> range =
+        () -> {
+          long lower = random.nextInt(4000);
+          return new Filter.Range(
+              0,
+              Value.ofLong(lower),
+              random.nextBoolean(),
+              Value.ofLong(lower + random.nextInt(1, 3)),
+              random.nextBoolean());
+        };
+    List<Filter> listed = new ArrayList<>(Stream.generate(range).limit(40).toList());
+    listed.add(generateFilter(random, 1));
+    List<Filter> probes = new ArrayList<>(Stream.generate(range).limit(30).toList());
+    probes.add(generateFilter(random, 1));
+
+    boolean hasOverlap =
+        probes.stream().anyMatch(probe -> listed.stream().anyMatch(probe::mayOverlap));
+    boolean hasCommonRow =
+        ALL_ROWS.stream()
+            .anyMatch(row -> matches(Filter.or(listed), row) && matches(Filter.or(probes), row));
+    boolean result = Filter.or(probes).mayOverlap(Filter.or(listed));
+
+    // The index also rules out the empty ranges, which a comparison of two operands does not.
+    assertThat(!result || hasOverlap).isTrue();
+    assertThat(result || !hasCommonRow).isTrue();
+    assertThat(
+            result
+                || probes.subList(0, 30).stream()
+                    .noneMatch(probe -> listed.subList(0, 40).stream().anyMatch(probe::mayOverlap)))
+        .isTrue();
+  }
+
+  private static Filter createList(int length, LongFunction<Filter> operand) {
+    return Filter.or(LongStream.range(0, length).mapToObj(operand).toList());
   }
 
   @Test
