@@ -6,6 +6,7 @@ import dev.lockstep.commit.election.LeaseLocator;
 import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
+import dev.lockstep.commit.request.ChangeHistory;
 import dev.lockstep.commit.request.SequencerClient;
 import dev.lockstep.commit.request.SequencerService;
 import dev.lockstep.commit.request.SequencerTransport;
@@ -16,6 +17,7 @@ import dev.lockstep.commit.sequencer.Sequencer;
 import dev.lockstep.commit.sequencer.SequencerContext;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.commit.witness.WitnessQuorum;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.storage.ObjectStore;
@@ -27,14 +29,17 @@ import java.util.Optional;
 /** One node's part in the commit protocol. Thread-safe. */
 public final class CommitService implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CLOCK_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LEASE_MAX_AGE = Duration.ofMillis(250);
 
   private final Catalog catalog;
   private final LeaseLocator locator;
   private final HeadTracker headTracker;
   private final ClusterClock clusterClock;
+  private final ChangeHistory changeHistory;
   private final Sequencer sequencer;
   private final AttemptRenewer renewer;
+  private final ClockReporter clockReporter;
   private final Committer committer;
 
   private CommitService(
@@ -43,6 +48,7 @@ public final class CommitService implements AutoCloseable {
     NodeIdentity identity = config.identity();
     this.catalog = catalog;
     this.clusterClock = new ClusterClock(identity.name(), scheduler);
+    this.changeHistory = new ChangeHistory(MemoryBudget.SEQUENCER_CACHE_BYTES, scheduler);
     this.locator = new LeaseLocator(catalog, scheduler);
     WitnessQuorum witnesses = new WitnessQuorum(config.witnesses(), nodeCache, scheduler);
     this.headTracker = new HeadTracker(catalog, witnesses, scheduler);
@@ -55,6 +61,7 @@ public final class CommitService implements AutoCloseable {
                 witnesses,
                 store,
                 nodeCache,
+                changeHistory,
                 scheduler,
                 clusterClock,
                 config.outcomePolicy(),
@@ -68,6 +75,7 @@ public final class CommitService implements AutoCloseable {
                 : config.transport().sendRequest(address, request);
     SequencerClient client = new SequencerClient(locator, transport, scheduler, clusterClock);
     this.renewer = new AttemptRenewer(client, scheduler);
+    this.clockReporter = new ClockReporter(client, scheduler);
     this.committer =
         new Committer(identity.name(), client, locator, renewer, store, nodeCache, scheduler);
   }
@@ -88,6 +96,9 @@ public final class CommitService implements AutoCloseable {
     if (config.hasSequencerDuty()) {
       service.sequencer.startDuty();
     }
+    config
+        .scheduler()
+        .execute(() -> service.clockReporter.runReports(service.sequencer::isStandby));
     return service;
   }
 
@@ -97,6 +108,25 @@ public final class CommitService implements AutoCloseable {
 
   public Instant getClusterTime() {
     return clusterClock.getTime();
+  }
+
+  /**
+   * Like {@link #getClusterTime}, after asking the sequencer.
+   *
+   * @throws dev.lockstep.common.LockstepException with {@code UNAVAILABLE} if that fails
+   */
+  public Instant readClusterTime() {
+    clockReporter.exchangeReadings(CLOCK_TIMEOUT);
+    return clusterClock.getTime();
+  }
+
+  /** Returns whether the nodes' clocks disagree, and nothing shows which of them is right. */
+  public boolean isClusterTimeDisputed() {
+    return clusterClock.isDisputed();
+  }
+
+  public ChangeHistory getChangeHistory() {
+    return changeHistory;
   }
 
   public HeadTracker getHeadTracker() {
@@ -128,6 +158,7 @@ public final class CommitService implements AutoCloseable {
   /** Lets this node's open attempts finish, then hands over the epoch if this node holds it. */
   @Override
   public void close() {
+    clockReporter.stopReports();
     renewer.drainAttempts(DRAIN_TIMEOUT);
     sequencer.close();
   }

@@ -4,30 +4,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.request.ChangeHistory;
 import dev.lockstep.commit.request.ChangeLoader;
 import dev.lockstep.commit.request.ConflictChecker;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.testing.TestCluster;
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.Table;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit whose base is many changes old, on a sequencer that has none of them cached. */
 class StaleBaseTest {
@@ -86,6 +95,39 @@ class StaleBaseTest {
             .isEqualTo(table.listChangesSince(version, 270));
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 30})
+  void sharedHistoryReturnsEachSpanLikeWholeChain(long maxHeapBytes) {
+    CommitService node = CLUSTER.startNode("reader");
+    NodeReader reader = new NodeCache(CLUSTER.getStore()::getRange, 1 << 28);
+    RootPointer pointer = node.getHeadTracker().readLatest();
+    VersionIndex versions = new VersionIndex(reader, Head.read(reader, pointer));
+    ChangeLoader loader = new ChangeLoader(() -> versions, SystemScheduler.INSTANCE);
+    ChangeHistory history = new ChangeHistory(maxHeapBytes, SystemScheduler.INSTANCE);
+    Deadline deadline = Deadline.createAfter(SystemScheduler.INSTANCE, Duration.ofHours(1));
+
+    Futures.mapConcurrently(
+        IntStream.range(0, 200).mapToObj(Random::new).toList(),
+        random -> {
+          long snapshotVersion = random.nextLong(1, pointer.version() + 1);
+          long version = random.nextLong(snapshotVersion);
+          long maxVersion = version + random.nextInt(100);
+          Table table =
+              versions
+                  .findSnapshot(snapshotVersion)
+                  .orElseThrow()
+                  .getTable(TestCommits.getTarget(random.nextInt(3)).name());
+          return assertThat(
+                  history.listChanges(loader, table, version, maxVersion, deadline).orElseThrow())
+              .map(RecordedChange::getChange)
+              .isEqualTo(
+                  table.listChangesSince(version, Integer.MAX_VALUE).orElseThrow().stream()
+                      .filter(change -> change.version() <= maxVersion)
+                      .toList());
+        },
+        Futures.VIRTUAL_THREADS);
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.lockstep.simulation.check.CatalogObserver;
 import dev.lockstep.simulation.check.GuardedStore;
 import dev.lockstep.simulation.check.History;
 import dev.lockstep.simulation.cluster.Cluster;
+import dev.lockstep.simulation.cluster.Node;
 import dev.lockstep.simulation.cluster.NodeAdapter;
 import dev.lockstep.simulation.cluster.Witnesses;
 import dev.lockstep.simulation.runtime.CatalogServer;
@@ -14,6 +15,8 @@ import dev.lockstep.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Everything that one seed simulates.
@@ -64,6 +67,20 @@ record World(
     try (loop) {
       loop.runUntilDone(completion, MAX_RUN_TIME, observer::checkCatalog);
     }
+  }
+
+  /** Returns the index of the sequencer, or of the first other node. */
+  int findNode(boolean isSequencer) {
+    return IntStream.range(0, Cluster.NODE_COUNT)
+        .filter(index -> runOnNode(index, node -> node.commits().isSequencer() == isSequencer))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Runs {@code handler} on a node, and waits for it without a timeout. */
+  <T> T runOnNode(int nodeIndex, Function<Node, T> handler) {
+    Node node = cluster.sendRequest(controller, nodeIndex, Function.identity());
+    return controller.getResult(node.scheduler().startTask(() -> handler.apply(node)));
   }
 
   /** Blocks the script until {@code condition} holds or {@code timeout} passes. */

@@ -46,8 +46,8 @@ class FailoverTest {
         () -> {
           world.controller().sleep(Duration.ofSeconds(2));
           long epoch = world.observer().getEpoch();
-          int writerIndex = findNode(false);
-          SimulatedProcess sequencer = world.cluster().getProcess(findNode(true));
+          int writerIndex = world.findNode(false);
+          SimulatedProcess sequencer = world.cluster().getProcess(world.findNode(true));
           if (isKilled) {
             sequencer.killProcess();
           } else {
@@ -69,8 +69,8 @@ class FailoverTest {
     world.runScript(
         () -> {
           long epoch = world.observer().getEpoch();
-          int writerIndex = findNode(false);
-          world.cluster().isolateNode(findNode(true));
+          int writerIndex = world.findNode(false);
+          world.cluster().isolateNode(world.findNode(true));
 
           assertThat(world.controller().waitFor(startCommit(writerIndex), TAKEOVER_TIMEOUT))
               .isTrue();
@@ -86,7 +86,7 @@ class FailoverTest {
     world.runScript(
         () -> {
           long epoch = world.observer().getEpoch();
-          world.cluster().isolateNode(findNode(false));
+          world.cluster().isolateNode(world.findNode(false));
           world.controller().sleep(OBSERVATION_TIME);
 
           assertThat(world.observer().getEpoch()).isEqualTo(epoch);
@@ -97,7 +97,7 @@ class FailoverTest {
   void replacesSequencerThatAloneHasLostTheStore() {
     world.runScript(
         () -> {
-          SimulatedProcess sequencer = world.cluster().getProcess(findNode(true));
+          SimulatedProcess sequencer = world.cluster().getProcess(world.findNode(true));
           storeFault =
               process -> {
                 if (process.equals(sequencer)) {
@@ -105,7 +105,8 @@ class FailoverTest {
                 }
               };
 
-          assertThat(world.controller().waitFor(startCommit(findNode(false)), TAKEOVER_TIMEOUT))
+          assertThat(
+                  world.controller().waitFor(startCommit(world.findNode(false)), TAKEOVER_TIMEOUT))
               .isTrue();
           assertThat(world.history().countCommits()).isEqualTo(1);
         });
@@ -117,9 +118,9 @@ class FailoverTest {
         () -> {
           long epoch = world.observer().getEpoch();
           Attempt abandoned = openClientAttempt();
-          int sequencerIndex = findNode(true);
+          int sequencerIndex = world.findNode(true);
           SimulatedProcess sequencer = world.cluster().getProcess(sequencerIndex);
-          int writerIndex = findNode(false);
+          int writerIndex = world.findNode(false);
           // The outage starts with the sequencer's first request, so the writer has stored its
           // pack.
           storeFault =
@@ -148,7 +149,7 @@ class FailoverTest {
   void discardsAttemptOfDeadNodeDuringStoreOutage() {
     world.runScript(
         () -> {
-          int writerIndex = findNode(false);
+          int writerIndex = world.findNode(false);
           var _ =
               callNode(
                   writerIndex, node -> node.getCommitter().openAttempt("key", new Fingerprint(1)));
@@ -168,7 +169,7 @@ class FailoverTest {
         () -> {
           long epoch = world.observer().getEpoch();
           storeFault = process -> process.sleep(Duration.ofSeconds(14));
-          int sequencerIndex = findNode(true);
+          int sequencerIndex = world.findNode(true);
           world.cluster().getProcess(sequencerIndex).pauseProcess(Duration.ofMinutes(9));
           List<Node> standbys =
               IntStream.range(0, Cluster.NODE_COUNT)
@@ -190,7 +191,7 @@ class FailoverTest {
   void expiresLeaseAfter10To15SecondsDespiteFailover(int failoverDelaySeconds) {
     world.runScript(
         () -> {
-          SimulatedProcess sequencer = world.cluster().getProcess(findNode(true));
+          SimulatedProcess sequencer = world.cluster().getProcess(world.findNode(true));
           var _ = openClientAttempt();
           long startNanos = world.controller().getNanos();
           world.controller().sleep(Duration.ofSeconds(failoverDelaySeconds));
@@ -253,13 +254,6 @@ class FailoverTest {
     Request request = new Request("key", List.of(0), 0, false);
     return node.scheduler()
         .startTask(() -> Requests.tryRequest(() -> endpoint.commitRequest(request)));
-  }
-
-  private int findNode(boolean isSequencer) {
-    return IntStream.range(0, Cluster.NODE_COUNT)
-        .filter(index -> callNode(index, node -> node.commits().isSequencer() == isSequencer))
-        .findFirst()
-        .orElseThrow();
   }
 
   private <T> T callNode(int nodeIndex, Function<Node, T> handler) {

@@ -69,6 +69,11 @@ public record ChangeLoader(Supplier<VersionIndex> versions, Scheduler scheduler)
     return Optional.of(changes);
   }
 
+  /** Returns {@code table} as of {@code version} if that can be found, and otherwise unchanged. */
+  Table rewindTable(Table table, long version) {
+    return table.getContentVersion() <= version ? table : findTableAt(table, version).orElse(table);
+  }
+
   /** Returns empty if {@code table} had another name at {@code version}. */
   private Optional<Table> findTableAt(Table table, long version) {
     return versions

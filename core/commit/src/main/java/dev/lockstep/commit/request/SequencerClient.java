@@ -57,9 +57,8 @@ public final class SequencerClient {
         throw new LockstepException(ErrorCode.UNAVAILABLE, "the client has closed its connection");
       }
       byte[] encodedRequest =
-          request.toBuilder().setClock(clock.createReading()).build().toByteArray();
+          request.toBuilder().setClock(clock.createRequestReading()).build().toByteArray();
       SequencerResponse response = sendOnce(encodedRequest, retryCount > 0, deadline);
-      clock.recordReading(response.getClock());
       if (!response.hasRetry()) {
         return response;
       }
@@ -71,6 +70,14 @@ public final class SequencerClient {
     }
   }
 
+  private SequencerResponse callNode(String address, byte[] request) {
+    long sentAtNanos = scheduler.getNanos();
+    SequencerResponse response =
+        Messages.parse(SequencerResponse.parser(), transport.sendRequest(address, request));
+    clock.recordResponseReading(response.getClock(), sentAtNanos);
+    return response;
+  }
+
   private SequencerResponse sendOnce(byte[] request, boolean isRetry, Deadline deadline) {
     try {
       Lease lease = locator.getLease(isRetry ? LEASE_MAX_AGE_AFTER_FAILURE : LEASE_MAX_AGE);
@@ -78,8 +85,8 @@ public final class SequencerClient {
         return Responses.createRetry("no node has taken the first epoch");
       }
       // A paused sequencer keeps its connections open, so watch the epoch while waiting.
-      Supplier<byte[]> call = () -> transport.sendRequest(lease.holder().address(), request);
-      CompletableFuture<byte[]> response = scheduler.startTask(call);
+      Supplier<SequencerResponse> call = () -> callNode(lease.holder().address(), request);
+      CompletableFuture<SequencerResponse> response = scheduler.startTask(call);
       Deadline resendDeadline = Deadline.createAfter(scheduler, RESEND_TIMEOUT);
       while (!scheduler.waitFor(response, FAILOVER_CHECK_INTERVAL)) {
         if (deadline.hasPassed()
@@ -92,7 +99,7 @@ public final class SequencerClient {
           resendDeadline = Deadline.createAfter(scheduler, RESEND_TIMEOUT);
         }
       }
-      return Messages.parse(SequencerResponse.parser(), scheduler.getResult(response));
+      return scheduler.getResult(response);
     } catch (RuntimeException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw new LockstepException(ErrorCode.UNAVAILABLE, "the request was interrupted", e);

@@ -1,18 +1,26 @@
 package dev.lockstep.commit.retention;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.HeadTracker;
+import dev.lockstep.commit.request.ChangeHistory;
+import dev.lockstep.commit.request.ChangeLoader;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +39,7 @@ public final class SnapshotResolver implements AutoCloseable {
   private final Retention retention;
   private final HeadTracker heads;
   private final TimestampResolver timestamps;
+  private final ChangeHistory changeHistory;
   private final NodeReader reader;
   private final Scheduler scheduler;
   private final Set<VersionLease> leases = ConcurrentHashMap.newKeySet();
@@ -41,6 +50,7 @@ public final class SnapshotResolver implements AutoCloseable {
     this.retention = retention;
     this.heads = commits.getHeadTracker();
     this.timestamps = new TimestampResolver(commits, reader, scheduler);
+    this.changeHistory = commits.getChangeHistory();
     this.reader = reader;
     this.scheduler = scheduler;
   }
@@ -93,6 +103,18 @@ public final class SnapshotResolver implements AutoCloseable {
   public void pinHistory(long baseVersion) {
     getRecentPointer(baseVersion);
     retention.pin(VersionSet.from(baseVersion));
+  }
+
+  /** Like {@link ChangeHistory#listChanges}, up to the version of {@code table}. */
+  public Optional<List<TableChange>> listChanges(Table table, long version, Duration timeout) {
+    return changeHistory
+        .listChanges(
+            new ChangeLoader(this::readVersionIndex, scheduler),
+            table,
+            version,
+            Long.MAX_VALUE,
+            Deadline.createAfter(scheduler, timeout))
+        .map(changes -> Lists.transform(changes, RecordedChange::getChange));
   }
 
   /** Keeps the selected version readable for the retention period from now. */

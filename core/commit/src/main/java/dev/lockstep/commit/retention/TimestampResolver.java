@@ -49,9 +49,7 @@ final class TimestampResolver {
     while (!Timestamps.toInstant(head.timestampMicros()).isAfter(timestamp)) {
       Instant now = commits.getClusterTime();
       if (timestamp.isAfter(now.plus(MAX_LEAD))) {
-        throw new LockstepException(
-            ErrorCode.VERSION_NOT_FOUND,
-            "timestamp %s is in the future; the cluster's time is %s".formatted(timestamp, now));
+        checkNotInFuture(timestamp);
       }
       if (deadline.hasPassed()) {
         throw new LockstepException(
@@ -72,6 +70,22 @@ final class TimestampResolver {
           "timestamp %s precedes the first version".formatted(timestamp));
     }
     return version;
+  }
+
+  /** The refusal is final, so it does not rely on this node's own clock, or on a disputed one. */
+  private void checkNotInFuture(Instant timestamp) {
+    Instant now = commits.readClusterTime();
+    if (!timestamp.isAfter(now.plus(MAX_LEAD))) {
+      return;
+    }
+    throw commits.isClusterTimeDisputed()
+        ? new LockstepException(
+            ErrorCode.UNAVAILABLE,
+            "timestamp %s is later than the cluster's time %s, but the clocks of the nodes disagree"
+                .formatted(timestamp, now))
+        : new LockstepException(
+            ErrorCode.VERSION_NOT_FOUND,
+            "timestamp %s is in the future; the cluster's time is %s".formatted(timestamp, now));
   }
 
   private Head readLatestHead() {

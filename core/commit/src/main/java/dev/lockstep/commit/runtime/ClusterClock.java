@@ -4,61 +4,170 @@ import dev.lockstep.commit.proto.CommitProtos.ClockReading;
 import dev.lockstep.format.schema.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The time that labels versions: the lower median of this node's wall clock and those of the nodes
- * that it has recently heard from. Version times never decrease, so one clock that is ahead would
- * otherwise spoil them until real time has caught up. Thread-safe.
+ * The time that labels versions: the median of this node's wall clock and those of the nodes that
+ * report to it. Other nodes follow the sequencer's median. Thread-safe.
+ *
+ * <p>A request states its sender's wall time at an instant of the sequencer's monotonic clock, so
+ * it stays true however late it arrives. A response counts only after a short round trip.
+ *
+ * <p>Of two medians, the one wins that continues the last time on which clocks agreed. Without such
+ * a time it is the lower one, because version times never decrease, and a clock that is ahead would
+ * spoil them until real time has caught up. See journal/bug-version-times.md.
  */
 public final class ClusterClock {
   private static final int MAX_PEER_COUNT = 8;
   private static final Duration MAX_SAMPLE_AGE = Duration.ofMinutes(5);
+  private static final Duration MAX_ROUND_TRIP = Duration.ofMillis(500);
 
-  /** A sample lags by the delay of its message, so an own clock that is close is more exact. */
+  /** A sample is off by up to half a round trip, so an own clock that is close is more exact. */
   private static final Duration TOLERANCE = Duration.ofSeconds(1);
 
-  private record Sample(Instant wallTime, long receivedAtNanos) {}
+  /** A wall time at an instant of this process's monotonic clock. */
+  private record Sample(Instant wallTime, long nanos) {
+    Instant getTimeAt(long nowNanos) {
+      return wallTime.plusNanos(nowNanos - nanos);
+    }
 
-  private final String nodeName;
-  private final Scheduler scheduler;
-  private final LinkedHashMap<String, Sample> samplesByNode = new LinkedHashMap<>();
-
-  public ClusterClock(String nodeName, Scheduler scheduler) {
-    this.nodeName = nodeName;
-    this.scheduler = scheduler;
-  }
-
-  public ClockReading createReading() {
-    return ClockReading.newBuilder()
-        .setNodeName(nodeName)
-        .setWallTimeMicros(Timestamps.toMicros(scheduler.getWallTime()))
-        .build();
-  }
-
-  public synchronized void recordReading(ClockReading reading) {
-    if (!reading.getNodeName().isEmpty() && !reading.getNodeName().equals(nodeName)) {
-      samplesByNode.putLast(
-          reading.getNodeName(),
-          new Sample(Timestamps.toInstant(reading.getWallTimeMicros()), scheduler.getNanos()));
-      if (samplesByNode.size() > MAX_PEER_COUNT) {
-        samplesByNode.pollFirstEntry();
-      }
+    boolean hasExpiredAt(long nowNanos) {
+      return nowNanos - nanos > MAX_SAMPLE_AGE.toNanos();
     }
   }
 
-  public synchronized Instant getTime() {
+  /** The same instant on the monotonic clocks of this process and of {@code processId}. */
+  private record Anchor(long processId, long remoteNanos, long localNanos) {}
+
+  /** {@code isConfirmed} if another clock, or the last agreed time, supports {@code time}. */
+  private record Estimate(Instant time, boolean isConfirmed, boolean isDisputed) {}
+
+  private final String nodeName;
+  private final long processId;
+  private final Scheduler scheduler;
+  private final Map<String, Sample> samplesByNode = new ConcurrentHashMap<>();
+  private volatile @Nullable Sample agreedTime;
+  private volatile @Nullable Anchor anchor;
+
+  public ClusterClock(String nodeName, Scheduler scheduler) {
+    this.nodeName = nodeName;
+    this.processId = scheduler.getRandom().nextLong();
+    this.scheduler = scheduler;
+  }
+
+  public Instant getTime() {
+    return estimateTime().time();
+  }
+
+  /** Returns whether clocks disagree, and nothing shows which of them is right. */
+  public boolean isDisputed() {
+    return estimateTime().isDisputed();
+  }
+
+  public ClockReading createRequestReading() {
+    Anchor current = anchor;
+    long nowNanos = scheduler.getNanos();
+    ClockReading.Builder reading = createReading();
+    if (current != null && nowNanos - current.localNanos() <= MAX_SAMPLE_AGE.toNanos()) {
+      reading
+          .setSequencerProcessId(current.processId())
+          .setSequencerNanos(current.remoteNanos() + nowNanos - current.localNanos());
+    }
+    return reading.build();
+  }
+
+  public ClockReading createResponseReading() {
+    Estimate estimate = estimateTime();
+    ClockReading.Builder reading =
+        createReading().setSequencerProcessId(processId).setSequencerNanos(scheduler.getNanos());
+    if (estimate.isConfirmed()) {
+      reading.setAgreedTimeMicros(Timestamps.toMicros(estimate.time()));
+    }
+    return reading.build();
+  }
+
+  public void recordRequestReading(ClockReading reading) {
+    long nowNanos = scheduler.getNanos();
+    Sample sample =
+        new Sample(Timestamps.toInstant(reading.getWallTimeMicros()), reading.getSequencerNanos());
+    // A sample from the future shows that this machine was suspended.
+    if (reading.getSequencerProcessId() != processId
+        || sample.nanos() - nowNanos > MAX_ROUND_TRIP.toNanos()) {
+      return;
+    }
+    samplesByNode.values().removeIf(known -> known.hasExpiredAt(nowNanos));
+    if (samplesByNode.size() < MAX_PEER_COUNT || samplesByNode.containsKey(reading.getNodeName())) {
+      samplesByNode.merge(
+          reading.getNodeName(),
+          sample,
+          (known, added) -> added.nanos() - known.nanos() >= 0 ? added : known);
+    }
+  }
+
+  /** Records the response to a request that was sent at {@code sentAtNanos}. */
+  public void recordResponseReading(ClockReading reading, long sentAtNanos) {
+    long roundTripNanos = scheduler.getNanos() - sentAtNanos;
+    if (reading.getNodeName().isEmpty()
+        || reading.getNodeName().equals(nodeName)
+        || roundTripNanos > MAX_ROUND_TRIP.toNanos()) {
+      return;
+    }
+    long nanos = sentAtNanos + roundTripNanos / 2;
+    anchor = new Anchor(reading.getSequencerProcessId(), reading.getSequencerNanos(), nanos);
+    boolean isAgreed = reading.hasAgreedTimeMicros();
+    Sample sample =
+        new Sample(
+            Timestamps.toInstant(
+                isAgreed ? reading.getAgreedTimeMicros() : reading.getWallTimeMicros()),
+            nanos);
+    if (isAgreed) {
+      agreedTime = sample;
+    }
+    samplesByNode.put(reading.getNodeName(), sample);
+    // The others date from a term of this node, and are no longer updated.
+    samplesByNode.keySet().removeIf(name -> !name.equals(reading.getNodeName()));
+  }
+
+  private ClockReading.Builder createReading() {
+    return ClockReading.newBuilder()
+        .setNodeName(nodeName)
+        .setWallTimeMicros(Timestamps.toMicros(scheduler.getWallTime()));
+  }
+
+  private Estimate estimateTime() {
+    long nowNanos = scheduler.getNanos();
     Instant ownTime = scheduler.getWallTime();
     Stream<Instant> peerTimes =
         samplesByNode.values().stream()
-            .filter(sample -> !scheduler.hasElapsed(sample.receivedAtNanos(), MAX_SAMPLE_AGE))
-            .map(
-                sample ->
-                    sample.wallTime().plus(scheduler.getElapsedSince(sample.receivedAtNanos())));
+            .filter(sample -> !sample.hasExpiredAt(nowNanos))
+            .map(sample -> sample.getTimeAt(nowNanos));
     List<Instant> times = Stream.concat(Stream.of(ownTime), peerTimes).sorted().toList();
-    Instant median = times.get((times.size() - 1) / 2);
-    return Duration.between(median, ownTime).abs().compareTo(TOLERANCE) <= 0 ? ownTime : median;
+    Instant lower = times.get((times.size() - 1) / 2);
+    Instant upper = times.get(times.size() / 2);
+    Sample agreed = agreedTime;
+    Instant expected = agreed == null ? null : agreed.getTimeAt(nowNanos);
+    Instant median =
+        expected != null && getDistance(upper, expected).compareTo(getDistance(lower, expected)) < 0
+            ? upper
+            : lower;
+    boolean hasAgreement = times.stream().filter(time -> isClose(time, median)).count() > 1;
+    if (hasAgreement) {
+      agreedTime = new Sample(median, nowNanos);
+    }
+    boolean isConfirmed = hasAgreement || (expected != null && isClose(expected, median));
+    return new Estimate(
+        isClose(ownTime, median) ? ownTime : median, isConfirmed, !isConfirmed && times.size() > 1);
+  }
+
+  private static boolean isClose(Instant first, Instant second) {
+    return getDistance(first, second).compareTo(TOLERANCE) <= 0;
+  }
+
+  private static Duration getDistance(Instant first, Instant second) {
+    return Duration.between(first, second).abs();
   }
 }

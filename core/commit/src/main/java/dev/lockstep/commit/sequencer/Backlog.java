@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * The submissions that wait for the serial section or for publication. Their age reveals overload
- * whether the sequencer, the store or the catalog causes it; see journal/write-overload.md.
- * Thread-safe.
+ * The requests that wait for one stage of a commit: screening, or ordering and publication. Their
+ * age reveals overload whether the sequencer, the store or the catalog causes it; see
+ * journal/write-overload.md. Thread-safe.
  */
 final class Backlog {
   /** Twice the p99 of a commit on a slow store. */
@@ -21,18 +21,18 @@ final class Backlog {
   static final int MAX_SIZE = 4096;
 
   private final MonotonicClock clock;
-  private final SequencedMap<Submission, Long> addedAtNanos = new LinkedHashMap<>();
+  private final SequencedMap<Object, Long> addedAtNanos = new LinkedHashMap<>();
 
   Backlog(MonotonicClock clock) {
     this.clock = clock;
   }
 
-  synchronized void addSubmission(Submission submission) {
-    addedAtNanos.put(submission, clock.getNanos());
+  synchronized void addRequest(Object request) {
+    addedAtNanos.putIfAbsent(request, clock.getNanos());
   }
 
-  synchronized void removeSubmission(Submission submission) {
-    addedAtNanos.remove(submission);
+  synchronized void removeRequest(Object request) {
+    addedAtNanos.remove(request);
   }
 
   synchronized boolean isOverloaded() {

@@ -10,14 +10,13 @@ import dev.lockstep.commit.runtime.CallerRunsPool;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ChangeSource;
-import dev.lockstep.format.change.ConflictScreen;
+import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.edit.ChangeRefusedException;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
-import dev.lockstep.format.table.TableChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +35,9 @@ final class BatchBuilder {
 
   /** Later packs wait for a slow PUT and grow meanwhile, so large packs would stay large. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** In the units of {@link WriteLog.Probe#estimateCost}. A costlier commit is undecided. */
+  private static final long MAX_SCREEN_COST = 2_000_000;
 
   private final SequencerContext context;
   private final long epoch;
@@ -149,29 +151,39 @@ final class BatchBuilder {
   }
 
   private boolean isUndecided(Proposal.Commit commit) {
-    if (commit.probes() == null) {
-      return isUndecidedByManifests(commit);
-    }
-    for (WriteLog.Probe probe : commit.probes()) {
-      Optional<List<TableChange>> candidates =
-          writeLog.findConflictCandidates(probe, commit.screenedVersion(), Long.MAX_VALUE);
-      if (candidates.isEmpty()) {
-        return isUndecidedByManifests(commit);
+    long remainingCost = MAX_SCREEN_COST;
+    for (WriteLog.Probe probe : commit.probes() == null ? createProbes(commit) : commit.probes()) {
+      List<RecordedChange> changes = findChanges(commit, probe).orElse(null);
+      if (changes == null) {
+        return true;
       }
-      if (!candidates.get().isEmpty()) {
+      remainingCost -= probe.estimateCost(changes);
+      if (remainingCost < 0 || !probe.findConflictCandidates(changes).isEmpty()) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean isUndecidedByManifests(Proposal.Commit commit) {
-    return !ConflictScreen.findUndecided(
-            editor.getSnapshot(commit.nodeSource()),
-            commit.changeSet(),
-            commit.screenedVersion(),
-            ChangeSource.MANIFESTS)
-        .isEmpty();
+  private List<WriteLog.Probe> createProbes(Proposal.Commit commit) {
+    return WriteLog.Probe.createForPresentTables(
+        commit.changeSet(), editor.getSnapshot(commit.nodeSource()));
+  }
+
+  /** Returns the changes since the screened version, or empty if they are too many. */
+  private Optional<List<RecordedChange>> findChanges(Proposal.Commit commit, WriteLog.Probe probe) {
+    long version = commit.screenedVersion();
+    WriteLog.Lookup logged = writeLog.findChanges(probe, version, Long.MAX_VALUE);
+    if (logged.startVersion() <= version) {
+      return Optional.of(logged.changes());
+    }
+    // Applying the change set refuses a table that was dropped or replaced.
+    return probe
+        .read()
+        .findTable(editor.getSnapshot(commit.nodeSource()))
+        .map(table -> ChangeSource.MANIFESTS.listChanges(table, version))
+        .orElse(Optional.of(List.of()))
+        .map(changes -> changes.stream().map(RecordedChange::create).toList());
   }
 
   /** Hands the batch to the publisher. A batch that only discards attempts needs no pack. */

@@ -9,6 +9,7 @@ import dev.lockstep.commit.request.DataPackUploader;
 import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
@@ -19,7 +20,9 @@ import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +38,7 @@ final class CommitHandler {
   private static final int MAX_CACHE_MISSES = 2;
 
   private final NodeCache nodeCache;
+  private final TermFence fence;
   private final WriteThrottle throttle;
   private final PublishedScreen screen;
   private final IntentTable intents;
@@ -44,14 +48,16 @@ final class CommitHandler {
 
   CommitHandler(
       SequencerContext context,
+      TermFence fence,
       IntentTable intents,
       SerialSection serialSection,
       Publisher publisher,
       Reservations reservations,
       WriteLog writeLog) {
     this.nodeCache = context.nodeCache();
+    this.fence = fence;
     this.throttle = context.hooks().throttle();
-    this.screen = new PublishedScreen(nodeCache, writeLog, context.scheduler());
+    this.screen = new PublishedScreen(context, fence, writeLog);
     this.intents = intents;
     this.serialSection = serialSection;
     this.publisher = publisher;
@@ -63,12 +69,35 @@ final class CommitHandler {
     return DataPackUploader.offersAttachment(intents.countIntents());
   }
 
+  boolean isOverloaded() {
+    return screen.isOverloaded() || serialSection.isOverloaded();
+  }
+
   /**
    * Answers {@code request}. An error response implies that the attempt was discarded.
    *
    * @throws LockstepException with {@code UNAVAILABLE} if the request should be sent again
    */
   SequencerResponse handleSubmit(OpenIntent intent, SubmitRequest request) {
+    CompletableFuture<SequencerResponse> response = new CompletableFuture<>();
+    // A slow submit is resent, and must not become slower by that.
+    Optional<CompletableFuture<SequencerResponse>> running = intent.joinSubmit(request, response);
+    if (running.isPresent()) {
+      return fence.waitForResult(running.get());
+    }
+    return Futures.await(
+        response.completeAsync(
+            () -> {
+              try {
+                return processSubmit(intent, request);
+              } finally {
+                intent.finishSubmit(request);
+              }
+            },
+            Runnable::run));
+  }
+
+  private SequencerResponse processSubmit(OpenIntent intent, SubmitRequest request) {
     try {
       checkArgument(intent.getIntent().fingerprint() != null, "no node has claimed the attempt");
       ChangeSet changeSet = intent.decodeChanges(request.getChangeSet());
@@ -102,7 +131,8 @@ final class CommitHandler {
       snapshot.prefetchTables(changeSet.listUsedTables());
       probes = admitChanges(snapshot, changeSet, request);
     }
-    return switch (screen.checkReads(published, changeSet, probes, getCheckedVersion(request))) {
+    return switch (screen.checkReads(
+        intent, published, changeSet, probes, getCheckedVersion(request))) {
       case Verdict.Clear(long version) ->
           request.getIsUploading()
               ? Responses.createScreened(version)
@@ -137,7 +167,7 @@ final class CommitHandler {
     if (response.hasNeedsValidation()) {
       // The commits that left it undecided have been published since, so they can prove a conflict.
       RootPointer published = RootPointer.fromBytes(response.getNeedsValidation());
-      return switch (screen.checkReads(published, changeSet, probes, screenedVersion)) {
+      return switch (screen.checkReads(intent, published, changeSet, probes, screenedVersion)) {
         case Verdict.Conflict(String message) ->
             submitConflict(intent, changeSet, request, message);
         case Verdict.Undecided undecided -> createNeedsValidation(published, undecided);

@@ -63,7 +63,7 @@ final class IntentRecovery {
     CompletableFuture<?>[] resolutions =
         startRecoveries().stream().map(OpenIntent::getResolution).toArray(CompletableFuture[]::new);
     context.scheduler().waitFor(CompletableFuture.allOf(resolutions), INHERITED_RECOVERY_TIMEOUT);
-    var _ = context.scheduler().mapConcurrently(listOverdueIntents(), intents::tryDiscard);
+    var _ = intents.discardAll(listOverdueIntents());
   }
 
   /** Blocks until the term ends. */
@@ -71,9 +71,7 @@ final class IntentRecovery {
     do {
       var _ = startRecoveries();
       // A roll-forward needs the store and the serial section. A discard needs only the catalog.
-      for (OpenIntent intent : listOverdueIntents()) {
-        fence.startTask("an overdue discard", () -> intents.tryDiscard(intent));
-      }
+      var _ = intents.discardAll(listOverdueIntents());
       leaseAges.storeAges(intents.listAll());
     } while (!fence.waitForEnd(StoredLeaseAges.INTERVAL));
   }

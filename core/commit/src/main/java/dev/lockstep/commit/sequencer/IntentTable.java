@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.intent.Intent;
@@ -16,6 +17,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.data.StagingPrefix;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -160,12 +162,20 @@ final class IntentTable {
    * @return false if the intent is not open or holds a refusal, so that a batch must resolve it
    */
   boolean tryDiscard(OpenIntent intent) {
-    Optional<Operation> deletion = intent.startDiscard();
-    if (deletion.isPresent()) {
-      var _ = fence.transact(List.of(deletion.get()));
-      removeIntent(intent, Responses.ABSENT);
+    return discardAll(List.of(intent)) > 0;
+  }
+
+  /** Like {@link #tryDiscard} for each of {@code intents}, and returns the number discarded. */
+  int discardAll(List<OpenIntent> intents) {
+    List<Map.Entry<OpenIntent, Operation>> deletions = new ArrayList<>();
+    for (OpenIntent intent : intents) {
+      intent.startDiscard().ifPresent(deletion -> deletions.add(Map.entry(intent, deletion)));
     }
-    return deletion.isPresent();
+    for (var group : Lists.partition(deletions, Publisher.MAX_INTENTS_PER_TRANSACTION)) {
+      var _ = fence.transact(Lists.transform(group, Map.Entry::getValue));
+      group.forEach(deletion -> removeIntent(deletion.getKey(), Responses.ABSENT));
+    }
+    return deletions.size();
   }
 
   /** Forgets an intent that is not in the catalog, and answers those who wait for it. */

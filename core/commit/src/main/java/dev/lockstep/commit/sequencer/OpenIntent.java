@@ -10,10 +10,13 @@ import dev.lockstep.commit.outcome.KeyHash;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.change.ChangeSet;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +42,16 @@ final class OpenIntent {
 
   private record DecodedChanges(ByteString bytes, ChangeSet changeSet) {}
 
+  private record RunningSubmit(
+      SubmitRequest request, CompletableFuture<SequencerResponse> response) {}
+
   /** Three of a node's renewal intervals. */
   private static final Duration AWAITED_LEASE_DURATION = Duration.ofSeconds(3);
 
   private final MonotonicClock clock;
   private final CompletableFuture<SequencerResponse> resolution = new CompletableFuture<>();
 
+  private final List<RunningSubmit> runningSubmits = new ArrayList<>();
   private State state = State.WRITING;
   private Intent intent;
   private volatile @Nullable DecodedChanges decodedChanges;
@@ -73,6 +80,25 @@ final class OpenIntent {
       decodedChanges = decoded;
     }
     return decoded.changeSet();
+  }
+
+  /**
+   * Returns the response of an equal request that is being processed. Without one, later copies get
+   * {@code response}, until {@link #finishSubmit}.
+   */
+  synchronized Optional<CompletableFuture<SequencerResponse>> joinSubmit(
+      SubmitRequest request, CompletableFuture<SequencerResponse> response) {
+    for (RunningSubmit running : runningSubmits) {
+      if (running.request().equals(request)) {
+        return Optional.of(running.response());
+      }
+    }
+    runningSubmits.add(new RunningSubmit(request, response));
+    return Optional.empty();
+  }
+
+  synchronized void finishSubmit(SubmitRequest request) {
+    runningSubmits.removeIf(running -> running.request().equals(request));
   }
 
   /** Completes with the answer for the submitter, once the intent's deletion is published. */

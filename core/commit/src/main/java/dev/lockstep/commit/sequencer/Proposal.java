@@ -13,7 +13,7 @@ sealed interface Proposal {
   /**
    * Applies {@code changeSet} unless it conflicts.
    *
-   * @param probes null if only the manifests can screen its reads
+   * @param probes null if the published version lacks a table that was read
    * @param screenedVersion no row conflicts up to this version; at least {@code validatedVersion}
    * @param attachedPack null if the writer has stored the data pack
    * @param nodeSource normally reads only the cache, so that a miss stalls nobody else

@@ -1,17 +1,16 @@
 package dev.lockstep.commit.sequencer;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import dev.lockstep.commit.request.ChangeHistory;
 import dev.lockstep.commit.request.ChangeLoader;
+import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.ConflictProof;
-import dev.lockstep.format.change.ConflictScreen;
+import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
-import dev.lockstep.format.pack.NodeCache;
-import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
@@ -21,17 +20,18 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the reads of a commit against the metadata of published versions, so that the serial
- * section screens only the versions since. Thread-safe.
+ * section screens only the versions since. Its time and its share of the cores are bounded, and it
+ * leaves the rest undecided. See journal/bug-retry-storm.md. Thread-safe.
  */
 final class PublishedScreen {
   sealed interface Verdict {
@@ -44,26 +44,55 @@ final class PublishedScreen {
     record Undecided(List<TableRead> reads) implements Verdict {}
   }
 
-  /** A base with more changes is checked by its writer. */
-  private static final int MAX_CHANGES_PER_TABLE = 4096;
-
-  private static final int MAX_SEQUENTIAL_FETCHES = 8;
-
-  /** Bounds the uncached history that the sequencer reads for a commit that was checked before. */
-  private static final int MAX_VERSIONS_SINCE_CHECK = 8;
+  /** A base that is more versions behind the {@link WriteLog} is checked by its writer. */
+  private static final int MAX_LOADED_VERSION_COUNT = 16_384;
 
   /** Covers the recent history that a new sequencer lacks. More is left to the submitter. */
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private final NodeCache nodeCache;
+  /** In the units of {@link WriteLog.Probe#estimateCost}. A cheaper screen needs no permit. */
+  private static final long MAX_UNQUEUED_COST = 100_000;
+
+  private static final long MAX_COST = 16_000_000;
+
+  /** A probe, and the changes that signatures do not rule out. They are null if unknown. */
+  private record Comparison(WriteLog.Probe probe, @Nullable List<RecordedChange> changes) {
+    long estimateCost() {
+      return changes == null ? 0 : probe.estimateCost(changes);
+    }
+  }
+
+  /** Loads are shared between attempts, so only the end of the term stops their reads. */
+  private final NodeReader reader;
+
+  private final ChangeHistory history;
   private final Scheduler scheduler;
+  private final TermFence fence;
   private final WriteLog writeLog;
-  private final Map<Long, CompletableFuture<Boolean>> loadsByTableId = new ConcurrentHashMap<>();
+  private final Backlog backlog;
 
-  PublishedScreen(NodeCache nodeCache, WriteLog writeLog, Scheduler scheduler) {
-    this.nodeCache = nodeCache;
-    this.scheduler = scheduler;
+  /** Virtual threads are not preempted, so long comparisons must leave carriers to requests. */
+  private final ConcurrencyLimiter limiter;
+
+  PublishedScreen(SequencerContext context, TermFence fence, WriteLog writeLog) {
+    this.reader =
+        refs -> {
+          fence.checkActive();
+          return context.nodeCache().readNodes(refs);
+        };
+    this.history = context.changeHistory();
+    this.scheduler = context.scheduler();
+    this.fence = fence;
     this.writeLog = writeLog;
+    this.backlog = new Backlog(scheduler);
+    this.limiter =
+        new ConcurrencyLimiter(
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 2), scheduler);
+  }
+
+  /** Returns whether too many screens wait for history or for a permit. */
+  boolean isOverloaded() {
+    return backlog.isOverloaded();
   }
 
   /**
@@ -72,7 +101,7 @@ final class PublishedScreen {
   Optional<List<WriteLog.Probe>> createProbes(Snapshot published, ChangeSet changeSet) {
     List<WriteLog.Probe> probes = new ArrayList<>();
     for (TableRead read : changeSet.readSet().reads()) {
-      Optional<Table> table = findTable(published, read);
+      Optional<Table> table = read.findTable(published);
       if (table.isEmpty()) {
         return Optional.empty();
       }
@@ -83,163 +112,179 @@ final class PublishedScreen {
     return Optional.of(probes);
   }
 
-  /** Checks the versions after {@code checkedVersion}, up to {@code published}. */
+  /**
+   * Checks the versions after {@code checkedVersion}, up to {@code published}.
+   *
+   * @throws LockstepException with {@code UNAVAILABLE} if the term or the attempt ends meanwhile
+   */
   Verdict checkReads(
+      OpenIntent intent,
       RootPointer published,
       ChangeSet changeSet,
       @Nullable List<WriteLog.Probe> probes,
       long checkedVersion) {
-    List<TableRead> reads = changeSet.readSet().reads();
-    if (reads.isEmpty() || checkedVersion >= published.version()) {
+    if (changeSet.readSet().reads().isEmpty() || checkedVersion >= published.version()) {
       return new Verdict.Clear(checkedVersion);
     }
+    Screening screening = new Screening(intent, published, changeSet, checkedVersion);
     try {
-      Optional<Verdict> verdict =
-          probes == null
-              ? Optional.empty()
-              : checkLog(published, changeSet, probes, checkedVersion);
-      return verdict.isPresent()
-          ? verdict.get()
-          : checkCached(published, changeSet, checkedVersion);
-    } catch (NodeNotCachedException _) {
-      Snapshot.open(nodeCache, published)
-          .prefetchTables(reads.stream().map(read -> read.target().name()).toList());
-    }
-    try {
-      return checkUncached(published, changeSet, checkedVersion);
-    } catch (NodeNotCachedException _) {
-      boolean wasCheckedRecently =
-          checkedVersion != changeSet.readSet().baseVersion()
-              && published.version() - checkedVersion <= MAX_VERSIONS_SINCE_CHECK;
-      return wasCheckedRecently ? new Verdict.Clear(checkedVersion) : new Verdict.Undecided(reads);
+      return screening.createVerdict(probes);
+    } finally {
+      if (screening.isQueued) {
+        backlog.removeRequest(screening);
+      }
     }
   }
 
-  /** Returns a reader that fetches nodes until {@link #FETCH_TIMEOUT}, and then reads the cache. */
-  private NodeReader createTimedReader() {
-    Deadline deadline = Deadline.createAfter(scheduler, FETCH_TIMEOUT);
-    return refs ->
-        (deadline.hasPassed() ? nodeCache.getCachedOnlyReader() : nodeCache).readNodes(refs);
-  }
+  /** One call of {@link #checkReads}. */
+  private final class Screening {
+    private final OpenIntent intent;
+    private final RootPointer published;
+    private final ChangeSet changeSet;
+    private final long checkedVersion;
+    private final Deadline deadline = Deadline.createAfter(scheduler, TIMEOUT);
+    private boolean isQueued;
 
-  private Optional<Verdict> checkLog(
-      RootPointer published,
-      ChangeSet changeSet,
-      List<WriteLog.Probe> probes,
-      long checkedVersion) {
-    List<TableRead> undecided = new ArrayList<>();
-    ListMultimap<Long, TableChange> candidatesByTableId = ArrayListMultimap.create();
-    for (WriteLog.Probe probe : probes) {
-      Optional<List<TableChange>> candidates =
-          writeLog.findConflictCandidates(probe, checkedVersion, published.version());
-      if (candidates.isEmpty()) {
+    Screening(OpenIntent intent, RootPointer published, ChangeSet changeSet, long checkedVersion) {
+      this.intent = intent;
+      this.published = published;
+      this.changeSet = changeSet;
+      this.checkedVersion = checkedVersion;
+    }
+
+    Verdict createVerdict(@Nullable List<WriteLog.Probe> probes) {
+      Map<TableRead, List<TableChange>> candidatesByRead =
+          compareWithLimits(
+              listComparisons(
+                  probes == null
+                      ? WriteLog.Probe.createForPresentTables(changeSet, openSnapshot())
+                      : probes));
+      if (candidatesByRead.isEmpty()) {
+        // The screen skips a table that has another name now, but a later rename can bring it back.
+        return new Verdict.Clear(probes == null ? checkedVersion : published.version());
+      }
+      Snapshot snapshot = openSnapshot();
+      for (Map.Entry<TableRead, List<TableChange>> undecided : candidatesByRead.entrySet()) {
+        if (undecided.getKey().findTable(snapshot).isPresent()) {
+          Optional<String> conflict =
+              ConflictProof.findConflict(
+                  snapshot,
+                  List.of(undecided.getKey()),
+                  checkedVersion,
+                  (_, _) -> Optional.of(undecided.getValue()));
+          if (conflict.isPresent()) {
+            return new Verdict.Conflict(changeSet.readSet().formatRefusal(conflict.get()));
+          }
+        }
+      }
+      return new Verdict.Undecided(
+          probes == null ? changeSet.readSet().reads() : List.copyOf(candidatesByRead.keySet()));
+    }
+
+    private void enterBacklog() {
+      isQueued = true;
+      backlog.addRequest(this);
+    }
+
+    private Snapshot openSnapshot() {
+      Snapshot snapshot = Snapshot.open(reader, published);
+      snapshot.prefetchTables(
+          changeSet.readSet().reads().stream().map(read -> read.target().name()).toList());
+      return snapshot;
+    }
+
+    private List<Comparison> listComparisons(List<WriteLog.Probe> probes) {
+      Snapshot snapshot = null;
+      List<CompletableFuture<Comparison>> comparisons = new ArrayList<>();
+      for (WriteLog.Probe probe : probes) {
+        WriteLog.Lookup logged = writeLog.findChanges(probe, checkedVersion, published.version());
+        if (logged.startVersion() <= checkedVersion) {
+          comparisons.add(
+              CompletableFuture.completedFuture(new Comparison(probe, logged.changes())));
+        } else {
+          if (snapshot == null) {
+            enterBacklog();
+            snapshot = openSnapshot();
+          }
+          Optional<Table> table = probe.read().findTable(snapshot);
+          comparisons.add(
+              scheduler.startTask(
+                  () ->
+                      new Comparison(
+                          probe,
+                          table.flatMap(found -> loadChanges(probe, found, logged)).orElse(null))));
+        }
+      }
+      List<Comparison> results = new ArrayList<>();
+      for (int index = 0; index < probes.size(); index++) {
+        CompletableFuture<Comparison> comparison = comparisons.get(index);
+        results.add(
+            comparison.isDone() || scheduler.waitFor(comparison, deadline.getRemaining())
+                ? scheduler.getResult(comparison)
+                : new Comparison(probes.get(index), null));
+      }
+      return results;
+    }
+
+    /** Prepends the changes before the start of the log, or returns empty if that is too costly. */
+    private Optional<List<RecordedChange>> loadChanges(
+        WriteLog.Probe probe, Table table, WriteLog.Lookup logged) {
+      long endVersion = Math.min(logged.startVersion(), table.getContentVersion());
+      if (endVersion - checkedVersion > MAX_LOADED_VERSION_COUNT) {
         return Optional.empty();
       }
-      if (candidatesByTableId.putAll(probe.read().target().tableId(), candidates.get())) {
-        undecided.add(probe.read());
+      ChangeLoader loader =
+          new ChangeLoader(() -> new VersionIndex(reader, Head.read(reader, published)), scheduler);
+      try {
+        return history
+            .listChanges(loader, table, checkedVersion, endVersion, deadline)
+            .map(
+                older ->
+                    Stream.concat(
+                            older.stream().filter(probe::sharesSignature),
+                            logged.changes().stream())
+                        .toList());
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.OVERLOADED) {
+          throw e;
+        }
+        return Optional.empty();
       }
     }
-    if (undecided.isEmpty()) {
-      return Optional.of(new Verdict.Clear(published.version()));
-    }
-    Snapshot snapshot = Snapshot.open(nodeCache.getCachedOnlyReader(), published);
-    ChangeSource source = (table, _) -> Optional.of(candidatesByTableId.get(table.getId()));
-    return hasAllTables(snapshot, changeSet)
-        ? Optional.of(createVerdict(snapshot, changeSet, checkedVersion, undecided, source))
-        : Optional.empty();
-  }
 
-  private Verdict checkCached(RootPointer published, ChangeSet changeSet, long checkedVersion) {
-    Snapshot snapshot = Snapshot.open(nodeCache.getCachedOnlyReader(), published);
-    ChangeSource source =
-        (table, version) -> table.listChangesSince(version, MAX_CHANGES_PER_TABLE);
-    List<TableRead> undecided =
-        ConflictScreen.findUndecided(snapshot, changeSet, checkedVersion, source);
-    return createVerdict(snapshot, changeSet, checkedVersion, undecided, source);
-  }
-
-  private Verdict checkUncached(RootPointer published, ChangeSet changeSet, long checkedVersion) {
-    NodeReader reader = createTimedReader();
-    Snapshot snapshot = Snapshot.open(reader, published);
-    ChangeLoader loader =
-        new ChangeLoader(() -> new VersionIndex(reader, Head.read(reader, published)), scheduler);
-    ChangeSource source =
-        (table, version) ->
-            findNearlyCachedChanges(published, table, version)
-                .or(() -> loadChanges(loader, table, version));
-    List<TableRead> undecided =
-        scheduler.filterConcurrently(
-            changeSet.readSet().reads(),
-            read -> ConflictScreen.isUndecided(snapshot, changeSet, read, checkedVersion, source));
-    return createVerdict(snapshot, changeSet, checkedVersion, undecided, source);
-  }
-
-  /** A standby lacks only the last packs, and splitting a chain would read uncached roots. */
-  private Optional<List<TableChange>> findNearlyCachedChanges(
-      RootPointer published, Table table, long version) {
-    AtomicInteger fetchCount = new AtomicInteger();
-    NodeReader reader =
-        refs -> {
-          try {
-            return nodeCache.getCachedOnlyReader().readNodes(refs);
-          } catch (NodeNotCachedException e) {
-            if (fetchCount.incrementAndGet() > MAX_SEQUENTIAL_FETCHES) {
-              throw e;
-            }
-            return nodeCache.readNodes(refs);
-          }
-        };
-    try {
-      return Snapshot.open(reader, published)
-          .getTable(table.getName())
-          .listChangesSince(version, MAX_CHANGES_PER_TABLE);
-    } catch (NodeNotCachedException _) {
-      return Optional.empty();
-    }
-  }
-
-  /** One load of a table runs at a time, because all its writers need nearly the same changes. */
-  private Optional<List<TableChange>> loadChanges(ChangeLoader loader, Table table, long version) {
-    CompletableFuture<Boolean> load = new CompletableFuture<>();
-    CompletableFuture<Boolean> previous = loadsByTableId.put(table.getId(), load);
-    try {
-      if (previous != null) {
-        var _ = scheduler.getResult(previous);
+    /** Returns the undecided reads, in order, each with the changes that may prove a conflict. */
+    private Map<TableRead, List<TableChange>> compareWithLimits(List<Comparison> comparisons) {
+      if (comparisons.stream().mapToLong(Comparison::estimateCost).sum() <= MAX_UNQUEUED_COST) {
+        return compareChanges(comparisons, MAX_UNQUEUED_COST);
       }
-      return loader.loadChanges(table, version, MAX_CHANGES_PER_TABLE);
-    } finally {
-      loadsByTableId.remove(table.getId(), load);
-      load.complete(true);
+      enterBacklog();
+      Optional<Map<TableRead, List<TableChange>>> result =
+          limiter.tryCall(deadline, () -> compareChanges(comparisons, MAX_COST));
+      return result.isPresent() ? result.get() : compareChanges(comparisons, MAX_UNQUEUED_COST);
     }
-  }
 
-  private static Verdict createVerdict(
-      Snapshot snapshot,
-      ChangeSet changeSet,
-      long checkedVersion,
-      List<TableRead> undecided,
-      ChangeSource source) {
-    if (!undecided.isEmpty()) {
-      Optional<String> conflict =
-          ConflictProof.findConflict(snapshot, undecided, checkedVersion, source);
-      return conflict.isPresent()
-          ? new Verdict.Conflict(changeSet.readSet().formatRefusal(conflict.get()))
-          : new Verdict.Undecided(
-              hasAllTables(snapshot, changeSet) ? undecided : changeSet.readSet().reads());
+    private Map<TableRead, List<TableChange>> compareChanges(
+        List<Comparison> comparisons, long maxCost) {
+      fence.checkActive();
+      if (intent.getResolution().isDone()) {
+        throw new LockstepException(ErrorCode.UNAVAILABLE, "the attempt has been resolved");
+      }
+      Map<TableRead, List<TableChange>> candidatesByRead = new LinkedHashMap<>();
+      long remainingCost = maxCost;
+      for (Comparison comparison : comparisons) {
+        List<RecordedChange> changes = comparison.changes();
+        long cost = comparison.estimateCost();
+        if (changes == null || cost > remainingCost) {
+          candidatesByRead.put(comparison.probe().read(), List.of());
+          continue;
+        }
+        remainingCost -= cost;
+        List<TableChange> candidates = comparison.probe().findConflictCandidates(changes);
+        if (!candidates.isEmpty()) {
+          candidatesByRead.put(comparison.probe().read(), candidates);
+        }
+      }
+      return candidatesByRead;
     }
-    return new Verdict.Clear(
-        hasAllTables(snapshot, changeSet) ? snapshot.getVersion() : checkedVersion);
-  }
-
-  /** The screen skips a table that has another name now, but a later rename can bring it back. */
-  private static boolean hasAllTables(Snapshot snapshot, ChangeSet changeSet) {
-    return changeSet.readSet().reads().stream()
-        .allMatch(read -> findTable(snapshot, read).isPresent());
-  }
-
-  private static Optional<Table> findTable(Snapshot snapshot, TableRead read) {
-    return snapshot
-        .findTable(read.target().name())
-        .filter(table -> table.getId() == read.target().tableId());
   }
 }

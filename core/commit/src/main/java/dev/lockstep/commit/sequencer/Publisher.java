@@ -37,7 +37,7 @@ final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
   /** Keeps a transaction below the catalog's size limit. */
-  private static final int MAX_INTENTS_PER_TRANSACTION = 1024;
+  static final int MAX_INTENTS_PER_TRANSACTION = 1024;
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);

@@ -79,12 +79,16 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     return current != null && !current.hasEnded();
   }
 
+  public boolean isStandby() {
+    return candidate.isStandby();
+  }
+
   @Override
   public byte[] handleRequest(byte[] encodedRequest) {
     SequencerRequest request = Messages.parse(SequencerRequest.parser(), encodedRequest);
-    context.clusterClock().recordReading(request.getClock());
+    context.clusterClock().recordRequestReading(request.getClock());
     SequencerResponse.Builder response = createResponse(request).toBuilder();
-    return response.setClock(context.clusterClock().createReading()).build().toByteArray();
+    return response.setClock(context.clusterClock().createResponseReading()).build().toByteArray();
   }
 
   private SequencerResponse createResponse(SequencerRequest request) {
@@ -94,6 +98,9 @@ public final class Sequencer implements SequencerService, AutoCloseable {
         scheduler.sleep(SequencerMonitor.PROBE_INTERVAL);
       }
       return Responses.createVote(isFailing);
+    }
+    if (request.hasExchangeClocks()) {
+      return SequencerResponse.getDefaultInstance();
     }
     Term current = term;
     return current == null

@@ -2,6 +2,7 @@ package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.outcome.OutcomePolicy;
+import dev.lockstep.commit.request.ChangeHistory;
 import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.witness.WitnessQuorum;
@@ -14,12 +15,21 @@ public record SequencerContext(
     WitnessQuorum witnesses,
     ObjectStore store,
     NodeCache nodeCache,
+    ChangeHistory changeHistory,
     Scheduler scheduler,
     ClusterClock clusterClock,
     OutcomePolicy outcomePolicy,
     SequencerHooks hooks) {
   SequencerContext withStore(ObjectStore newStore) {
     return new SequencerContext(
-        catalog, witnesses, newStore, nodeCache, scheduler, clusterClock, outcomePolicy, hooks);
+        catalog,
+        witnesses,
+        newStore,
+        nodeCache,
+        changeHistory,
+        scheduler,
+        clusterClock,
+        outcomePolicy,
+        hooks);
   }
 }

@@ -82,8 +82,8 @@ final class SerialSection {
   /** Queues {@code proposal} and returns its future answer. Thread-safe. */
   CompletableFuture<SequencerResponse> queueProposal(OpenIntent intent, Proposal proposal) {
     Submission submission = new Submission(intent, proposal);
-    backlog.addSubmission(submission);
-    var _ = submission.response.whenComplete((_, _) -> backlog.removeSubmission(submission));
+    backlog.addRequest(submission);
+    var _ = submission.response.whenComplete((_, _) -> backlog.removeRequest(submission));
     if (!queue.offer(submission)) {
       submission.response.complete(Responses.createRetry("the sequencer's queue is full"));
     }
@@ -156,7 +156,7 @@ final class SerialSection {
   private void decideSubmission(Submission submission) {
     if (mustDefer(submission) && submission.intent.tryDefer(MAX_DEFERRAL)) {
       // It waits for a reservation, which is no sign of overload.
-      backlog.removeSubmission(submission);
+      backlog.removeRequest(submission);
       deferred.add(submission);
       return;
     }

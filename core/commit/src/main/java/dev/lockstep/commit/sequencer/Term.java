@@ -16,6 +16,7 @@ import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.Head;
@@ -88,7 +89,8 @@ final class Term {
     scheduler.getResult(newerPack).ifPresent(pack -> refuseOldCatalog(fence, pack));
 
     Reservations reservations = new Reservations(scheduler);
-    WriteLog writeLog = new WriteLog(root.pointer().version(), scheduler);
+    WriteLog writeLog =
+        new WriteLog(root.pointer().version(), MemoryBudget.SEQUENCER_CACHE_BYTES, scheduler);
     Publisher publisher = new Publisher(context, fence, root, intents, outcomes);
     BatchBuilder builder =
         new BatchBuilder(
@@ -100,13 +102,13 @@ final class Term {
 
     SerialSection serial = new SerialSection(fence, builder, publisher, reservations, scheduler);
     CommitHandler commitHandler =
-        new CommitHandler(context, intents, serial, publisher, reservations, writeLog);
+        new CommitHandler(context, fence, intents, serial, publisher, reservations, writeLog);
     Term term = new Term(fence, intents, serial, commitHandler, publisher, scheduler);
     IntentRecovery recovery =
         new IntentRecovery(context, fence, intents, request -> term.handleRequest(request.build()));
     fence.startDedicatedTask("the serial section", serial::runBatches);
     recovery.resolveInheritedIntents();
-    fence.startTask("the recovery scan", recovery::runScans);
+    fence.startDedicatedTask("the recovery scan", recovery::runScans);
     fence.startTask("witness discovery", publisher::enableWitnesses);
     return term;
   }
@@ -149,7 +151,7 @@ final class Term {
               request.getSubmit().getAttempt(),
               intent -> commitHandler.handleSubmit(intent, request.getSubmit()));
       case DISCARD -> resolveAttempt(request.getDiscard(), this::discardAttempt);
-      case VOTE_ON_EPOCH, CALL_NOT_SET ->
+      case VOTE_ON_EPOCH, EXCHANGE_CLOCKS, CALL_NOT_SET ->
           Responses.createError(ErrorCode.INTERNAL, "the sequencer does not know this request");
     };
   }
@@ -159,7 +161,7 @@ final class Term {
       return intents.claimAttempt(request);
     }
     // A resent request must find the intent that it created.
-    if (serialSection.isOverloaded()
+    if (commitHandler.isOverloaded()
         && !request.getIsMaintenance()
         && !intents.hasIntent(request.getKey())) {
       return Responses.createError(

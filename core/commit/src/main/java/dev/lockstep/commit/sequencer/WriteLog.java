@@ -5,9 +5,12 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ConflictScreen;
+import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.ValueSignature;
 import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
@@ -16,10 +19,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,89 +31,118 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the serial section adds commits. Lookups are thread-safe.
  */
 final class WriteLog {
-  /** A read, with all that comparing it with a write needs. */
+  /**
+   * A read, with all that comparing it with a write needs.
+   *
+   * @param costPerTerm see {@link #estimateCost}
+   */
   record Probe(
       TableRead read,
       List<Change.WriteRows> writes,
       List<Integer> primaryKey,
-      @Nullable ValueSignature signature) {
+      @Nullable ValueSignature signature,
+      long costPerTerm) {
+    private static final int COST_PER_FILE = 8;
+    private static final int KEY_HASHES_PER_COST_UNIT = 4;
+
     static Probe create(ChangeSet changeSet, TableRead read, Table table) {
+      List<Change.WriteRows> writes = changeSet.listWrites(table.getId());
+      long cost = 1;
+      for (RowPredicate predicate : read.predicates()) {
+        cost += predicate.filter().countTerms();
+      }
+      for (Change.WriteRows write :
+          read.readsWrittenKeys() ? writes : List.<Change.WriteRows>of()) {
+        KeyHashes hashes = write.keyHashes();
+        cost += (long) COST_PER_FILE * write.contents().size();
+        cost += hashes == null ? 0 : hashes.stream().count() / KEY_HASHES_PER_COST_UNIT;
+      }
       return new Probe(
           read,
-          changeSet.listWrites(table.getId()),
+          writes,
           table.getSchema().primaryKey(),
-          ValueSignature.findForReads(changeSet, table).orElse(null));
+          ValueSignature.findForReads(changeSet, table).orElse(null),
+          cost);
+    }
+
+    /** Returns a probe for each row read of a table that {@code snapshot} has. */
+    static List<Probe> createForPresentTables(ChangeSet changeSet, Snapshot snapshot) {
+      return changeSet.readSet().reads().stream()
+          .filter(TableRead::coversRows)
+          .flatMap(
+              read ->
+                  read.findTable(snapshot).stream().map(table -> create(changeSet, read, table)))
+          .toList();
+    }
+
+    /** Returns false only if {@code change} cannot conflict. */
+    boolean sharesSignature(RecordedChange change) {
+      return signature == null || change.getSignature(signature.columnId()).intersects(signature);
+    }
+
+    /** Bounds the work of {@link #findConflictCandidates}, in comparisons of two filter terms. */
+    long estimateCost(List<RecordedChange> changes) {
+      long termCount = 0;
+      for (RecordedChange change : changes) {
+        termCount += change.getTermCount();
+      }
+      return costPerTerm * termCount;
+    }
+
+    List<TableChange> findConflictCandidates(List<RecordedChange> changes) {
+      return changes.isEmpty()
+          ? List.of()
+          : changes.stream()
+              .map(RecordedChange::getChange)
+              .filter(change -> ConflictScreen.mayConflict(read, writes, primaryKey, change))
+              .toList();
     }
   }
 
-  /** Writes that no commit has needed for this long are dropped. */
-  private static final Duration TRIM_INTERVAL = Duration.ofSeconds(2);
+  /**
+   * The result of {@link #findChanges}.
+   *
+   * @param startVersion the log lacks the writes up to this version
+   */
+  record Lookup(long startVersion, List<RecordedChange> changes) {}
 
-  private static final int HEAP_BYTES_PER_ENTRY = 1500;
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 16;
-  private static final Duration MAX_AGE = Duration.ofMinutes(1);
+  private static final Duration MAX_AGE = Duration.ofMinutes(5);
 
   /** One table's part of a commit. Its request creates it, and {@link #addCommit} links it. */
   static final class Write {
-    private final Change.WriteRows rows;
-    private final long heapBytes;
+    private final long tableId;
+    private RecordedChange change;
     private long version;
     private long addedAtNanos;
     private volatile @Nullable Write older;
     private @Nullable Write newer;
 
-    /** For the column of the last probe. */
-    private volatile @Nullable ValueSignature signature;
-
     private Write(Change.WriteRows rows) {
-      this.rows = rows;
-      KeyHashes hashes = rows.keyHashes();
-      this.heapBytes =
-          (long) HEAP_BYTES_PER_ENTRY * rows.contents().size()
-              + (hashes == null ? 0 : Integer.BYTES * hashes.stream().count());
-    }
-
-    boolean mayConflict(Probe probe) {
-      return (probe.signature == null
-              || getSignature(probe.signature.columnId()).intersects(probe.signature))
-          && ConflictScreen.mayConflict(probe.read, probe.writes, probe.primaryKey, toChange());
-    }
-
-    private ValueSignature getSignature(int columnId) {
-      ValueSignature known = signature;
-      if (known == null || known.columnId() != columnId) {
-        known = ValueSignature.computeForChange(toChange(), columnId);
-        signature = known;
-      }
-      return known;
-    }
-
-    /** Conflict checks use only the content of an entry. */
-    TableChange toChange() {
-      return new TableChange(
-          version,
-          false,
-          Lists.transform(rows.contents(), content -> new FileEntry(0, 0, 0, 0, content)),
-          rows.keyHashes());
+      this.tableId = rows.target().tableId();
+      // Conflict checks use only the content of an entry.
+      this.change =
+          RecordedChange.create(
+              new TableChange(
+                  0,
+                  false,
+                  Lists.transform(rows.contents(), content -> new FileEntry(0, 0, 0, 0, content)),
+                  rows.keyHashes()));
     }
   }
 
+  private final long maxHeapBytes;
   private final MonotonicClock clock;
   private final Map<Long, Write> newestByTableId = new ConcurrentHashMap<>();
   private final Queue<Write> writes = new ArrayDeque<>();
-  private final LongAccumulator oldestProbedVersion =
-      new LongAccumulator(Math::min, Long.MAX_VALUE);
-  private long oldestNeededVersion;
-  private long trimmedAtNanos;
   private long heapBytes;
 
   /** The log has every write after this version. */
   private volatile long startVersion;
 
-  WriteLog(long startVersion, MonotonicClock clock) {
+  WriteLog(long startVersion, long maxHeapBytes, MonotonicClock clock) {
     this.startVersion = startVersion;
     this.clock = clock;
-    this.trimmedAtNanos = clock.getNanos();
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   /** Computes signatures for the columns of {@code probes}, which other writers likely share. */
@@ -123,7 +153,7 @@ final class WriteLog {
         Write write = new Write(rows);
         for (Probe probe : probes == null ? List.<Probe>of() : probes) {
           if (probe.signature != null && probe.read.target().tableId() == rows.target().tableId()) {
-            var _ = write.getSignature(probe.signature.columnId());
+            var _ = write.change.getSignature(probe.signature.columnId());
           }
         }
         writes.add(write);
@@ -136,9 +166,10 @@ final class WriteLog {
     long nowNanos = clock.getNanos();
     for (Write write : commitWrites) {
       write.version = version;
+      write.change = write.change.withVersion(version);
       write.addedAtNanos = nowNanos;
       newestByTableId.compute(
-          write.rows.target().tableId(),
+          write.tableId,
           (_, older) -> {
             write.older = older;
             if (older != null) {
@@ -147,44 +178,35 @@ final class WriteLog {
             return write;
           });
       writes.add(write);
-      heapBytes += write.heapBytes;
-    }
-    if (clock.hasElapsed(trimmedAtNanos, TRIM_INTERVAL)) {
-      oldestNeededVersion = Math.min(version - 1, oldestProbedVersion.getThenReset());
-      trimmedAtNanos = nowNanos;
+      heapBytes += write.change.getHeapBytes();
     }
     while (!writes.isEmpty()
-        && (writes.element().version <= oldestNeededVersion
-            || heapBytes > MAX_HEAP_BYTES
+        && (heapBytes > maxHeapBytes
             || nowNanos - writes.element().addedAtNanos > MAX_AGE.toNanos())) {
       removeOldest();
     }
   }
 
-  /**
-   * Returns the writes in (version, maxVersion] that may conflict with {@code probe}, oldest first,
-   * or empty if the log does not reach back to {@code version}.
-   */
-  Optional<List<TableChange>> findConflictCandidates(Probe probe, long version, long maxVersion) {
-    oldestProbedVersion.accumulate(version);
-    List<TableChange> candidates = new ArrayList<>();
+  /** Finds the writes in (version, maxVersion] that share the signature of probe, oldest first. */
+  Lookup findChanges(Probe probe, long version, long maxVersion) {
+    List<RecordedChange> changes = new ArrayList<>();
     for (Write write = newestByTableId.get(probe.read.target().tableId());
-        write != null && write.version > version && version >= startVersion;
+        write != null && write.version > version;
         write = write.older) {
-      if (write.version <= maxVersion && write.mayConflict(probe)) {
-        candidates.add(write.toChange());
+      if (write.version <= maxVersion && probe.sharesSignature(write.change)) {
+        changes.add(write.change);
       }
     }
     // Read last, because the start advances before a write is removed.
-    return version >= startVersion ? Optional.of(candidates.reversed()) : Optional.empty();
+    return new Lookup(startVersion, changes.reversed());
   }
 
   private void removeOldest() {
     Write oldest = writes.remove();
     startVersion = oldest.version;
-    heapBytes -= oldest.heapBytes;
+    heapBytes -= oldest.change.getHeapBytes();
     if (oldest.newer == null) {
-      newestByTableId.remove(oldest.rows.target().tableId());
+      newestByTableId.remove(oldest.tableId);
     } else {
       oldest.newer.older = null;
       oldest.newer = null;

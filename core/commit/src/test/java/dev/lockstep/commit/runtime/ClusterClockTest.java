@@ -7,6 +7,7 @@ import dev.lockstep.commit.proto.CommitProtos.ClockReading;
 import dev.lockstep.format.schema.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,15 +19,47 @@ final class ClusterClockTest {
     int peerIndex = 0;
     for (String hours : peerOffsetHours.split(" ", -1)) {
       Instant time = Instant.now().plus(Duration.ofHours(Long.parseLong(hours)));
-      clock.recordReading(
-          ClockReading.newBuilder()
-              .setNodeName("peer-" + peerIndex++)
-              .setWallTimeMicros(Timestamps.toMicros(time))
-              .build());
+      clock.recordRequestReading(createReading(clock, "peer-" + peerIndex++, time));
     }
 
     assertThat(clock.getTime())
         .isCloseTo(
             Instant.now().plus(Duration.ofHours(expectedHours)), within(Duration.ofMinutes(10)));
+  }
+
+  @Test
+  void isNotSetBackByLateRequestOrResponse() {
+    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE);
+    long hourAgoNanos = System.nanoTime() - Duration.ofHours(1).toNanos();
+    Instant now = Instant.now();
+
+    clock.recordResponseReading(
+        createReading(clock, "first", now.minusSeconds(3600)), hourAgoNanos);
+    ClockReading request = createReading(clock, "second", Instant.now().minusSeconds(200));
+    clock.recordRequestReading(
+        request.toBuilder()
+            .setSequencerNanos(request.getSequencerNanos() - Duration.ofSeconds(200).toNanos())
+            .build());
+
+    assertThat(clock.getTime()).isAfter(now.minusSeconds(100));
+  }
+
+  @Test
+  void reportsDisputeOfTwoClocksThatNeverAgreed() {
+    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE);
+    assertThat(clock.isDisputed()).isFalse();
+
+    clock.recordRequestReading(createReading(clock, "peer", Instant.now().minusSeconds(3600)));
+
+    assertThat(clock.isDisputed()).isTrue();
+  }
+
+  /** Returns what a node reports whose wall clock shows {@code time} now. */
+  private static ClockReading createReading(ClusterClock receiver, String nodeName, Instant time) {
+    return receiver.createResponseReading().toBuilder()
+        .setNodeName(nodeName)
+        .setWallTimeMicros(Timestamps.toMicros(time))
+        .clearAgreedTimeMicros()
+        .build();
   }
 }

@@ -3,12 +3,19 @@ package dev.lockstep.commit.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.commit.testing.TestCommits;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.table.TableChange;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.table.EntryContent;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WriteLogTest {
@@ -17,10 +24,11 @@ class WriteLogTest {
           new TableRead(TestCommits.getTarget(0), List.of(RowPredicate.ALL_ROWS), false),
           List.of(),
           List.of(),
-          null);
+          null,
+          1);
 
   private long nanos;
-  private final WriteLog log = new WriteLog(10, () -> nanos);
+  private final WriteLog log = new WriteLog(10, 10_000_000, () -> nanos);
 
   @Test
   void listsWritesOfOneTableInRangeOldestFirst() {
@@ -28,22 +36,46 @@ class WriteLogTest {
       addWrite(version, version % 2);
     }
 
-    assertThat(log.findConflictCandidates(PROBE, 12, 18).orElseThrow())
-        .extracting(TableChange::version)
+    WriteLog.Lookup lookup = log.findChanges(PROBE, 12, 18);
+
+    assertThat(lookup.changes())
+        .extracting(RecordedChange::getVersion)
         .containsExactly(14L, 16L, 18L);
-    assertThat(log.findConflictCandidates(PROBE, 9, 18)).isEmpty();
+    assertThat(lookup.startVersion()).isEqualTo(10);
   }
 
   @Test
-  void dropsWritesBeforeTheOldestRecentProbeAndSaysSo() {
+  void keepsWritesThatNoProbeNeedsUntilMaxAgeAndSaysSo() {
     addWrite(11, 0);
+    nanos += Duration.ofMinutes(4).toNanos();
     addWrite(12, 0);
-    assertThat(log.findConflictCandidates(PROBE, 11, 12)).isPresent();
-    nanos += Duration.ofSeconds(3).toNanos();
+    assertThat(log.findChanges(PROBE, 10, 12).changes()).hasSize(2);
+    nanos += Duration.ofMinutes(2).toNanos();
     addWrite(13, 0);
 
-    assertThat(log.findConflictCandidates(PROBE, 11, 13).orElseThrow()).hasSize(2);
-    assertThat(log.findConflictCandidates(PROBE, 10, 13)).isEmpty();
+    WriteLog.Lookup lookup = log.findChanges(PROBE, 10, 13);
+
+    assertThat(lookup.changes()).extracting(RecordedChange::getVersion).containsExactly(12L, 13L);
+    assertThat(lookup.startVersion()).isEqualTo(11);
+  }
+
+  @Test
+  void countsValuesOfDeletesTowardHeapLimit() {
+    Filter ids =
+        Filter.or(
+            LongStream.range(0, 20_000)
+                .mapToObj(id -> Filter.equalTo(1, Value.ofLong(id)))
+                .toList());
+    Change delete =
+        new Change.WriteRows(
+            TestCommits.getTarget(0),
+            List.of(new EntryContent.PredicateDelete(new RowPredicate(ids, Map.of()))),
+            null);
+    for (int version = 11; version <= 20; version++) {
+      log.addCommit(version, WriteLog.createWrites(ChangeSet.of(delete), null));
+    }
+
+    assertThat(log.findChanges(PROBE, 10, 20).startVersion()).isEqualTo(18);
   }
 
   private void addWrite(long version, int tableIndex) {

@@ -24,7 +24,7 @@ public final class ConflictProof {
   /**
    * Looks for a conflict in the versions after {@code validatedVersion}, up to {@code snapshot}.
    *
-   * @param reads a result of {@link ConflictScreen#findUndecided} for {@code snapshot}
+   * @param reads of tables that {@code snapshot} has
    * @return the table and the conflicting version; empty proves nothing
    */
   public static Optional<String> findConflict(

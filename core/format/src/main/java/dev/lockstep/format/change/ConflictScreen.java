@@ -4,11 +4,9 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.KeyHashes;
-import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import java.util.List;
 import java.util.Optional;
@@ -23,44 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class ConflictScreen {
 
   private ConflictScreen() {}
-
-  /**
-   * Returns the reads that a commit after {@code validatedVersion}, up to {@code snapshot}, may
-   * have invalidated.
-   */
-  public static List<TableRead> findUndecided(
-      Snapshot snapshot, ChangeSet changeSet, long validatedVersion, ChangeSource source) {
-    return changeSet.readSet().reads().stream()
-        .filter(read -> isUndecided(snapshot, changeSet, read, validatedVersion, source))
-        .toList();
-  }
-
-  /** Like {@link #findUndecided}, for one {@code read}. */
-  public static boolean isUndecided(
-      Snapshot snapshot,
-      ChangeSet changeSet,
-      TableRead read,
-      long validatedVersion,
-      ChangeSource source) {
-    if (!read.coversRows()) {
-      return false;
-    }
-    Table table = snapshot.findTable(read.target().name()).orElse(null);
-    // Applying the change set refuses a table that was dropped or replaced.
-    if (table == null
-        || table.getId() != read.target().tableId()
-        || table.getContentVersion() <= validatedVersion) {
-      return false;
-    }
-    List<Change.WriteRows> writes = changeSet.listWrites(table.getId());
-    List<Integer> primaryKey = table.getSchema().primaryKey();
-    return source
-        .listChanges(table, validatedVersion)
-        .map(
-            changes ->
-                changes.stream().anyMatch(change -> mayConflict(read, writes, primaryKey, change)))
-        .orElse(true);
-  }
 
   /** Returns false only if {@code change} cannot have touched a row that {@code read} covers. */
   public static boolean mayConflict(

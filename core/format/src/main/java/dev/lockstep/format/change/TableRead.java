@@ -1,7 +1,10 @@
 package dev.lockstep.format.change;
 
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.Table;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The rows of one table that a commit depends on.
@@ -15,6 +18,11 @@ public record TableRead(
     TableTarget target, List<RowPredicate> predicates, boolean readsWrittenKeys) {
   public TableRead {
     predicates = List.copyOf(predicates);
+  }
+
+  /** Returns empty if the table has been dropped, renamed or replaced in {@code snapshot}. */
+  public Optional<Table> findTable(Snapshot snapshot) {
+    return snapshot.findTable(target.name()).filter(table -> table.getId() == target.tableId());
   }
 
   /** Returns false if the commit depends only on the table's definition. */

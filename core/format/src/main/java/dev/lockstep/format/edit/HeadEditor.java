@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.ConflictScreen;
+import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.ledger.LedgerEditor;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
@@ -124,7 +125,13 @@ public final class HeadEditor {
                         ? Stream.of(name)
                         : Stream.empty())
             .toList());
-    ConflictScreen.findUndecided(snapshot, changeSet, validatedVersion, ChangeSource.MANIFESTS);
+    for (TableRead read : changeSet.readSet().reads()) {
+      if (read.coversRows()) {
+        var _ =
+            read.findTable(snapshot)
+                .flatMap(table -> ChangeSource.MANIFESTS.listChanges(table, validatedVersion));
+      }
+    }
     HeadEditor dryRun = open(reader, base, 0);
     try {
       dryRun.apply(changeSet, "", Instant.EPOCH);

@@ -9,6 +9,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,9 @@ public final class NodeCache implements NodeReader {
   private final NodeRing ring;
   private final Map<PackId, Map<NodeRef, Node>> unpublished = new ConcurrentHashMap<>();
 
-  // Guarded by this, as are all changes of nodes.
+  private final Lock lock = new ReentrantLock();
+
+  // Guarded by lock, as are all changes of nodes.
   private final Deque<NodeRef> supersededRefs = new ArrayDeque<>();
   private Iterator<Map.Entry<NodeRef, Node>> clockHand = Collections.emptyIterator();
   private long nodeBytes;
@@ -60,12 +64,17 @@ public final class NodeCache implements NodeReader {
     unpublished.remove(pack.toCheckpoint());
   }
 
-  public synchronized void add(NodeBatch batch) {
-    batch.nodes().forEach(this::putNode);
-    batch.superseded().forEach(this::markSuperseded);
+  public void add(NodeBatch batch) {
+    lock.lock();
+    try {
+      batch.nodes().forEach(this::putNode);
+      batch.superseded().forEach(this::markSuperseded);
+    } finally {
+      lock.unlock();
+    }
   }
 
-  private synchronized void putNode(NodeRef ref, Node node) {
+  private void putNode(NodeRef ref, Node node) {
     if (nodes.putIfAbsent(ref, node) == null) {
       nodeBytes += estimateHeapBytes(ref);
     }
@@ -81,13 +90,13 @@ public final class NodeCache implements NodeReader {
     }
   }
 
-  private synchronized void removeNode(NodeRef ref) {
+  private void removeNode(NodeRef ref) {
     if (nodes.remove(ref) != null) {
       nodeBytes -= estimateHeapBytes(ref);
     }
   }
 
-  private synchronized void markSuperseded(NodeRef ref) {
+  private void markSuperseded(NodeRef ref) {
     supersededRefs.add(ref);
     if (supersededRefs.size() > MAX_DECODED_SUPERSEDED_COUNT) {
       NodeRef oldestRef = supersededRefs.remove();
@@ -174,7 +183,15 @@ public final class NodeCache implements NodeReader {
       return null;
     }
     Node node = Node.parse(ref, bytes);
-    add(new NodeBatch(Map.of(ref, node), List.of(ref)));
+    // Keeping the decoded node is optional, so readers never queue in front of the sequencer.
+    if (lock.tryLock()) {
+      try {
+        putNode(ref, node);
+        markSuperseded(ref);
+      } finally {
+        lock.unlock();
+      }
+    }
     return node;
   }
 
@@ -186,8 +203,13 @@ public final class NodeCache implements NodeReader {
 
   private List<Node> fetchAndCache(NodeReader fetcher, List<NodeRef> refs) {
     List<Node> fetched = fetcher.readNodes(refs);
-    for (int i = 0; i < refs.size(); i++) {
-      putNode(refs.get(i), fetched.get(i));
+    lock.lock();
+    try {
+      for (int i = 0; i < refs.size(); i++) {
+        putNode(refs.get(i), fetched.get(i));
+      }
+    } finally {
+      lock.unlock();
     }
     return fetched;
   }

@@ -8,6 +8,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,14 +49,13 @@ class ConflictScreenTest {
   }
 
   private boolean isUndecided(List<RowPredicate> predicates, Change... changes) {
-    ChangeSet changeSet =
-        new ChangeSet(
-            List.of(changes),
-            new ReadSet(baseVersion, List.of(new TableRead(table, predicates, true))),
-            "");
-    return !ConflictScreen.findUndecided(
-            warehouse.openColdSnapshot(), changeSet, baseVersion, ChangeSource.MANIFESTS)
-        .isEmpty();
+    TableRead read = new TableRead(table, predicates, true);
+    Table latest = read.findTable(warehouse.openColdSnapshot()).orElseThrow();
+    List<Change.WriteRows> writes = ChangeSet.of(changes).listWrites(latest.getId());
+    return ChangeSource.MANIFESTS.listChanges(latest, baseVersion).orElseThrow().stream()
+        .anyMatch(
+            change ->
+                ConflictScreen.mayConflict(read, writes, latest.getSchema().primaryKey(), change));
   }
 
   private static RowPredicate createEquality(int columnId, long value) {

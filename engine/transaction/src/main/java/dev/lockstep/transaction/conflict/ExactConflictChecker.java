@@ -1,7 +1,7 @@
 package dev.lockstep.transaction.conflict;
 
 import com.google.common.collect.Lists;
-import dev.lockstep.commit.request.ChangeLoader;
+import dev.lockstep.commit.request.ChangeHistory;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
@@ -23,6 +23,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +34,8 @@ import java.util.Optional;
  * predicate matches or whose key the change set writes. Maintenance never counts. Thread-safe.
  */
 public final class ExactConflictChecker implements ConflictChecker {
-  /** Bounds the metadata of one table that a check holds in memory. */
-  private static final int MAX_CHANGE_COUNT = 100_000;
+  /** For the loads of other checks, which the node shares and runs a few at a time. */
+  private static final Duration HISTORY_TIMEOUT = Duration.ofMinutes(1);
 
   private static final int MAX_CONCURRENT_TABLES = 8;
 
@@ -161,13 +162,13 @@ public final class ExactConflictChecker implements ConflictChecker {
   }
 
   private List<TableChange> listChanges(Table table, long version) {
-    return new ChangeLoader(resolver::readVersionIndex, scheduler)
-        .loadChanges(table, version, MAX_CHANGE_COUNT)
+    return resolver
+        .listChanges(table, version, HISTORY_TIMEOUT)
         .orElseThrow(
             () ->
                 new LockstepException(
                     ErrorCode.VERSION_EXPIRED,
                     "table %s has had more than %d commits since version %d; read it again"
-                        .formatted(table.getName(), MAX_CHANGE_COUNT, version)));
+                        .formatted(table.getName(), ChangeHistory.MAX_CHANGE_COUNT, version)));
   }
 }

@@ -216,7 +216,7 @@ public final class Cluster {
             .withScheduler(scheduler)
             .withOutcomePolicy(OUTCOMES);
     try {
-      Node node = Node.startNode(config, catalog, nodeStore, checker);
+      Node node = Node.startNode(config, catalog, nodeStore, checker, adapter);
       nodes.put(nodeIndex, node);
       startListener.accept(node);
     } catch (LockstepException e) {

@@ -38,13 +38,17 @@ public record Node(
   private static final long LARGE_CACHE_BYTES = 100_000_000;
 
   static Node startNode(
-      CommitConfig config, Catalog catalog, ObjectStore store, ConflictChecker checker) {
+      CommitConfig config,
+      Catalog catalog,
+      ObjectStore store,
+      ConflictChecker checker,
+      NodeAdapter adapter) {
     Scheduler scheduler = config.scheduler();
     boolean hasSmallCache = scheduler.getRandom().nextInt(4) == 0;
     NodeCache cache =
         new NodeCache(
             new ConcurrentRangeReader(store::getRange, scheduler),
-            hasSmallCache ? SMALL_CACHE_BYTES : LARGE_CACHE_BYTES);
+            adapter.adaptCacheBytes(hasSmallCache ? SMALL_CACHE_BYTES : LARGE_CACHE_BYTES));
     SequencerHooks hooks = config.hooks().withRecoveryChecker(checker);
     CommitService commits = CommitService.start(config.withHooks(hooks), catalog, store, cache);
     Retention retention =

@@ -52,6 +52,10 @@ public interface NodeAdapter {
     return store;
   }
 
+  default long adaptCacheBytes(long cacheBytes) {
+    return cacheBytes;
+  }
+
   default Scheduler adaptScheduler(Scheduler scheduler) {
     return scheduler;
   }

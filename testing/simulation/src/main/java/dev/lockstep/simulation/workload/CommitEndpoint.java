@@ -16,17 +16,32 @@ import dev.lockstep.simulation.check.Promise;
 import dev.lockstep.simulation.cluster.Node;
 import dev.lockstep.simulation.cluster.Request;
 import dev.lockstep.simulation.cluster.Tables;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /** What a node does for a commit request. It reports every answer to the {@link History}. */
 public record CommitEndpoint(History history, Node node) {
   private static final int LARGE_PACK_INTERVAL = 3;
+  private static final int SLOW_WRITER_INTERVAL = 3;
+  private static final int MAX_WRITER_DELAY_MILLIS = 5000;
 
   /** Commits {@code request}, staging its file on this node. */
   public Outcome commitRequest(Request request) {
+    return commitRequest(request, this::readBaseVersion);
+  }
+
+  /** Like {@link #commitRequest(Request)}, for a client that read at {@code baseVersion}. */
+  public Outcome commitFromBase(Request request, long baseVersion) {
+    return commitRequest(request, () -> baseVersion);
+  }
+
+  private Outcome commitRequest(Request request, LongSupplier base) {
     return completeAttempt(
         request,
+        base,
         node.getCommitter().openAttempt(request.key(), request.getFingerprint()),
         (pack, attemptId) -> Tables.addFile(pack, List.of(request.createRow(attemptId))));
   }
@@ -35,20 +50,34 @@ public record CommitEndpoint(History history, Node node) {
   public Outcome commitUpload(Request request, String attemptId, EntryContent file) {
     return completeAttempt(
         request,
+        this::readBaseVersion,
         node.getCommitter()
             .resumeAttempt(
                 request.key(), attemptId, request.getFingerprint(), ClientConnection.ALWAYS_OPEN),
         (_, _) -> file);
   }
 
+  /** A slow writer's base often precedes the sequencer's term. */
+  private long readBaseVersion() {
+    long version = node.commits().getHeadTracker().readLatest().version();
+    RandomGenerator random = node.scheduler().getRandom();
+    if (random.nextInt(SLOW_WRITER_INTERVAL) == 0) {
+      node.scheduler().sleep(Duration.ofMillis(random.nextInt(MAX_WRITER_DELAY_MILLIS)));
+    }
+    return version;
+  }
+
   private Outcome completeAttempt(
-      Request request, OpenResult opening, BiFunction<DataPack, String, EntryContent> staging) {
+      Request request,
+      LongSupplier base,
+      OpenResult opening,
+      BiFunction<DataPack, String, EntryContent> staging) {
     Outcome outcome =
         switch (opening) {
           case OpenResult.Finished(Outcome replayed) -> replayed;
           case OpenResult.Opened(Attempt attempt) -> {
             try (attempt) {
-              yield stageAndSubmit(request, attempt, staging);
+              yield stageAndSubmit(request, base, attempt, staging);
             }
           }
         };
@@ -57,9 +86,11 @@ public record CommitEndpoint(History history, Node node) {
   }
 
   private Outcome stageAndSubmit(
-      Request request, Attempt attempt, BiFunction<DataPack, String, EntryContent> staging) {
-    long baseVersion =
-        request.readsPartition() ? node.commits().getHeadTracker().readLatest().version() : 0;
+      Request request,
+      LongSupplier base,
+      Attempt attempt,
+      BiFunction<DataPack, String, EntryContent> staging) {
+    long baseVersion = request.readsPartition() ? base.getAsLong() : 0;
     history.recordAttempt(attempt.getId(), request, baseVersion);
     DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
     ChangeSet changeSet =

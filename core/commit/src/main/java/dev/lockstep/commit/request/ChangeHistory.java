@@ -1,0 +1,213 @@
+package dev.lockstep.commit.request;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import dev.lockstep.commit.runtime.ConcurrencyLimiter;
+import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.RecordedChange;
+import dev.lockstep.format.table.Table;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The published changes of tables, which a node loads once for all its conflict checks. Concurrent
+ * checks of a table wait for one load, and use its result even if the cache cannot hold it. So the
+ * work does not grow with the number of writers whose base is old. Thread-safe.
+ */
+public final class ChangeHistory {
+  /** Bounds the metadata of one table that a load holds in memory. */
+  public static final int MAX_CHANGE_COUNT = 100_000;
+
+  /** In versions, which bound the number of changes. */
+  private static final int MAX_SHORT_SPAN = 4096;
+
+  private static final int MAX_CONCURRENT_LONG_LOADS = 4;
+
+  /** The end of the range that checks need advances with every commit. */
+  private static final int READ_AHEAD_VERSION_COUNT = 512;
+
+  private static final int MIN_SEGMENT_BYTES = 200;
+
+  /** Checks of short spans neither wait for a long load nor replace its result. */
+  private record Key(long tableId, boolean isLong) {}
+
+  /** The versions in (start, end]. */
+  private record Span(long start, long end) {
+    boolean encloses(Span other) {
+      return start <= other.start && other.end <= end;
+    }
+
+    boolean isConnected(Span other) {
+      return start <= other.end && other.start <= end;
+    }
+
+    boolean isLong() {
+      return end - start > MAX_SHORT_SPAN;
+    }
+  }
+
+  /** All changes of one table in {@code span}, oldest first. */
+  private record Segment(Span span, List<RecordedChange> changes, long heapBytes) {
+    Segment append(Segment next) {
+      return new Segment(
+          new Span(span.start, next.span.end),
+          ImmutableList.<RecordedChange>builder().addAll(changes).addAll(next.changes).build(),
+          heapBytes + next.heapBytes);
+    }
+
+    List<RecordedChange> listChanges(Span part) {
+      return changes.subList(countChangesUpTo(part.start), countChangesUpTo(part.end));
+    }
+
+    private int countChangesUpTo(long version) {
+      int index =
+          Collections.binarySearch(Lists.transform(changes, RecordedChange::getVersion), version);
+      return Math.abs(index + 1);
+    }
+  }
+
+  /** {@code result} is empty if {@code span} has too many changes. */
+  private record Load(Span span, CompletableFuture<Optional<Segment>> result) {}
+
+  private final Scheduler scheduler;
+  private final ConcurrencyLimiter longLoads;
+  private final Cache<Key, Segment> segments;
+  private final Map<Key, Load> runningLoads = new ConcurrentHashMap<>();
+
+  public ChangeHistory(long maxHeapBytes, Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.longLoads = new ConcurrencyLimiter(MAX_CONCURRENT_LONG_LOADS, scheduler);
+    this.segments =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(maxHeapBytes)
+            .<Key, Segment>weigher((_, segment) -> Ints.saturatedCast(segment.heapBytes))
+            .build();
+  }
+
+  /**
+   * Returns the user commits in (version, maxVersion], oldest first, or empty if they are more than
+   * {@link #MAX_CHANGE_COUNT}.
+   *
+   * @param table from a published snapshot; later changes are omitted
+   * @throws LockstepException with {@code OVERLOADED} if other loads last beyond {@code deadline}
+   */
+  public Optional<List<RecordedChange>> listChanges(
+      ChangeLoader loader, Table table, long version, long maxVersion, Deadline deadline) {
+    Span span = new Span(version, Math.min(maxVersion, table.getContentVersion()));
+    if (span.end <= span.start) {
+      return Optional.of(List.of());
+    }
+    Key key = new Key(table.getId(), span.isLong());
+    Segment known = segments.getIfPresent(key);
+    while (known == null || !known.span.encloses(span)) {
+      Load own = new Load(span, new CompletableFuture<>());
+      Load load = Objects.requireNonNullElse(runningLoads.putIfAbsent(key, own), own);
+      boolean isOwnLoad = load.equals(own);
+      if (isOwnLoad) {
+        runLoad(key, own, known, new TableLoader(loader, table, deadline));
+      } else if (!scheduler.waitFor(load.result, deadline.getRemaining())) {
+        throw createTimeoutError(table);
+      }
+      // Another caller's failure, such as the end of its term, says nothing about this one.
+      if (isOwnLoad || !load.result.isCompletedExceptionally()) {
+        known = scheduler.getResult(load.result).orElse(null);
+        if (known == null && span.encloses(load.span)) {
+          return Optional.empty();
+        }
+      }
+    }
+    return Optional.of(known.listChanges(span));
+  }
+
+  private void runLoad(Key key, Load load, @Nullable Segment known, TableLoader loader) {
+    var _ =
+        load.result.completeAsync(
+            () -> {
+              try {
+                Segment cached = segments.getIfPresent(key);
+                Optional<Segment> segment =
+                    loader.extendSegment(cached == null ? known : cached, load.span);
+                segment.ifPresent(loaded -> segments.put(key, loaded));
+                return segment;
+              } finally {
+                runningLoads.remove(key);
+              }
+            },
+            Runnable::run);
+  }
+
+  private static LockstepException createTimeoutError(Table table) {
+    return new LockstepException(
+        ErrorCode.OVERLOADED,
+        "the conflict check of table %s timed out behind those of other commits; retry later"
+            .formatted(table.getName()));
+  }
+
+  /** Reads the manifests for one caller. Each method returns empty for too many changes. */
+  private final class TableLoader {
+    private final ChangeLoader loader;
+    private final Table table;
+    private final Deadline deadline;
+
+    TableLoader(ChangeLoader loader, Table table, Deadline deadline) {
+      this.loader = loader;
+      this.table = table;
+      this.deadline = deadline;
+    }
+
+    Optional<Segment> extendSegment(@Nullable Segment known, Span span) {
+      long end = Math.min(table.getContentVersion(), span.end + READ_AHEAD_VERSION_COUNT);
+      if (known == null || !known.span.isConnected(span)) {
+        return loadSegment(new Span(span.start, end));
+      }
+      Optional<Segment> extended =
+          span.start < known.span.start
+              ? loadSegment(new Span(span.start, known.span.start))
+                  .map(older -> older.append(known))
+              : Optional.of(known);
+      return span.end > known.span.end
+          ? extended.flatMap(older -> loadSegment(new Span(known.span.end, end)).map(older::append))
+          : extended;
+    }
+
+    private Optional<Segment> loadSegment(Span span) {
+      return span.isLong()
+          ? longLoads
+              .tryCall(deadline, () -> readSegment(span))
+              .orElseThrow(() -> createTimeoutError(table))
+          : readSegment(span);
+    }
+
+    private Optional<Segment> readSegment(Span span) {
+      return loader
+          .loadChanges(loader.rewindTable(table, span.end), span.start, MAX_CHANGE_COUNT)
+          .map(
+              changes -> {
+                List<RecordedChange> recorded =
+                    changes.stream()
+                        .filter(change -> change.version() <= span.end)
+                        .map(RecordedChange::create)
+                        .toList();
+                return new Segment(
+                    span,
+                    recorded,
+                    Math.max(
+                        MIN_SEGMENT_BYTES,
+                        recorded.stream().mapToLong(RecordedChange::getHeapBytes).sum()));
+              });
+    }
+  }
+}
