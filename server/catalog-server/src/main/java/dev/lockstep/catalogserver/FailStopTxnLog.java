@@ -1,5 +1,8 @@
 package dev.lockstep.catalogserver;
 
+import org.apache.zookeeper.server.DataTree;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.File;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.Request;
@@ -46,6 +49,18 @@ final class FailStopTxnLog extends FileTxnSnapLog {
               super.rollLog();
               return true;
             });
+  }
+
+  /**
+   * Always syncs the snapshot and renames it into place. Otherwise a purge could delete the last
+   * durable snapshot, and a failed write could destroy one of the same zxid.
+   */
+  @Override
+  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
+      throws IOException {
+    File snapshot = super.save(tree, sessions, /* syncSnap= */ true);
+    HistoryFiles.syncPath(getSnapDir().toPath());
+    return snapshot;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.lockstep.catalogserver;
 
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.DataTree;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,6 +102,20 @@ final class DiskFailureTest extends EnsembleTest {
     truncateBefore(oldestLog, "data.d/0");
 
     assertRecoversAllWrites();
+  }
+
+  /** ZooKeeper syncs a snapshot exactly if it renames it into place. */
+  @Test
+  void replacesASnapshotAtomicallyEvenIfZooKeeperAsksForNoSync() throws Exception {
+    ensemble = LoopbackEnsemble.bootstrap(directory, 1);
+    FileTxnSnapLog log =
+        ensemble.startMember(0).getPeer().getServer().orElseThrow().getTxnLogFactory();
+    Path snapshot = log.save(new DataTree(), new ConcurrentHashMap<>(), false).toPath();
+    Path previous = Files.createLink(directory.resolve("previous"), snapshot);
+
+    log.save(new DataTree(), new ConcurrentHashMap<>(), false);
+
+    assertThat(Files.isSameFile(snapshot, previous)).isFalse();
   }
 
   /** Makes the creation of the next log fail, and returns the directories that cause it. */
