@@ -29,8 +29,7 @@ public record ClusterOptions(
 
   public static final int ANY_PORT = 0;
   public static final ClusterOptions DEFAULTS =
-      new ClusterOptions(2, 3, 1, "none", ANY_PORT, Map.of(), List.of())
-          .withRetention(Duration.ofHours(1));
+      new ClusterOptions(2, 3, 1, "none", ANY_PORT, Map.of(), List.of());
 
   static final int PORT_COUNT = 1000;
   static final int MAX_NODE_COUNT = 200;

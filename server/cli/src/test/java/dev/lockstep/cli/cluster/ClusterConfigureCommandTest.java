@@ -45,6 +45,14 @@ class ClusterConfigureCommandTest {
         .containsExactly("http://n1:8000");
   }
 
+  /** A node's setting would lengthen the period again after each {@code retention set}. */
+  @Test
+  void writesNoRetentionUnlessItIsGiven() throws IOException {
+    assertThat(configure("catalog c1\nstore s1\nnode n1").exitCode()).isZero();
+
+    assertThat(readConfig("n1.node")).noneMatch(line -> line.startsWith("retention"));
+  }
+
   @Test
   void namesMalformedLine() {
     assertThatThrownBy(() -> HostList.parse(List.of("catalog c1", "node n1:7400")))
