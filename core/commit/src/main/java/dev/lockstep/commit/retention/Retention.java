@@ -113,6 +113,11 @@ public final class Retention {
     return policy == null ? RetentionPolicy.DEFAULT : policy;
   }
 
+  /** Returns false if no catalog restore has discarded {@code version}. Does no I/O. */
+  boolean mayBeDiscarded(long version) {
+    return version < requireNonNull(confirmed).record.restoredVersion();
+  }
+
   /** Like {@link #getPolicy()}, from one catalog replica. */
   RetentionPolicy readPolicyStale() {
     return catalog
@@ -128,7 +133,7 @@ public final class Retention {
 
   /** Sets the warehouse's period. This is the only way to shorten it. */
   public void setPolicy(RetentionPolicy policy) {
-    updateSettings(record -> record.withPolicy(policy));
+    changeSettingsOnce(read().settings(), record -> record.withPolicy(policy));
   }
 
   /** Reads the retained versions linearizably. A version outside the result never returns. */
@@ -168,14 +173,14 @@ public final class Retention {
   public void createTag(String name, long version) {
     heads.readAtLeast(version);
     // A refusal reveals an existing tag, which must have a backup by then.
-    readSettings();
-    updateSettings(record -> record.addTag(name, version));
+    changeSettingsOnce(readSettings(), record -> record.addTag(name, version));
   }
 
   /** Deletes a tag, or throws {@code VERSION_NOT_FOUND}. */
   public void deleteTag(String name) {
-    readSettings().getTaggedVersion(name);
-    updateSettings(record -> record.removeTag(name));
+    RetentionSettings settings = readSettings();
+    settings.getTaggedVersion(name);
+    changeSettingsOnce(settings, record -> record.removeTag(name));
   }
 
   /**
@@ -189,7 +194,7 @@ public final class Retention {
     Observation seen = observation;
     if (seen != null
         && seen.rotationCount == current.rotationCount()
-        && scheduler.hasElapsed(seen.nanos, getPolicy(current).getRotationInterval())) {
+        && scheduler.hasElapsed(seen.nanos, current.getMinOpenDuration(getPolicy(current)))) {
       current = update(record -> rotateRecord(record, seen.rotationCount));
     }
     if (seen == null || seen.rotationCount != current.rotationCount()) {
@@ -218,6 +223,20 @@ public final class Retention {
     return updateSettings(UnaryOperator.identity());
   }
 
+  /** Repeating a change after an unknown outcome could undo another request's later change. */
+  private void changeSettingsOnce(
+      RetentionSettings earlier, UnaryOperator<RetentionRecord> change) {
+    long changeId = scheduler.getRandom().nextLong();
+    updateSettings(
+        record -> {
+          RetentionRecord next =
+              record.settings().hasChange(changeId, earlier) ? record : change.apply(record);
+          return next.equals(record)
+              ? record
+              : next.withSettings(next.settings().addChangeId(changeId));
+        });
+  }
+
   @CanIgnoreReturnValue
   private RetentionSettings updateSettings(UnaryOperator<RetentionRecord> change) {
     RetentionSettings settings = update(change).settings();
@@ -241,11 +260,13 @@ public final class Retention {
       return RetentionRecord.createPinned(
           VersionSet.from(0),
           0,
-          settings.policy() == null ? settings.withPolicy(initialPolicy) : settings);
+          settings.policy() == null ? settings.withPolicy(initialPolicy) : settings,
+          0);
     }
     NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
     VersionIndex index = new VersionIndex(reader, Head.read(reader, pointer));
-    return RetentionRecord.createPinned(VersionSet.fromIndex(index), 0, settings);
+    return RetentionRecord.createPinned(
+        VersionSet.fromIndex(index), 0, settings, pointer.version());
   }
 
   RetentionRecord read() {

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.retention;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.RetentionProtos;
@@ -25,12 +26,17 @@ import org.jspecify.annotations.Nullable;
  * @param retained only ever shrinks, so a version that cleanup saw expired cannot be pinned again
  * @param generations oldest first; the last one is open
  * @param rotationCount identifies the open generation
+ * @param restoredVersion no catalog restore has discarded this version or a later one
  */
 record RetentionRecord(
     VersionSet retained,
     List<Generation> generations,
     long rotationCount,
-    RetentionSettings settings) {
+    RetentionSettings settings,
+    long restoredVersion) {
+  /** Covers a node's poll of the period, and the renewal of its leases, on a slow catalog. */
+  private static final Duration POLICY_PROPAGATION_TIME = Duration.ofSeconds(10);
+
   /** Further pins widen existing ranges, which only keeps more versions. */
   private static final int MAX_RANGES_PER_GENERATION = 128;
 
@@ -43,16 +49,32 @@ record RetentionRecord(
 
   /** Returns a record that keeps all of {@code retained} for one period from now. */
   static RetentionRecord createPinned(
-      VersionSet retained, long rotationCount, RetentionSettings settings) {
+      VersionSet retained, long rotationCount, RetentionSettings settings, long restoredVersion) {
     return new RetentionRecord(
-        retained, List.of(new Generation(Duration.ZERO, retained)), rotationCount, settings);
+        retained,
+        List.of(new Generation(Duration.ZERO, retained)),
+        rotationCount,
+        settings,
+        restoredVersion);
   }
 
   /** Restarts the period of every version, which gives other nodes time to notice the change. */
   RetentionRecord withPolicy(RetentionPolicy policy) {
     return policy.equals(settings.policy())
         ? this
-        : createPinned(retained, rotationCount + 1, settings.withPolicy(policy));
+        : createPinned(retained, rotationCount + 1, settings.withPolicy(policy), restoredVersion);
+  }
+
+  /**
+   * Returns how long the open generation must last. After a change of the period, nodes renew their
+   * leases at the old interval until they notice it, which can take longer than a short period.
+   */
+  Duration getMinOpenDuration(RetentionPolicy policy) {
+    boolean hasNewPolicy = rotationCount > 0 && generations.size() == 1;
+    return hasNewPolicy
+        ? Comparators.max(
+            policy.getRotationInterval(), POLICY_PROPAGATION_TIME.minus(policy.period()))
+        : policy.getRotationInterval();
   }
 
   /**
@@ -86,7 +108,7 @@ record RetentionRecord(
     List<Generation> changed = new ArrayList<>(generations);
     VersionSet pinned = VersionSet.union(List.of(changed.removeLast().versions, versions));
     changed.add(new Generation(Duration.ZERO, pinned.coarsen(MAX_RANGES_PER_GENERATION)));
-    return new RetentionRecord(retained, changed, rotationCount, settings);
+    return new RetentionRecord(retained, changed, rotationCount, settings, restoredVersion);
   }
 
   RetentionRecord addTag(String name, long version) {
@@ -102,8 +124,8 @@ record RetentionRecord(
     return settings.equals(backup) ? withSettings(settings.markBackedUp()) : this;
   }
 
-  private RetentionRecord withSettings(RetentionSettings newSettings) {
-    return new RetentionRecord(retained, generations, rotationCount, newSettings);
+  RetentionRecord withSettings(RetentionSettings newSettings) {
+    return new RetentionRecord(retained, generations, rotationCount, newSettings, restoredVersion);
   }
 
   private void checkRetained(VersionSet versions) {
@@ -142,7 +164,8 @@ record RetentionRecord(
         retained.intersect(VersionSet.union(needed)),
         List.copyOf(kept),
         rotationCount + 1,
-        settings);
+        settings,
+        restoredVersion);
   }
 
   ByteString toBytes() {
@@ -150,6 +173,7 @@ record RetentionRecord(
         RetentionProtos.RetentionRecord.newBuilder()
             .addAllRetainedVersions(retained.toEndpoints())
             .setRotationCount(rotationCount)
+            .setRestoredVersion(restoredVersion)
             .setSettings(settings.toProto());
     for (Generation generation : generations) {
       proto
@@ -171,6 +195,7 @@ record RetentionRecord(
                     Duration.ofMillis(generation.getDurationMillis()),
                     VersionSet.fromEndpoints(generation.getVersionsList()))),
         proto.getRotationCount(),
-        RetentionSettings.fromProto(proto.getSettings()));
+        RetentionSettings.fromProto(proto.getSettings()),
+        proto.getRestoredVersion());
   }
 }

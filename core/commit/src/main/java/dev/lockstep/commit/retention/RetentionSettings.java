@@ -4,9 +4,11 @@ import com.google.common.collect.ImmutableSortedMap;
 import dev.lockstep.commit.proto.RetentionProtos;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +18,18 @@ import org.jspecify.annotations.Nullable;
  * @param tags the named versions, which never expire
  * @param policy null if the period of a warehouse of format version 1 is unknown
  * @param isBackedUp whether the backup named {@code changeCount} is known to exist
+ * @param recentChangeIds the random ids of the last changes by requests, oldest first
  */
 record RetentionSettings(
     long changeCount,
     SortedMap<String, Long> tags,
     @Nullable RetentionPolicy policy,
-    boolean isBackedUp) {
+    boolean isBackedUp,
+    List<Long> recentChangeIds) {
   static final RetentionSettings EMPTY =
-      new RetentionSettings(0, ImmutableSortedMap.of(), null, true);
+      new RetentionSettings(0, ImmutableSortedMap.of(), null, true, List.of());
+
+  private static final int MAX_CHANGE_ID_COUNT = 64;
 
   /** With the name length, keeps the retention record within one catalog transaction. */
   private static final int MAX_COUNT = 1_000;
@@ -32,6 +38,29 @@ record RetentionSettings(
 
   RetentionSettings {
     tags = ImmutableSortedMap.copyOfSorted(tags);
+    recentChangeIds = List.copyOf(recentChangeIds);
+  }
+
+  /**
+   * Returns whether the change {@code changeId}, requested after {@code earlier}, has been applied.
+   */
+  boolean hasChange(long changeId, RetentionSettings earlier) {
+    boolean isRecorded = recentChangeIds.contains(changeId);
+    if (!isRecorded && changeCount - earlier.changeCount > MAX_CHANGE_ID_COUNT) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the outcome is unknown, because over %d other changes of the tags or the period ran meanwhile"
+              .formatted(MAX_CHANGE_ID_COUNT));
+    }
+    return isRecorded;
+  }
+
+  RetentionSettings addChangeId(long changeId) {
+    List<Long> ids =
+        Stream.concat(recentChangeIds.stream(), Stream.of(changeId))
+            .skip(Math.max(0, recentChangeIds.size() + 1 - MAX_CHANGE_ID_COUNT))
+            .toList();
+    return new RetentionSettings(changeCount, tags, policy, isBackedUp, ids);
   }
 
   long getTaggedVersion(String name) {
@@ -67,22 +96,25 @@ record RetentionSettings(
     }
     SortedMap<String, Long> changed = new TreeMap<>(tags);
     changed.put(name, version);
-    return new RetentionSettings(changeCount + 1, changed, policy, false);
+    return createSuccessor(changed, policy);
   }
 
   RetentionSettings removeTag(String name) {
     SortedMap<String, Long> changed = new TreeMap<>(tags);
-    return changed.remove(name) == null
-        ? this
-        : new RetentionSettings(changeCount + 1, changed, policy, false);
+    return changed.remove(name) == null ? this : createSuccessor(changed, policy);
   }
 
   RetentionSettings withPolicy(RetentionPolicy newPolicy) {
-    return new RetentionSettings(changeCount + 1, tags, newPolicy, false);
+    return createSuccessor(tags, newPolicy);
+  }
+
+  private RetentionSettings createSuccessor(
+      SortedMap<String, Long> newTags, @Nullable RetentionPolicy newPolicy) {
+    return new RetentionSettings(changeCount + 1, newTags, newPolicy, false, recentChangeIds);
   }
 
   RetentionSettings markBackedUp() {
-    return new RetentionSettings(changeCount, tags, policy, true);
+    return new RetentionSettings(changeCount, tags, policy, true, recentChangeIds);
   }
 
   RetentionProtos.RetentionSettings toProto() {
@@ -90,7 +122,8 @@ record RetentionSettings(
         RetentionProtos.RetentionSettings.newBuilder()
             .setChangeCount(changeCount)
             .putAllTags(tags)
-            .setIsBackedUp(isBackedUp);
+            .setIsBackedUp(isBackedUp)
+            .addAllRecentChangeIds(recentChangeIds);
     if (policy != null) {
       proto.setPeriodMillis(policy.period().toMillis());
     }
@@ -102,6 +135,7 @@ record RetentionSettings(
         proto.getChangeCount(),
         new TreeMap<>(proto.getTagsMap()),
         proto.hasPeriodMillis() ? RetentionPolicy.ofMillis(proto.getPeriodMillis()) : null,
-        proto.getIsBackedUp());
+        proto.getIsBackedUp(),
+        proto.getRecentChangeIdsList());
   }
 }

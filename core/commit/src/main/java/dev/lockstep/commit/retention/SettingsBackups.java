@@ -2,6 +2,7 @@ package dev.lockstep.commit.retention;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.PackTrailer;
+import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.util.HexFormat;
@@ -29,8 +30,16 @@ public final class SettingsBackups {
     }
     StringBuilder text = new StringBuilder();
     values.forEach((name, value) -> text.append(name).append(' ').append(value).append('\n'));
-    byte[] content = PackTrailer.encode(ByteString.copyFromUtf8(text.toString()));
-    store.putIfAbsent(PREFIX + HexFormat.of().toHexDigits(settings.changeCount()), content);
+    ByteString payload = ByteString.copyFromUtf8(text.toString());
+    String key = PREFIX + HexFormat.of().toHexDigits(settings.changeCount());
+    try {
+      store.putIfAbsent(key, PackTrailer.encode(payload));
+    } catch (ObjectAlreadyExistsException e) {
+      // A backup of format version 1 differs in its trailer alone.
+      if (!PackTrailer.read(key, store.getObject(key)).equals(payload)) {
+        throw e;
+      }
+    }
   }
 
   static RetentionSettings readLatest(ObjectStore store) {
@@ -50,7 +59,8 @@ public final class SettingsBackups {
         HexFormat.fromHexDigitsToLong(key.substring(PREFIX.length())),
         values,
         periodMillis == null ? null : RetentionPolicy.ofMillis(periodMillis),
-        true);
+        true,
+        List.of());
   }
 
   /** Returns the highest version that the latest backup tags, or 0. */

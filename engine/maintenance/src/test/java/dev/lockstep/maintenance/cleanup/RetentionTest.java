@@ -1,23 +1,32 @@
 package dev.lockstep.maintenance.cleanup;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
+import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.proto.RetentionProtos;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds versions across differently configured nodes, upgrades and catalog losses. */
 class RetentionTest {
@@ -93,6 +103,65 @@ class RetentionTest {
     context.catalog().transact(new Operation.Create(Retention.PATH, record.build().toByteString()));
 
     assertThat(startNode(null).readPeriod()).hasValue(LONG.period());
+  }
+
+  @Test
+  void opensFormatOneRecordWithTagAndWithoutPeriod() {
+    var record =
+        RetentionProtos.RetentionRecord.newBuilder()
+            .addRetainedVersions(0)
+            .addRetainedVersions(Long.MAX_VALUE);
+    record.addGenerationsBuilder().addAllVersions(record.getRetainedVersionsList());
+    record.getSettingsBuilder().setChangeCount(1).putTags("audit", 1);
+    byte[] backup = PackTrailer.encode(ByteString.copyFromUtf8("audit 1\n"));
+    int formatVersionOffset = backup.length - 2 * Integer.BYTES;
+    ByteBuffer.wrap(backup).putInt(formatVersionOffset, 1);
+    deleteRecord();
+    deleteBackups();
+    warehouse.objects.putIfAbsent("tags/0000000000000001", backup);
+    context.catalog().transact(new Operation.Create(Retention.PATH, record.build().toByteString()));
+
+    Retention node = startNode(null);
+
+    assertThat(node.listTags()).containsExactly(Map.entry("audit", 1L));
+    assertThat(node.readPeriod()).isEmpty();
+  }
+
+  @Test
+  void appliesEachChangeOnceAfterALostResponse() {
+    Retention other = context.retention();
+    other.createTag("release", oldVersion);
+
+    openWithLostResponse(() -> other.createTag("release", oldVersion + 1)).deleteTag("release");
+    openWithLostResponse(() -> other.deleteTag("draft")).createTag("draft", oldVersion);
+    openWithLostResponse(() -> other.setPolicy(LONG)).setPolicy(SHORT);
+
+    assertThat(other.listTags()).containsExactly(Map.entry("release", oldVersion + 1));
+    assertThat(other.readPeriod()).hasValue(LONG.period());
+  }
+
+  @Test
+  void expiresNothingBeforeNodesCanNoticeAVeryShortPeriod() {
+    Retention node = startNode(null);
+    node.setPolicy(new RetentionPolicy(Duration.ofSeconds(1)));
+
+    runRotations(node, Duration.ofMillis(100), 100);
+    assertThat(isRetained(oldVersion)).isTrue();
+    runRotations(node, Duration.ofMillis(100), 20);
+    assertThat(isRetained(oldVersion)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-restore-revives-expired-versions.md",
+      withExceptions = AssertionError.class)
+  void keepsVersionsExpiredAfterCatalogLossBeforeCleanup() {
+    runRotations(context.retention(), RETENTION, 30);
+    checkState(!isRetained(oldVersion), "version %s has not expired", oldVersion);
+
+    deleteRecord();
+
+    assertThat(isRetained(oldVersion)).isFalse();
   }
 
   @Test
@@ -172,6 +241,23 @@ class RetentionTest {
   private Retention startNode(RetentionPolicy nodePolicy) {
     return Retention.open(
         context.catalog(), warehouse.objects, context.heads(), nodePolicy, warehouse.scheduler);
+  }
+
+  /** The next write is applied, {@code concurrentChange} runs, and the response is lost. */
+  private Retention openWithLostResponse(Runnable concurrentChange) {
+    AtomicBoolean isFirstWrite = new AtomicBoolean(true);
+    Catalog catalog =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(context.catalog(), arguments);
+              if (result instanceof TransactionResult.Applied && isFirstWrite.getAndSet(false)) {
+                concurrentChange.run();
+                return new TransactionResult.Unknown("injected timeout");
+              }
+              return result;
+            });
+    return Retention.open(catalog, warehouse.objects, context.heads(), null, warehouse.scheduler);
   }
 
   private void runRotations(Retention node, Duration interval, int count) {
