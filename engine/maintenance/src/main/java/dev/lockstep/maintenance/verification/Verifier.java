@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.verification;
 
+import com.google.common.collect.Range;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -45,13 +46,17 @@ public final class Verifier {
   private static final int VERSION_PAGE_SIZE = 10_000;
   private static final int MAX_PENDING_FILES = 200_000;
 
-  /** {@code version} is the newest version that is known to need the node. */
-  private record Visit(NodeKind kind, long version) {}
+  /** {@code versions} spans those that are known to need the node. */
+  private record Visit(NodeKind kind, Range<Long> versions) {}
 
-  /** The files of one object, and the newest version that is known to need one of them. */
+  /** The files of one object, and the span of the versions that are known to need one of them. */
   private static final class DataObject {
     final Set<FileLocation> files = new LinkedHashSet<>();
-    long version;
+    Range<Long> versions;
+
+    DataObject(Range<Long> versions) {
+      this.versions = versions;
+    }
   }
 
   private final MaintenanceContext context;
@@ -77,17 +82,35 @@ public final class Verifier {
     this.progressListener = progressListener;
   }
 
+  /**
+   * Holds only the latest version, which stands for all later ones. Holding the older ones too would
+   * let frequent runs keep them from ever expiring.
+   */
   public VerificationReport verify() {
     VersionSet retained = context.retention().readRetainedVersions();
     RootPointer pointer = context.heads().readFromCatalog();
-    enqueue(pointer.head(), new Visit(NodeKind.OTHER, pointer.version()));
-    checkReference(pointer.version(), () -> enqueueVersions(pointer, retained));
+    try (var _ = context.snapshots().openConfirmed(pointer)) {
+      verifyVersions(pointer, retained);
+      if (!context.retention().readRetainedVersions().contains(pointer.version())) {
+        throw new LockstepException(
+            ErrorCode.VERSION_EXPIRED,
+            "version %d expired during its verification, because this node could not renew its lease; verify again"
+                .formatted(pointer.version()));
+      }
+    }
+    return createReport();
+  }
+
+  private void verifyVersions(RootPointer pointer, VersionSet retained) {
+    Range<Long> latest = Range.singleton(pointer.version());
+    enqueue(pointer.head(), new Visit(NodeKind.OTHER, latest));
+    checkReference(latest, () -> enqueueVersions(pointer, retained));
     while (!frontier.isEmpty()) {
       frontier.keySet().stream().limit(MAX_CONCURRENT_READS).forEach(this::startPackRead);
       var pack = requireNonNull(frontier.firstEntry());
-      long version =
-          pack.getValue().values().stream().mapToLong(Visit::version).max().orElseThrow();
-      checkReference(version, () -> verifyPack(pack.getKey(), pack.getValue()));
+      Range<Long> versions =
+          pack.getValue().values().stream().map(Visit::versions).reduce(Range::span).orElseThrow();
+      checkReference(versions, () -> verifyPack(pack.getKey(), pack.getValue()));
       frontier.remove(pack.getKey());
       if (pendingFileCount >= MAX_PENDING_FILES) {
         verifyPendingFiles();
@@ -97,7 +120,6 @@ public final class Verifier {
       }
     }
     verifyPendingFiles();
-    return createReport();
   }
 
   private void enqueueVersions(RootPointer pointer, VersionSet retained) {
@@ -109,7 +131,7 @@ public final class Verifier {
       for (Snapshot snapshot : page) {
         if (retained.contains(snapshot.getVersion())) {
           versionCount++;
-          enqueue(snapshot.getRootRef(), new Visit(NodeKind.ROOT, snapshot.getVersion()));
+          enqueue(snapshot.getRootRef(), new Visit(NodeKind.ROOT, Range.singleton(snapshot.getVersion())));
         }
       }
     }
@@ -124,7 +146,7 @@ public final class Verifier {
             (old, added) ->
                 new Visit(
                     old.kind == NodeKind.OTHER ? added.kind : old.kind,
-                    Math.max(old.version, added.version)));
+                    old.versions.span(added.versions)));
   }
 
   private void startPackRead(PackId pack) {
@@ -145,20 +167,20 @@ public final class Verifier {
           Node.parse(ref, UnsafeByteOperations.unsafeWrap(content, ref.offset(), ref.length()));
       for (int i = 0; i < node.getChildren().size(); i++) {
         enqueue(
-            node.getChildren().get(i), new Visit(visit.kind.getChildKind(node, i), visit.version));
+            node.getChildren().get(i), new Visit(visit.kind.getChildKind(node, i), visit.versions));
       }
       for (FileEntry entry : visit.kind.getEntries(node)) {
         entry
             .content()
             .findFile()
-            .ifPresent(file -> addPendingFile(file.location(), visit.version));
+            .ifPresent(file -> addPendingFile(file.location(), visit.versions));
       }
     }
   }
 
-  private void addPendingFile(FileLocation file, long version) {
-    DataObject object = pendingObjects.computeIfAbsent(file.objectKey(), _ -> new DataObject());
-    object.version = Math.max(object.version, version);
+  private void addPendingFile(FileLocation file, Range<Long> versions) {
+    DataObject object = pendingObjects.computeIfAbsent(file.objectKey(), _ -> new DataObject(versions));
+    object.versions = object.versions.span(versions);
     pendingFileCount += object.files.add(file) ? 1 : 0;
   }
 
@@ -176,7 +198,7 @@ public final class Verifier {
               .toList();
       for (int i = 0; i < objects.size(); i++) {
         var check = checks.get(i);
-        checkReference(objects.get(i).version, () -> scheduler.getResult(check));
+        checkReference(objects.get(i).versions, () -> scheduler.getResult(check));
         fileCount += objects.get(i).files.size();
         byteCount += objects.get(i).files.stream().mapToLong(FileLocation::length).sum();
       }
@@ -187,19 +209,19 @@ public final class Verifier {
   }
 
   /**
-   * Runs {@code check} on something that {@code version} needs. Cleanup may have expired that
-   * version meanwhile.
+   * Runs {@code check} on an object that the ends of {@code versions} need. Cleanup may delete it
+   * only once that whole span has expired.
    */
-  private void checkReference(long version, Runnable check) {
+  private void checkReference(Range<Long> versions, Runnable check) {
     try {
       check.run();
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
         throw e;
       }
-      if (context.retention().readRetainedVersions().contains(version)
+      if (context.retention().readRetainedVersions().ranges().intersects(versions)
           && ++problemCount <= MAX_REPORTED_PROBLEMS) {
-        problems.add("version %d: %s".formatted(version, e.getMessage()));
+        problems.add("version %d: %s".formatted(versions.upperEndpoint(), e.getMessage()));
       }
     }
   }
