@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.cluster.SequencerRpc;
+import dev.lockstep.cluster.SharedStoreCheck;
 import dev.lockstep.cluster.feed.FeedFollower;
 import dev.lockstep.cluster.feed.FeedPublisher;
 import dev.lockstep.cluster.feed.FilePusher;
@@ -19,6 +20,7 @@ import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.routing.QueryRouter;
 import dev.lockstep.cluster.rpc.PeerUnavailableException;
 import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.CommitConfig;
 import dev.lockstep.commit.CommitService;
@@ -32,6 +34,7 @@ import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
@@ -101,16 +104,18 @@ final class NodeAssembly {
   private final SlotScheduler scheduler;
   private final SlowQueryLog slowQueryLog;
 
-  /** Starts the parts that need no warehouse. */
+  /** Opens the warehouse, and starts the parts that need no sequencer. */
   NodeAssembly(NodeConfig config, Backends backends, URI url, ShutdownSequence shutdown) {
     this.config = config;
     this.backends = backends;
     this.shutdown = shutdown;
     NodeConfig.Network network = config.network();
+    Warehouse.openWarehouse(backends.catalog(), backends.store(), SCHEDULER);
+    RpcSecurity security =
+        network.security().withCatalogId(Warehouse.findCatalogId(backends.catalog()).orElseThrow());
     metrics = shutdown.add(new NodeMetrics());
-    rpcClient = shutdown.add(new RpcClient(network.security(), CLOCK));
-    rpcServer =
-        shutdown.add(RpcServer.start(network.bindPort(network.rpcPort()), network.security()));
+    rpcClient = shutdown.add(new RpcClient(security, CLOCK));
+    rpcServer = shutdown.add(RpcServer.start(network.bindPort(network.rpcPort()), security));
     pusher = new Pusher(rpcClient, rpcServer, network.getAdvertisedAddress(rpcServer.getPort()));
     scheduler = new SlotScheduler(config.resources().queryThreadCount(), CLOCK);
     scheduler.reserveCarrierThreads();
@@ -273,9 +278,14 @@ final class NodeAssembly {
                 Futures.await(recoveryChecker).findConflict(changeSet, validatedVersion, published),
             new BacklogThrottle(),
             feedPublisher);
-    NodeIdentity identity = new NodeIdentity(config.name(), membership.getSelf().rpcAddress());
+    String address = membership.getSelf().rpcAddress();
+    SharedStoreCheck storeCheck =
+        new SharedStoreCheck(backends.store(), rpcServer, rpcClient, address);
+    Membership.readCoordinatorAddress(backends.catalog()).ifPresent(storeCheck::checkAtStart);
+    NodeIdentity identity = new NodeIdentity(config.name(), address);
     CommitConfig commitConfig =
-        CommitConfig.of(identity, SequencerRpc.createTransport(rpcClient))
+        CommitConfig.of(
+                identity, storeCheck.guardTransport(SequencerRpc.createTransport(rpcClient)))
             .withWitnesses(backends.witnesses())
             .withHooks(hooks)
             .withSequencerDuty(config.duties().contains(Duty.SEQUENCER));

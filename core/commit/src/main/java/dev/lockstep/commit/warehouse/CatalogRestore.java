@@ -87,8 +87,13 @@ public final class CatalogRestore {
       throw createLiveRefusal(store);
     }
 
+    // The time gives this catalog its own id; see Warehouse.findCatalogId.
     WarehouseRecord record =
-        WarehouseRecord.newBuilder().setId(id).setLocation(store.getLocation().toString()).build();
+        WarehouseRecord.newBuilder()
+            .setId(id)
+            .setCreatedAtMillis(System.currentTimeMillis())
+            .setLocation(store.getLocation().toString())
+            .build();
     Operation binding = new Operation.Create(Warehouse.PATH, record.toByteString());
     TransactionResult result =
         catalog.transact(Warehouse.createInitialEntries(binding, pack.getPointer()));

@@ -3,6 +3,7 @@ package dev.lockstep.commit.warehouse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hashing;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
@@ -62,6 +63,22 @@ public final class Warehouse {
     }
     throw new LockstepException(
         ErrorCode.UNAVAILABLE, "the catalog does not confirm the creation of the warehouse");
+  }
+
+  /**
+   * Returns what tells this catalog from every other, including one that was restored from a copy
+   * of its store. Empty until the warehouse has been opened; it never changes afterwards.
+   */
+  public static Optional<String> findCatalogId(Catalog catalog) {
+    return catalog
+        .read(PATH)
+        .map(entry -> Messages.parse(WarehouseRecord.parser(), entry.value()))
+        .filter(record -> !record.getLocation().isEmpty())
+        .map(
+            record ->
+                "%s/%d/%s"
+                    .formatted(record.getId(), record.getCreatedAtMillis(), record.getLocation()))
+        .map(identity -> Hashing.sha256().hashString(identity, UTF_8).toString());
   }
 
   static Optional<String> readMarker(ObjectStore store) {

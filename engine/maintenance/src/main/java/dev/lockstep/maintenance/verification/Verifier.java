@@ -1,9 +1,9 @@
 package dev.lockstep.maintenance.verification;
 
-import com.google.common.collect.Range;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -83,8 +83,8 @@ public final class Verifier {
   }
 
   /**
-   * Holds only the latest version, which stands for all later ones. Holding the older ones too would
-   * let frequent runs keep them from ever expiring.
+   * Holds only the latest version, which stands for all later ones. Holding the older ones too
+   * would let frequent runs keep them from ever expiring.
    */
   public VerificationReport verify() {
     VersionSet retained = context.retention().readRetainedVersions();
@@ -131,7 +131,9 @@ public final class Verifier {
       for (Snapshot snapshot : page) {
         if (retained.contains(snapshot.getVersion())) {
           versionCount++;
-          enqueue(snapshot.getRootRef(), new Visit(NodeKind.ROOT, Range.singleton(snapshot.getVersion())));
+          enqueue(
+              snapshot.getRootRef(),
+              new Visit(NodeKind.ROOT, Range.singleton(snapshot.getVersion())));
         }
       }
     }
@@ -179,7 +181,8 @@ public final class Verifier {
   }
 
   private void addPendingFile(FileLocation file, Range<Long> versions) {
-    DataObject object = pendingObjects.computeIfAbsent(file.objectKey(), _ -> new DataObject(versions));
+    DataObject object =
+        pendingObjects.computeIfAbsent(file.objectKey(), _ -> new DataObject(versions));
     object.versions = object.versions.span(versions);
     pendingFileCount += object.files.add(file) ? 1 : 0;
   }

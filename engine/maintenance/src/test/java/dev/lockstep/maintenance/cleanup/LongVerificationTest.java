@@ -30,7 +30,13 @@ class LongVerificationTest {
     warehouse = new MaintainedWarehouse(directory);
     table = warehouse.createTable("events", false);
     firstVersion = warehouse.writeRows(table, List.of(createRow(1, 1L, "row")));
-    dataKey = Iterables.getOnlyElement(warehouse.getTable(table).listEntries(Filter.all())).content().findFile().orElseThrow().location().objectKey();
+    dataKey =
+        Iterables.getOnlyElement(warehouse.getTable(table).listEntries(Filter.all()))
+            .content()
+            .findFile()
+            .orElseThrow()
+            .location()
+            .objectKey();
     warehouse.createTable("other", false);
   }
 

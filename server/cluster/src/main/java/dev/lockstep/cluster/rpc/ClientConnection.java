@@ -1,7 +1,10 @@
 package dev.lockstep.cluster.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Throwables;
 import dev.lockstep.cluster.rpc.Frame.Kind;
+import dev.lockstep.cluster.rpc.PeerUnavailableException.Cause;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -12,13 +15,15 @@ final class ClientConnection extends FrameHandler {
   private final Peer peer;
   private final String address;
   private final byte[] credential;
+  private final String catalogId;
   private final IntObjectMap<ClientCall> callsById = new IntObjectHashMap<>();
   private int lastCallId;
   private boolean isAuthenticated;
   private boolean isDraining;
   private volatile boolean isClosed;
 
-  ClientConnection(Peer peer, String address, byte[] credential) {
+  ClientConnection(Peer peer, String address, byte[] credential, String catalogId) {
+    this.catalogId = catalogId;
     this.peer = peer;
     this.address = address;
     this.credential = credential;
@@ -74,7 +79,7 @@ final class ClientConnection extends FrameHandler {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    failConnection("the connection was closed", /* isSecretRefused= */ false);
+    failConnection("the connection was closed", Cause.NO_RESPONSE);
   }
 
   @Override
@@ -83,17 +88,17 @@ final class ClientConnection extends FrameHandler {
   }
 
   void failConnection(Throwable cause) {
-    failConnection(Throwables.getRootCause(cause).toString(), /* isSecretRefused= */ false);
+    failConnection(Throwables.getRootCause(cause).toString(), Cause.NO_RESPONSE);
   }
 
-  private void failConnection(String reason, boolean isSecretRefused) {
+  private void failConnection(String reason, Cause cause) {
     isClosed = true;
     if (!callsById.isEmpty() && !isDraining) {
       peer.recordCompletion(/* isFailure= */ true);
     }
     for (ClientCall call : List.copyOf(callsById.values())) {
       removeCall(call);
-      call.listener.onFailure(new PeerUnavailableException(address, reason, isSecretRefused));
+      call.listener.onFailure(new PeerUnavailableException(address, reason, cause));
     }
     closeChannel();
   }
@@ -101,11 +106,8 @@ final class ClientConnection extends FrameHandler {
   @Override
   void handleFrame(Frame frame) {
     switch (frame.kind()) {
-      case AUTHENTICATED -> {
-        isAuthenticated = true;
-        List.copyOf(callsById.values()).forEach(this::sendRequest);
-      }
-      case UNAUTHENTICATED -> failConnection("cluster-secret differs", /* isSecretRefused= */ true);
+      case AUTHENTICATED -> completeHandshake(new String(frame.payload(), UTF_8));
+      case UNAUTHENTICATED -> failConnection("cluster-secret differs", Cause.SECRET_REFUSED);
       default -> {
         peer.recordCompletion(/* isFailure= */ frame.kind() == Kind.REJECTION);
         ClientCall call = callsById.get(frame.callId());
@@ -114,6 +116,17 @@ final class ClientConnection extends FrameHandler {
         }
       }
     }
+  }
+
+  /** Addresses are reused, and a backup's nodes often have the original's secret. */
+  private void completeHandshake(String peerCatalogId) {
+    if (!catalogId.isEmpty() && !peerCatalogId.isEmpty() && !peerCatalogId.equals(catalogId)) {
+      failConnection(
+          "it belongs to another warehouse, or to another catalog of this one", Cause.NO_RESPONSE);
+      return;
+    }
+    isAuthenticated = true;
+    List.copyOf(callsById.values()).forEach(this::sendRequest);
   }
 
   private void handleResponse(ClientCall call, Frame frame) {
@@ -129,7 +142,7 @@ final class ClientConnection extends FrameHandler {
       }
       case REJECTION -> {
         call.isRequestSent = false;
-        failCall(call, "it is starting or stopping");
+        failCall(call, "it is starting or stopping", Cause.REJECTED);
       }
       default -> failCall(call, "the call failed there; see its log");
     }
@@ -142,9 +155,12 @@ final class ClientConnection extends FrameHandler {
   }
 
   private void failCall(ClientCall call, String reason) {
+    failCall(call, reason, Cause.NO_RESPONSE);
+  }
+
+  private void failCall(ClientCall call, String reason, Cause cause) {
     removeCall(call);
-    call.listener.onFailure(
-        new PeerUnavailableException(address, reason, /* isSecretRefused= */ false));
+    call.listener.onFailure(new PeerUnavailableException(address, reason, cause));
   }
 
   private void removeCall(ClientCall call) {

@@ -29,10 +29,12 @@ final class Connector {
   static final int KEEP_ALIVE_SECONDS = 20;
 
   private final byte[] credential;
+  private final String catalogId;
   private final @Nullable SslContext tls;
 
   Connector(RpcSecurity security) {
     credential = security.deriveCredential();
+    catalogId = security.catalogId();
     try {
       tls =
           security.tls() == null
@@ -48,7 +50,7 @@ final class Connector {
 
   /** Returns at once. Calls on the result wait until it is authenticated. */
   ClientConnection openConnection(Peer peer, String address, EventLoop eventLoop) {
-    ClientConnection connection = new ClientConnection(peer, address, credential);
+    ClientConnection connection = new ClientConnection(peer, address, credential, catalogId);
     // Name resolution blocks.
     Futures.VIRTUAL_THREADS.execute(
         () -> {

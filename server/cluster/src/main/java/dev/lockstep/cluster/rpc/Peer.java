@@ -2,6 +2,7 @@ package dev.lockstep.cluster.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.cluster.rpc.PeerUnavailableException.Cause;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import io.netty.channel.EventLoop;
@@ -76,8 +77,7 @@ final class Peer {
         () -> {
           if (isClosed) {
             call.listener.onFailure(
-                new PeerUnavailableException(
-                    address, "the client is closed", /* isSecretRefused= */ false));
+                new PeerUnavailableException(address, "the client is closed", Cause.NO_RESPONSE));
             return;
           }
           if (timeout != null) {
@@ -123,9 +123,7 @@ final class Peer {
 
   PeerUnavailableException createSilenceError(Duration silenceTimeout) {
     return new PeerUnavailableException(
-        address,
-        "no response for %d ms".formatted(silenceTimeout.toMillis()),
-        /* isSecretRefused= */ false);
+        address, "no response for %d ms".formatted(silenceTimeout.toMillis()), Cause.NO_RESPONSE);
   }
 
   /** Returns whether the last call reached the peer, and it is not silent for {@code duration}. */

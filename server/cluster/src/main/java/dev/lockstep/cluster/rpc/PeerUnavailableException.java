@@ -5,14 +5,25 @@ import dev.lockstep.common.LockstepException;
 
 /** A call got no response. The peer may still have executed it. */
 public final class PeerUnavailableException extends LockstepException {
-  private final boolean isSecretRefused;
+  enum Cause {
+    NO_RESPONSE,
+    SECRET_REFUSED,
+    REJECTED
+  }
 
-  PeerUnavailableException(String address, String reason, boolean isSecretRefused) {
+  private final Cause failureCause;
+
+  PeerUnavailableException(String address, String reason, Cause failureCause) {
     super(ErrorCode.UNAVAILABLE, "the node at %s is unavailable: %s".formatted(address, reason));
-    this.isSecretRefused = isSecretRefused;
+    this.failureCause = failureCause;
   }
 
   boolean isSecretRefused() {
-    return isSecretRefused;
+    return failureCause == Cause.SECRET_REFUSED;
+  }
+
+  /** Returns whether the peer is stopping, or has not registered the method. */
+  public boolean isRejected() {
+    return failureCause == Cause.REJECTED;
   }
 }

@@ -12,10 +12,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterSecret shared by all nodes of the cluster
  * @param tls null for plaintext
+ * @param catalogId a client sends nothing to a server with another one; empty before the warehouse
+ *     is opened, and in the handshake of earlier releases
  */
-public record RpcSecurity(String clusterSecret, @Nullable TlsFiles tls) {
+public record RpcSecurity(String clusterSecret, @Nullable TlsFiles tls, String catalogId) {
   public RpcSecurity {
     checkArgument(!clusterSecret.isBlank(), "clusterSecret is blank");
+  }
+
+  public RpcSecurity(String clusterSecret, @Nullable TlsFiles tls) {
+    this(clusterSecret, tls, "");
+  }
+
+  public RpcSecurity withCatalogId(String newCatalogId) {
+    return new RpcSecurity(clusterSecret, tls, newCatalogId);
   }
 
   /** Derives the credential, so that the secret itself is never sent. */

@@ -85,7 +85,10 @@ public final class RpcServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new ServerConnection(
-                                channel.eventLoop(), credential, RpcServer.this::handleRequest));
+                                channel.eventLoop(),
+                                credential,
+                                security.catalogId(),
+                                RpcServer.this::handleRequest));
                     channels.add(channel);
                   }
                 })

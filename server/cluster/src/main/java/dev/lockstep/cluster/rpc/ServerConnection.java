@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lockstep.cluster.rpc.Frame.Kind;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -19,14 +21,19 @@ final class ServerConnection extends FrameHandler {
 
   private final EventLoop eventLoop;
   private final byte[] credential;
+  private final String catalogId;
   private final BiConsumer<Frame, ServerConnection> requestHandler;
   private final IntObjectMap<ResponseSink<?>> sinksByCallId = new IntObjectHashMap<>();
   private boolean isAuthenticated;
 
   ServerConnection(
-      EventLoop eventLoop, byte[] credential, BiConsumer<Frame, ServerConnection> requestHandler) {
+      EventLoop eventLoop,
+      byte[] credential,
+      String catalogId,
+      BiConsumer<Frame, ServerConnection> requestHandler) {
     this.eventLoop = eventLoop;
     this.credential = credential;
+    this.catalogId = catalogId;
     this.requestHandler = requestHandler;
   }
 
@@ -61,8 +68,10 @@ final class ServerConnection extends FrameHandler {
     if (!isAuthenticated) {
       isAuthenticated =
           frame.kind() == Kind.HELLO && MessageDigest.isEqual(credential, frame.payload());
-      sendFrame(new Frame(isAuthenticated ? Kind.AUTHENTICATED : Kind.UNAUTHENTICATED, 0));
-      if (!isAuthenticated) {
+      if (isAuthenticated) {
+        sendFrame(new Frame(Kind.AUTHENTICATED, 0, 0, catalogId.getBytes(UTF_8)));
+      } else {
+        sendFrame(new Frame(Kind.UNAUTHENTICATED, 0));
         closeChannel();
       }
       return;
