@@ -1,5 +1,6 @@
 package dev.lockstep.scan;
 
+import dev.lockstep.format.table.FileEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.format.filter.Filter;
@@ -66,8 +67,9 @@ class CommitFollowerTest extends ScanTestBase {
     assertThat(store.getRequestCount()).isEqualTo(expectedRequestCount);
   }
 
+  /** A query holds only its own version, so cleanup may delete the inputs while it runs. */
   @Test
-  void servesCompactionInputsUntilOutputIsDecoded() {
+  void readsNoCompactionInputWhileOutputIsBeingDecoded() {
     EntryContent output = history.stageRows(createRows(0, 60_000), 30_000);
     CompletableFuture<Boolean> outputIsReadable = new CompletableFuture<>();
     ObjectStore blockingStore =
@@ -82,17 +84,20 @@ class CommitFollowerTest extends ScanTestBase {
         };
     scanner = openScanner(blockingStore, "blocking", LARGE_CACHE_BYTES, LARGE_CACHE_BYTES);
     assertThat(scanRows(Filter.all(), 1, 2)).hasSize(60_000);
-    history.commit(
-        history.createCompaction(history.getTable().listEntries(Filter.all()), List.of(output)));
+    List<FileEntry> inputs = history.getTable().listEntries(Filter.all());
+    history.commit(history.createCompaction(inputs, List.of(output)));
     scanner.followTables(history.getSnapshot(), List.of(TableHistory.NAME));
-    assertWarmScan(60_000);
     history.writeEntries(history.createDelete(selectIds(0, 9)));
-    assertWarmScan(59_990);
 
+    Scan scan = scanner.openScan(this, createRequest(Filter.all(), 2));
+    history.objects.deleteObjects(
+        List.of(inputs.getFirst().content().findFile().orElseThrow().location().objectKey()));
+    scanner.clearCaches();
     outputIsReadable.complete(true);
+
+    assertThat(readRows(scan)).hasSize(59_990);
     followCommits();
     assertWarmScan(59_990);
-    assertThat(scanner.getTotals().get(Counter.COLD_SCANS)).isOne();
   }
 
   @Test

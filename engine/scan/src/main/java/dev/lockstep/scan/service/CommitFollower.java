@@ -77,9 +77,7 @@ final class CommitFollower {
   void followTables(Snapshot snapshot, Collection<TableName> tables) {
     synchronized (this) {
       for (TableName name : tables) {
-        TableWatch watch = watches.get(name);
-        if (watch != null) {
-          watch.recordCommit();
+        if (watches.containsKey(name)) {
           changedTables.add(name);
         }
       }

@@ -122,10 +122,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
     TableWatch watch = watchTable(table);
     watch.recordScan(request);
     lookupColumns.recordScan(table, request.filter());
-    TableView view = watch.openView(index, table);
-    TableView substitute = watch.findSubstitute(view);
-    return new LiveRowScan(
-        context, substitute != null && substitute.isWarm(request) ? substitute : view, request);
+    return new LiveRowScan(context, watch.openView(index, table), request);
   }
 
   /**

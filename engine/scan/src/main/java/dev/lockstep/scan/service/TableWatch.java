@@ -28,11 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class TableWatch {
   static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
 
-  /** Files that a compaction replaced stay in the store for much longer than this. */
-  private static final Duration MAX_SUBSTITUTION_TIME = Duration.ofSeconds(10);
-
-  private static final int MAX_SUBSTITUTED_COMMITS = 256;
-
   /** {@link #getSelectivity} averages over about this many sampled files. */
   private static final int MAX_SAMPLE_COUNT = 256;
 
@@ -64,8 +59,6 @@ final class TableWatch {
   private volatile double selectivity = 0.5;
   private volatile TableView latest;
   private volatile Prepared prepared;
-  private volatile @Nullable TableView substitute;
-  private volatile OptionalLong lastCommitNanos = OptionalLong.empty();
 
   TableWatch(MonotonicClock clock, TableView view) {
     this.clock = clock;
@@ -153,59 +146,5 @@ final class TableWatch {
 
   void setPrepared(Prepared newPrepared) {
     prepared = newPrepared;
-    substitute = null;
-  }
-
-  /** Notes that the node was told of a commit to the table. */
-  void recordCommit() {
-    lastCommitNanos = OptionalLong.of(clock.getNanos());
-  }
-
-  /**
-   * If {@code view} has compaction outputs that are still being decoded, returns a view with the
-   * same rows that has their inputs instead.
-   */
-  @Nullable TableView findSubstitute(TableView view) {
-    Prepared base = prepared;
-    Table table = view.getTable();
-    Table baseTable = base.view().getTable();
-    OptionalLong commitNanos = lastCommitNanos;
-    if (view.getPackSequence() <= base.view().getPackSequence()
-        || commitNanos.isEmpty()
-        || clock.hasElapsed(commitNanos.getAsLong(), MAX_SUBSTITUTION_TIME)) {
-      return null;
-    }
-    TableView cached = substitute;
-    TableView reused = cached == null ? null : cached.reuseFor(table);
-    if (reused != null) {
-      return reused;
-    }
-    if (Iterables.all(
-        view.listEntriesAfter(base.view(), base.version()),
-        entry -> entry.getEntry().id() == entry.getEntry().sequence())) {
-      return null;
-    }
-    List<TableChange> changes = findCachedChanges(table, baseTable.getContentVersion());
-    if (changes == null || Iterables.any(changes, TableChange::schemaChanged)) {
-      return null;
-    }
-    TableView extended =
-        base.view()
-            .extendTo(
-                table, changes.stream().flatMap(change -> change.entries().stream()).toList());
-    substitute = extended;
-    return extended;
-  }
-
-  /** Fetching the chain of manifests would take one request after another. */
-  private static @Nullable List<TableChange> findCachedChanges(Table table, long version) {
-    try {
-      return new Table(
-              table.getReader().getCachedOnlyReader(), table.getName(), table.getManifestRef())
-          .listChangesSince(version, MAX_SUBSTITUTED_COMMITS)
-          .orElse(null);
-    } catch (NodeNotCachedException _) {
-      return null;
-    }
   }
 }

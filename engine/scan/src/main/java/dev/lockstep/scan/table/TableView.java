@@ -63,17 +63,6 @@ public final class TableView {
         : null;
   }
 
-  /**
-   * Returns a view of {@code newer} as if no maintenance had run since this view.
-   *
-   * @param userEntries all entries that users' commits have added since, under the same schema
-   */
-  public TableView extendTo(Table newer, List<FileEntry> userEntries) {
-    List<ScanEntry> entries = new ArrayList<>(root.entries());
-    userEntries.forEach(entry -> entries.add(new ScanEntry(getStore(), table.getId(), entry)));
-    return new TableView(index, newer, schema, new IndexNode(root.subtrees(), entries));
-  }
-
   public Table getTable() {
     return table;
   }
@@ -286,30 +275,5 @@ public final class TableView {
         visitor.accept(new SegmentSplit(entry, segment));
       }
     }
-  }
-
-  /**
-   * Returns whether a scan would read only decoded columns, and small files that are on the node.
-   */
-  public boolean isWarm(ScanRequest request) {
-    CompiledFilter filter = compileFilter(request.filter());
-    List<Split> splits = new ArrayList<>();
-    visitKnownSplits(root, filter, splits::add);
-    return Iterables.all(
-        splits,
-        split ->
-            switch (split) {
-              case Subtree _ -> false;
-              case ScanEntry entry -> isCachedWhole(entry);
-              case SegmentSplit(ScanEntry entry, Segment segment) -> {
-                List<ColumnRef> columns = ColumnRef.of(request.columns());
-                filter.collectColumns(segment, columns);
-                yield segment.touchColumns(columns) || isCachedWhole(entry);
-              }
-            });
-  }
-
-  private boolean isCachedWhole(ScanEntry entry) {
-    return getStore().containsWholeFile(entry.getFile().location());
   }
 }
