@@ -26,9 +26,11 @@ chunk above 128 MiB into segments by the lengths of its values. Segments are als
 `RowGroupLimits.splitLargeRowGroups`, which encodes it again if a row group exceeds 128 MiB. Both encoders refuse a
 value above 128 MiB.
 
+`OutputRanges` divides a rewrite in DuckDB by bytes, with a sample in which a row's probability follows its size.
+
 ## Failed attempts
 
-None.
+With ranges of equal row counts, an older file with 420 MB of adjacent long values was readable, but its rewrite kept failing.
 
 ## Cost
 
@@ -39,6 +41,7 @@ MiB needs a heap of eight times its size, and blocks the rewrite of its file unt
 
 ## Tests
 
+`RewriteLimitsTest.dividesRewriteByBytes` failed before the ranges were divided by bytes.
 `LargeRowGroupTest`, and in `RewriteLimitsTest` `boundsRowGroupsOfAdjacentLongValues`,
 `splitsLargeRowGroupWithEveryType` and `refusesValueThatNoNodeCouldRead`, failed without the fix. The three
 reproductions hold in all their cases.

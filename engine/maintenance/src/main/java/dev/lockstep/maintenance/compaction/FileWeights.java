@@ -187,12 +187,14 @@ final class FileWeights {
 
   private static String renderLengthSum(List<Column> stringColumns) {
     return stringColumns.stream()
-        .map(
-            column ->
-                "sum(%s(%s))"
-                    .formatted(
-                        column.type().kind() == TypeKind.BLOB ? "octet_length" : "strlen",
-                        column.getPhysicalName()))
+        .map(column -> "sum(%s)".formatted(renderLength(column)))
         .collect(Collectors.joining(", ", "list_sum([0, ", "])::BIGINT"));
+  }
+
+  static String renderLength(Column stringColumn) {
+    return "%s(%s)"
+        .formatted(
+            stringColumn.type().kind() == TypeKind.BLOB ? "octet_length" : "strlen",
+            stringColumn.getPhysicalName());
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.format.table.DataFile;
+import com.google.common.collect.Lists;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
@@ -43,28 +45,38 @@ final class OutputRanges {
 
   /**
    * Returns up to {@code rangeCount} conditions, of which each row of {@code relation} satisfies
-   * exactly one.
+   * exactly one. The ranges have about equal shares of its {@code decodedBytes}.
    */
   static List<String> listConditions(
-      InternalSession session, TableSchema schema, String relation, long rangeCount) {
+      InternalSession session,
+      TableSchema schema,
+      String relation,
+      long decodedBytes,
+      long rangeCount) {
     if (rangeCount <= 1) {
       return List.of("TRUE");
     }
-    // A sort key is never NULL, so it orders NULL and NaN too. That of a short key is a BIGINT.
-    List<Column> columns = listRangeColumns(schema);
-    String key =
-        columns.stream()
-                .map(column -> column.getPhysicalName() + ", 'ASC NULLS LAST'")
-                .collect(Collectors.joining(", ", "create_sort_key(", ")"))
-            + (FileWeights.listStringColumns(columns).isEmpty() ? "" : "[:" + MAX_KEY_BYTES + "]");
+    String key = renderKey(schema);
+    String rowBytes =
+        FileWeights.listStringColumns(schema.columns()).stream()
+            .map(column -> " + coalesce(%s, 0)".formatted(FileWeights.renderLength(column)))
+            .collect(
+                Collectors.joining(
+                    "", String.valueOf(schema.columns().size() * DataFile.BYTES_PER_VALUE), ""));
+    // A row is sampled in proportion to its size, so that a few long rows are not missed.
     String sql =
         """
-        SELECT DISTINCT min(range_key) FROM (
-          SELECT range_key, ntile(%d) OVER (ORDER BY range_key) AS range_number
-          FROM (SELECT %s AS range_key FROM %s) USING SAMPLE reservoir(%d ROWS) REPEATABLE (1))
-        WHERE range_number > 1 GROUP BY range_number ORDER BY 1
+        SELECT min(range_key) FROM (
+          SELECT range_key,
+            (sum(weight) OVER (ORDER BY range_key) - weight) * %1$d // sum(weight) OVER () AS range_number
+          FROM (
+            SELECT range_key, sum(greatest(row_bytes, %2$d)) AS weight
+            FROM (SELECT %3$s AS range_key, %4$s AS row_bytes, row_number() OVER () AS row_index FROM %5$s)
+            WHERE hash(row_index) %% %2$d < row_bytes GROUP BY range_key))
+        WHERE range_number > 0 GROUP BY range_number ORDER BY 1
         """
-            .formatted(rangeCount, key, relation, SAMPLE_ROW_COUNT);
+            .formatted(
+                rangeCount, Math.max(1, decodedBytes / SAMPLE_ROW_COUNT), key, rowBytes, relation);
     List<String> conditions = new ArrayList<>();
     String lowerCondition = "TRUE";
     for (var row : session.query(sql).readAllRows()) {
@@ -74,5 +86,23 @@ final class OutputRanges {
     }
     conditions.add(lowerCondition);
     return conditions;
+  }
+
+  /** A sort key is never NULL, so it orders NULL and NaN too. That of a short key is a BIGINT. */
+  private static String renderKey(TableSchema schema) {
+    List<Column> columns = listRangeColumns(schema);
+    List<String> parts = new ArrayList<>(Lists.transform(columns, Column::getPhysicalName));
+    List<Column> stringColumns = FileWeights.listStringColumns(schema.columns());
+    if (!schema.hasPrimaryKey() && !stringColumns.isEmpty()) {
+      // Divides long rows that are equal on the range columns.
+      parts.add(
+          stringColumns.stream()
+              .map(Column::getPhysicalName)
+              .collect(Collectors.joining(", ", "hash(", ")")));
+    }
+    return parts.stream()
+            .map(part -> part + ", 'ASC NULLS LAST'")
+            .collect(Collectors.joining(", ", "create_sort_key(", ")"))
+        + (FileWeights.listStringColumns(columns).isEmpty() ? "" : "[:" + MAX_KEY_BYTES + "]");
   }
 }

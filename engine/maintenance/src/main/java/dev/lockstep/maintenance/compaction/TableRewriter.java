@@ -134,10 +134,10 @@ final class TableRewriter {
   private List<DataFile> writeWithDuckDb() {
     String liveRows = session.bindLiveRows(table, merge.inputs());
     if (countRanges(inputRowCount) <= 1) {
-      return writeRanges(liveRows, 1);
+      return writeRanges(liveRows, inputRowCount);
     }
     long liveRowCount = countLiveRows();
-    List<DataFile> files = writeRanges(liveRows, countRanges(liveRowCount));
+    List<DataFile> files = writeRanges(liveRows, liveRowCount);
     long writtenRowCount = files.stream().mapToLong(DataFile::rowCount).sum();
     checkState(
         writtenRowCount == liveRowCount,
@@ -148,10 +148,11 @@ final class TableRewriter {
   }
 
   // One pass for each range sorts only one output at a time.
-  private List<DataFile> writeRanges(String liveRows, long rangeCount) {
+  private List<DataFile> writeRanges(String liveRows, long rowCount) {
+    long decodedBytes = (long) ((double) inputDecodedBytes * rowCount / inputRowCount);
     String order = sortColumns.isEmpty() ? "" : " ORDER BY " + joinNames(sortColumns);
     List<DataFile> files = new ArrayList<>();
-    for (String condition : OutputRanges.listConditions(session, schema, liveRows, rangeCount)) {
+    for (String condition : OutputRanges.listConditions(session, schema, liveRows, decodedBytes, countRanges(rowCount))) {
       String sql =
           "SELECT %s FROM %s WHERE %s%s"
               .formatted(joinNames(schema.columns()), liveRows, condition, order);
@@ -161,7 +162,10 @@ final class TableRewriter {
   }
 
   private List<DataFile> writeInMemory() {
-    BatchEncoder batches = new BatchEncoder(schema.columns(), Math.toIntExact(inputRowCount));
+    // A client's file can have a false row count, and only the decoded size has been reserved.
+    long maxRowCount = inputDecodedBytes / DataFile.BYTES_PER_VALUE / schema.columns().size();
+    BatchEncoder batches =
+        new BatchEncoder(schema.columns(), Math.toIntExact(Math.min(inputRowCount, maxRowCount)));
     try (BatchSource liveRows = session.openLiveRows(table, merge.inputs())) {
       batches.addBatches(liveRows);
     }

@@ -134,6 +134,60 @@ class RewriteLimitsTest {
     assertThat(computeDigest(table)).isEqualTo(expected);
   }
 
+  /** The long values are adjacent in the range column, or equal on it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"100000 + i", "i >= 200"})
+  void dividesRewriteByBytes(String expression) {
+    long maxOutputBytes = 256 << 10;
+    warehouse = new MaintainedWarehouse(directory, maxOutputBytes);
+    List<Column> columns =
+        List.of(new Column(1, "code", VARCHAR, true), new Column(2, "payload", VARCHAR, true));
+    TableName table =
+        warehouse.createTable("events", TableSchema.create(columns, List.of(), List.of(1)));
+    insertRows(
+        table,
+        "SELECT %s AS c1, CASE WHEN i < 200 THEN i || repeat('x', 50000) END AS c2 FROM range(20000) r(i)"
+            .formatted(expression));
+    List<List<Object>> expected = computeDigest(table);
+    alterTable(table, schema -> schema.requestClustering(List.of(1)));
+
+    warehouse.compact(warehouse.getLatest(), -1);
+
+    assertThat(listFiles(table)).hasSizeGreaterThan(1).allMatch(file -> file.decodedBytes() <= 6 * maxOutputBytes);
+    assertThat(computeDigest(table)).isEqualTo(expected);
+  }
+
+  @Test
+  void rewritesFileWithFalseRowCount() {
+    warehouse = new MaintainedWarehouse(directory);
+    TableName name = warehouse.createTable("events", false);
+    Table table = warehouse.getTable(name);
+    warehouse.commit(
+        stager -> {
+          var write =
+              (Change.WriteRows)
+                  warehouse.stageRows(
+                      stager, name, List.of(MaintainedWarehouse.createRow(1, 1L, "a")));
+          DataFile file = write.contents().getFirst().findFile().orElseThrow();
+          DataFile inflated =
+              new DataFile(
+                      file.location(),
+                      3_000_000_000L,
+                      file.schemaId(),
+                      file.columnIds(),
+                      List.of(),
+                      file.bounds())
+                  .withDecodedBytes(file.decodedBytes());
+          return List.of(
+              new Change.WriteRows(
+                  TableTarget.of(table), List.of(new EntryContent.Rows(inflated)), null));
+        });
+
+    warehouse.compactFully();
+
+    assertThat(listFiles(name)).extracting(DataFile::rowCount).containsExactly(1L);
+  }
+
   @Test
   void splitsLargeRowGroupWithEveryType() {
     warehouse = new MaintainedWarehouse(directory);
