@@ -56,6 +56,7 @@ class TextValuesTest {
           TIMESTAMPTZ | 2027-01-07 12:30:00+02               | 2027-01-07T10:30:00Z        |
           TIMESTAMPTZ | 1969-12-31T23:59:59.999999Z          | 1969-12-31T23:59:59.999999Z |
           UUID        | F81D4FAE7DEC11D0A76500A0C91E6BF6     | f81d4fae-7dec-11d0-a765-00a0c91e6bf6 |
+          JSON        | "\\ud83d\\ude00"                     | "\\ud83d\\ude00"            |
           JSON        | {"a": [1.10]}                        | {"a": [1.10]}               |
           """)
   void parsesUnambiguousForms(String type, String text, String expected, String option) {
@@ -99,6 +100,7 @@ class TextValuesTest {
           TIMESTAMP | +999999-01-01             | out of range           |
           UUID      | 1-1-1-1-1                 | 32 hexadecimal digits  |
           JSON      | {"a": 1} 2                | exactly one JSON value |
+          JSON      | ["ok \\ud83d"]             | unpaired surrogate     |
           BLOB      | ???                       | base64                 |
           """)
   void refusesInvalidAndAmbiguousForms(String type, String text, String cause, String option) {

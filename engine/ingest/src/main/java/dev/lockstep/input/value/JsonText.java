@@ -40,12 +40,25 @@ public record JsonText(String text) {
   static void checkSyntax(String text) {
     try (JsonParser parser = FACTORY.createParser(text)) {
       boolean hasValue = parser.nextToken() != null;
+      if (hasValue && text.contains("\\u")) {
+        checkStrings(parser);
+      }
       if (!hasValue || parser.skipChildren().nextToken() != null) {
         throw new InvalidInputException("it is not exactly one JSON value");
       }
     } catch (IOException e) {
       throw InputFailures.describeFailure(e);
     }
+  }
+
+  /** Reads to the end of the current value. DuckDB refuses the escape of an unpaired surrogate. */
+  private static void checkStrings(JsonParser parser) throws IOException {
+    do {
+      JsonToken token = parser.currentToken();
+      if (token == JsonToken.VALUE_STRING || token == JsonToken.FIELD_NAME) {
+        var _ = TextValues.checkWellFormed(parser.getText());
+      }
+    } while (!parser.getParsingContext().inRoot() && parser.nextToken() != null);
   }
 
   @Override

@@ -70,7 +70,7 @@ public final class TextValues {
   }
 
   /** UTF-8 cannot encode half of a surrogate pair, and Java would store '?' instead. */
-  private static String checkWellFormed(String text) {
+  static String checkWellFormed(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))
           && Character.isBmpCodePoint(text.codePointAt(i++))) {
