@@ -11,6 +11,9 @@ import java.io.IOException;
 
 /** Parses protobuf messages, reporting malformed bytes as corruption. */
 public final class Messages {
+  /** A stored predicate can have 47 levels, and a restore nests it beyond the default of 100. */
+  private static final int MAX_NESTING_DEPTH = 110;
+
   private Messages() {}
 
   public static <T> T parse(Parser<T> parser, ByteString bytes) {
@@ -25,6 +28,7 @@ public final class Messages {
   }
 
   private static <T> T parse(Parser<T> parser, CodedInputStream input) {
+    input.setRecursionLimit(MAX_NESTING_DEPTH);
     try {
       T message = parser.parseFrom(input);
       input.checkLastTagWas(0);

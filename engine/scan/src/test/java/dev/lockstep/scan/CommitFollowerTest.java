@@ -1,11 +1,11 @@
 package dev.lockstep.scan;
 
-import dev.lockstep.format.table.FileEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;

@@ -3,13 +3,16 @@ package dev.lockstep.transaction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
@@ -17,6 +20,7 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +34,12 @@ import org.slf4j.LoggerFactory;
 final class RowLoader {
   private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
 
+  private static final int MAX_CONCURRENT_READS = 16;
+
+  /** Many times the footer of a file that the stager writes. */
+  private static final int MAX_TAIL_BYTES = 8 << 20;
+
+  private final ObjectStore store;
   private final Workspace workspace;
   private final @Nullable String clientAttemptId;
 
@@ -39,6 +49,7 @@ final class RowLoader {
   RowLoader(ObjectStore store, Workspace workspace, @Nullable String clientAttemptId) {
     this.stagedSizes =
         Suppliers.memoize(() -> listStagedSizes(store, requireNonNull(clientAttemptId)));
+    this.store = store;
     this.workspace = workspace;
     this.clientAttemptId = clientAttemptId;
   }
@@ -49,6 +60,7 @@ final class RowLoader {
       case RowInput.Staged(long tableId, List<StagedFile> files) -> {
         files.forEach(file -> checkStagedFile(table, tableId, file.file()));
         files.forEach(file -> checkUploaded(table, file.file().location()));
+        Lists.partition(files, MAX_CONCURRENT_READS).forEach(batch -> checkRowCounts(table, batch));
         yield files;
       }
     };
@@ -90,6 +102,40 @@ final class RowLoader {
           ErrorCode.INVALID_REQUEST,
           "table %s: staged file %s with length=%d is missing or truncated in the warehouse's store; check the client's store endpoint"
               .formatted(table.name(), location, location.length()));
+    }
+  }
+
+  /** Scans take {@code count(*)} from the description of a file. */
+  private void checkRowCounts(BoundTable table, List<StagedFile> files) {
+    List<Long> rowCounts =
+        Futures.mapConcurrently(
+            files, file -> readRowCount(table, file.file().location()), Futures.VIRTUAL_THREADS);
+    for (int i = 0; i < files.size(); i++) {
+      DataFile file = files.get(i).file();
+      if (file.rowCount() != rowCounts.get(i)) {
+        throw new LockstepException(
+            ErrorCode.INVALID_REQUEST,
+            "table %s: staged file %s is described with rowCount=%d, but has %d rows"
+                .formatted(table.name(), file.location(), file.rowCount(), rowCounts.get(i)));
+      }
+    }
+  }
+
+  private long readRowCount(BoundTable table, FileLocation location) {
+    long length = location.tail() == null ? location.length() : location.tail().length();
+    try {
+      if (length <= 0 || length > Math.min(location.length(), MAX_TAIL_BYTES)) {
+        throw new InvalidInputException("its tail has the invalid length=" + length);
+      }
+      byte[] tail =
+          store.getRange(
+              location.objectKey(), location.offset() + location.length() - length, (int) length);
+      int footerLength = ParquetFooter.getTailLength(tail, length);
+      return ParquetFooter.parse(
+              Arrays.copyOfRange(tail, tail.length - footerLength, tail.length), location.length())
+          .getRowCount();
+    } catch (InvalidInputException e) {
+      throw e.withPosition("table %s, staged file %s".formatted(table.name(), location));
     }
   }
 

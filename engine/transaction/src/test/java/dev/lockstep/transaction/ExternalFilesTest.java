@@ -7,7 +7,11 @@ import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.JsonRows;
 import dev.lockstep.sql.SqlLiterals;
@@ -23,11 +27,15 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits of files that a client staged, or that exist outside the warehouse. */
 class ExternalFilesTest extends WarehouseTestBase {
@@ -142,6 +150,52 @@ class ExternalFilesTest extends WarehouseTestBase {
     warehouse.assertRefused(
         ErrorCode.PERMISSION_DENIED,
         () -> warehouse.commit(BaseVersion.OMITTED, createImport(uri)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2, 2_000_000_000})
+  void refusesStagedFileWithFalseRowCount(long rowCount) {
+    Attempt attempt = openAttempt("key");
+    Operation upsert = stageUpsert(attempt, rowCount, UnaryOperator.identity());
+
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_REQUEST,
+            () -> warehouse.getManager().commit(createClientRequest(attempt, upsert)))
+        .contains("rowCount=" + rowCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-false-staged-bounds.md",
+      withExceptions = AssertionError.class)
+  void refusesStagedFileWithFalseBounds() {
+    Attempt attempt = openAttempt("key");
+    Bounds bounds = new Bounds(Map.of(1, ColumnBounds.of(Value.ofLong(7), Value.ofLong(7), false)));
+    Operation upsert = stageUpsert(attempt, 1, _ -> bounds);
+
+    warehouse.assertRefused(
+        ErrorCode.INVALID_REQUEST,
+        () -> warehouse.getManager().commit(createClientRequest(attempt, upsert)));
+  }
+
+  /** Describes the staged file with {@code rowCount} and changed bounds. */
+  private Operation stageUpsert(Attempt attempt, long rowCount, UnaryOperator<Bounds> change) {
+    var upsert = (Operation.Upsert) stageUpsert(attempt);
+    var staged = (RowInput.Staged) upsert.rows();
+    DataFile file = staged.files().getFirst().file();
+    DataFile described =
+        new DataFile(
+            file.location(),
+            rowCount,
+            file.schemaId(),
+            file.columnIds(),
+            List.of(),
+            change.apply(file.bounds()));
+    return new Operation.Upsert(
+        upsert.table(),
+        new RowInput.Staged(
+            staged.tableId(), List.of(new StagedFile(described, Optional.empty()))));
   }
 
   private static Operation createImport(String uri) {

@@ -31,6 +31,9 @@ public record RowPredicate(
    */
   public record TransientSql(String sql) implements Residual {}
 
+  /** Each level of AND and OR is two nested messages, and protobuf parsers allow 100 by default. */
+  public static final int MAX_DEPTH = 46;
+
   public static final RowPredicate ALL_ROWS = new RowPredicate(Filter.all(), Map.of());
 
   public RowPredicate {

@@ -1,10 +1,10 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.format.table.DataFile;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;

@@ -152,7 +152,9 @@ final class TableRewriter {
     long decodedBytes = (long) ((double) inputDecodedBytes * rowCount / inputRowCount);
     String order = sortColumns.isEmpty() ? "" : " ORDER BY " + joinNames(sortColumns);
     List<DataFile> files = new ArrayList<>();
-    for (String condition : OutputRanges.listConditions(session, schema, liveRows, decodedBytes, countRanges(rowCount))) {
+    for (String condition :
+        OutputRanges.listConditions(
+            session, schema, liveRows, decodedBytes, countRanges(rowCount))) {
       String sql =
           "SELECT %s FROM %s WHERE %s%s"
               .formatted(joinNames(schema.columns()), liveRows, condition, order);

@@ -153,7 +153,9 @@ class RewriteLimitsTest {
 
     warehouse.compact(warehouse.getLatest(), -1);
 
-    assertThat(listFiles(table)).hasSizeGreaterThan(1).allMatch(file -> file.decodedBytes() <= 6 * maxOutputBytes);
+    assertThat(listFiles(table))
+        .hasSizeGreaterThan(1)
+        .allMatch(file -> file.decodedBytes() <= 6 * maxOutputBytes);
     assertThat(computeDigest(table)).isEqualTo(expected);
   }
 

@@ -43,7 +43,9 @@ public final class FilterSql {
    */
   public static RowPredicate createCoveringPredicate(Filter filter, TableSchema schema) {
     return RowPredicate.of(
-        new FilterSql(RowPredicate.of(filter, schema)).dropUnrenderableBounds(filter), schema);
+        new FilterSql(RowPredicate.of(filter, schema))
+            .dropUnrenderableBounds(limitDepth(filter, RowPredicate.MAX_DEPTH)),
+        schema);
   }
 
   /**
@@ -57,6 +59,18 @@ public final class FilterSql {
       case RowPredicate.TransientSql(String sql) -> guarded.formatted(filter, sql);
       case RowPredicate.LegacySql(String sql) ->
           guarded.formatted(filter, LegacyPredicates.renderCondition(sql, predicate.columnTypes()));
+    };
+  }
+
+  /** Returns a superset of {@code filter} with at most {@code maxDepth} levels of AND and OR. */
+  private static Filter limitDepth(Filter filter, int maxDepth) {
+    return switch (filter) {
+      case Filter.And _, Filter.Or _ when maxDepth == 0 -> Filter.all();
+      case Filter.And(var operands) ->
+          Filter.and(operands.stream().map(operand -> limitDepth(operand, maxDepth - 1)).toList());
+      case Filter.Or(var operands) ->
+          Filter.or(operands.stream().map(operand -> limitDepth(operand, maxDepth - 1)).toList());
+      case Filter.Range _, Filter.IsNull _ -> filter;
     };
   }
 

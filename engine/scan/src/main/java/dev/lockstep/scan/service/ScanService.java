@@ -24,7 +24,6 @@ import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.LiveRowScan;
 import dev.lockstep.scan.table.RawFileReader;
-import dev.lockstep.scan.table.TableView;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;

@@ -1,14 +1,11 @@
 package dev.lockstep.scan.service;
 
-import com.google.common.collect.Iterables;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.format.table.TableChange;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.table.IndexCache;
@@ -18,11 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /** What a node remembers about a recently queried table. Thread-safe. */
 final class TableWatch {

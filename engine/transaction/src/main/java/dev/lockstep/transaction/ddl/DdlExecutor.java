@@ -179,6 +179,7 @@ public final class DdlExecutor {
                 .formatted(
                     create.query(),
                     String.join(", ", Lists.transform(create.columnNames(), Identifiers::quote)));
+    ViewLimits.checkLength(workspace.getSnapshot(), name, sql);
     workspace.addDefinitionChange(new Change.PutView(name, sql, existing.isPresent()));
     // Binding the view as readers will rejects bad SQL, unreadable tables and cycles.
     describeQuery("SELECT * FROM " + name.toSql());
