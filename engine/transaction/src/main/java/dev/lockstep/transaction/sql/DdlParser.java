@@ -117,7 +117,10 @@ final class DdlParser {
     if (!cursor.accept("AS")) {
       throw cursor.createSyntaxError("a list of columns with types, or AS and a query");
     }
-    SqlFragment query = cursor.readFragment("a query", "WITH DATA", "WITH NO DATA");
+    int queryStart = cursor.getPosition();
+    cursor.accept("WITH"); // The query's first CTE may be named data.
+    cursor.readFragment("a query", "WITH DATA", "WITH NO DATA");
+    SqlFragment query = cursor.getFragmentSince(queryStart);
     boolean withData = cursor.accept("WITH DATA") || !cursor.accept("WITH NO DATA");
     return new CreateTableAs(table, mode, columnNames, primaryKey, clustering, query, withData);
   }
