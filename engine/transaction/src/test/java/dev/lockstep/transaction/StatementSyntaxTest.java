@@ -1,8 +1,11 @@
 package dev.lockstep.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.common.LockstepException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StatementSyntaxTest extends WarehouseTestBase {
   @Test
@@ -14,5 +17,42 @@ class StatementSyntaxTest extends WarehouseTestBase {
 
     assertThat(readTable("fleet.filled")).containsExactly("7");
     assertThat(readTable("fleet.unfilled")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-merge-dataset-qualifier.md",
+      withExceptions = LockstepException.class)
+  void mergesOnAColumnThatIsQualifiedWithItsDataset() {
+    warehouse.execute(
+        "MERGE INTO fleet.vehicles USING (SELECT 1 AS id) s ON fleet.vehicles.id = s.id"
+            + " WHEN MATCHED THEN UPDATE SET trips = 11");
+
+    assertThat(readTable(VEHICLES)).contains("1|North|11");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-merge-dataset-qualifier.md",
+      withExceptions = LockstepException.class)
+  void updatesOnConflictFromAColumnThatIsQualifiedWithItsDataset() {
+    warehouse.execute(
+        "INSERT INTO fleet.vehicles (id, trips) VALUES (1, 1)"
+            + " ON CONFLICT DO UPDATE SET trips = fleet.vehicles.trips + excluded.trips");
+
+    assertThat(readTable(VEHICLES)).contains("1|North|11");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-merge-insert-aggregate.md",
+      withExceptions = AssertionError.class)
+  void refusesAnAggregateInTheInsertOfAMerge() {
+    assertThatThrownBy(
+            () ->
+                warehouse.execute(
+                    "MERGE INTO fleet.events e USING (SELECT 9 AS id) s ON e.id = s.id"
+                        + " WHEN NOT MATCHED THEN INSERT (id) VALUES (max(s.id))"))
+        .isInstanceOf(LockstepException.class);
   }
 }
