@@ -154,6 +154,19 @@ def test_sends_named_pandas_index_only(node: ScriptedNode) -> None:
     assert [pa.ipc.open_stream(part).schema.names for part in parts] == [["id", "total"]] * 2
 
 
+def test_rejects_time_of_day_in_a_column_of_dates(node: ScriptedNode) -> None:
+    node.responses += [COMMITTED, COMMITTED]
+    client = lockstep.Client(node.url, "t")
+    dates = [datetime.date(2027, 1, 1), pd.NaT, datetime.datetime(2027, 1, 2)]
+    mixed = [*dates, datetime.datetime(2027, 1, 2, 12, 30)]
+
+    client.commit("dates", [lockstep.Append("d.t", pd.DataFrame({"day": dates}))])
+    with pytest.raises(ValueError, match="column 'day' mixes dates with 2027-01-02 12:30"):
+        client.commit("mixed", [lockstep.Append("d.t", pd.DataFrame({"day": mixed}))])
+
+    assert len(node.requests) == 1
+
+
 def test_rejects_truncated_result(node: ScriptedNode) -> None:
     node.responses.append((200, encode_table(pa.table({"id": [1]}))[:-8]))
 

@@ -1,5 +1,6 @@
 """The operations of a commit, and their encoding as a multipart request body."""
 
+import datetime
 import json
 import secrets
 from collections.abc import Mapping, Sequence
@@ -136,12 +137,25 @@ def _describe_operation(operation: Operation) -> dict[str, str]:
     raise TypeError(f"expected Append, Upsert, Overwrite, Delete or Sql, got {operation!r}")
 
 
+def _check_date_columns(frame: Any, schema: pa.Schema) -> None:
+    """pyarrow truncates the datetimes in an object column that starts with a date."""
+    for index, field in enumerate(schema):
+        if pa.types.is_date(field.type):
+            for value in frame.iloc[:, index].dropna():
+                if isinstance(value, datetime.datetime) and value.time() != datetime.time.min:
+                    raise ValueError(
+                        f"column {field.name!r} mixes dates with {value}; "
+                        "convert it with pandas.to_datetime"
+                    )
+
+
 def _write_data(data: Any, body: _Body) -> None:
     if hasattr(data, "iloc"):
         # A named pandas index level holds data, often the key. An unnamed one holds row numbers.
         named_levels = [name for name in data.index.names if name is not None]
         frame = data.reset_index(level=named_levels) if named_levels else data
         data = pa.Table.from_pandas(frame, preserve_index=False)
+        _check_date_columns(frame, data.schema)
     # The producer of a stream may refill one buffer for each batch.
     body.copies_buffers = not isinstance(data, pa.Table | pa.RecordBatch)
     reader = pa.RecordBatchReader.from_stream(data)
