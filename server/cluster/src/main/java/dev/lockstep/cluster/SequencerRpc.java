@@ -20,13 +20,29 @@ public final class SequencerRpc {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
+  /**
+   * The event loop answers pings even while no handler can run, as when a disk blocks every carrier
+   * thread, so silence does not reveal that stall. A handler takes up to 2 s to test the store.
+   */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+
   /** Below the time that a standby waits, so that callers are free when it takes over. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
 
   private SequencerRpc() {}
 
   public static SequencerTransport createTransport(RpcClient client) {
-    return (address, request) -> client.call(address, METHOD, request, TIMEOUT, SILENCE_TIMEOUT);
+    return new SequencerTransport() {
+      @Override
+      public byte[] sendRequest(String address, byte[] request) {
+        return client.call(address, METHOD, request, TIMEOUT, SILENCE_TIMEOUT);
+      }
+
+      @Override
+      public byte[] sendProbe(String address, byte[] request) {
+        return client.call(address, METHOD, request, PROBE_TIMEOUT, SILENCE_TIMEOUT);
+      }
+    };
   }
 
   public static void registerService(RpcServer server, SequencerService service) {

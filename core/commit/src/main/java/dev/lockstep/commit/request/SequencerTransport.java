@@ -14,4 +14,12 @@ public interface SequencerTransport {
    * seconds. Only a connection that is reset or refused may fail within 1 second.
    */
   byte[] sendRequest(String address, byte[] request);
+
+  /**
+   * Like {@link #sendRequest}, for a request whose handler waits for no commit, so that a transport
+   * can use a shorter timeout.
+   */
+  default byte[] sendProbe(String address, byte[] request) {
+    return sendRequest(address, request);
+  }
 }

@@ -160,7 +160,7 @@ final class SequencerMonitor {
             .build()
             .toByteArray();
     try {
-      byte[] response = transport.sendRequest(voter.address(), request);
+      byte[] response = transport.sendProbe(voter.address(), request);
       return Messages.parse(SequencerResponse.parser(), response).getIsEpochFailing()
           ? Vote.REPLACE
           : Vote.KEEP;
