@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLContext;
@@ -43,6 +44,7 @@ public final class StoreServer implements AutoCloseable {
   private final Closer resources;
   private final LocalMember member;
   private final URI url;
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
   private StoreServer(StoreServerConfig config, Closer resources) throws IOException {
     this.resources = resources;
@@ -54,6 +56,7 @@ public final class StoreServer implements AutoCloseable {
 
     Disk disk = Disk.open(config.dataDirectory(), topology.describeMember(topology.selfIndex()));
     resources.register(disk::close);
+    var _ = disk.getFatalError().thenAccept(termination::completeExceptionally);
     PeerProtocol peerProtocol = new PeerProtocol(config.secretAccessKey(), topology);
     member =
         new LocalMember(
@@ -112,12 +115,22 @@ public final class StoreServer implements AutoCloseable {
     return member.isCaughtUp();
   }
 
+  /**
+   * Blocks until the server is closed. Throws instead if a disk error has left it unable to write,
+   * which only a restart repairs.
+   */
+  public void awaitTermination() {
+    Futures.await(termination);
+  }
+
   @Override
   public void close() {
     try {
       resources.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      termination.complete(true);
     }
   }
 

@@ -70,12 +70,12 @@ public final class StoreCommand implements Callable<Integer> {
   private String secretAccessKey;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() {
     TlsFiles tlsFiles = tls.getTlsFiles();
     URI boundUrl =
         URI.create(
             (tlsFiles == null ? "http://" : "https://") + HostAndPort.fromParts(listenHost, port));
-    ServerProcess.runUntilShutdown(
+    StoreServer server =
         StoreServer.start(
             new StoreServerConfig(
                 new InetSocketAddress(listenHost, port),
@@ -85,7 +85,9 @@ public final class StoreCommand implements Callable<Integer> {
                 StoreProfile.parse(profile),
                 accessKeyId,
                 secretAccessKey,
-                tlsFiles)));
+                tlsFiles));
+    ServerProcess.closeOnShutdown(server);
+    server.awaitTermination();
     return ExitCode.OK;
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -31,6 +32,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -76,6 +78,7 @@ final class Database implements AutoCloseable {
   /** Excludes close from all other calls: using a closed native handle crashes the JVM. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
+  private final CompletableFuture<LockstepException> fatalError = new CompletableFuture<>();
   private final Thread writerThread;
   private boolean isClosed;
   private volatile DiskUsage usage;
@@ -103,6 +106,11 @@ final class Database implements AutoCloseable {
       throw new IOException("cannot open the index in %s: %s".formatted(directory, e), e);
     }
     writerThread = Thread.ofPlatform().name("store-writer").daemon().start(this::runWriter);
+  }
+
+  /** Completes with a write error after which no write succeeds until the database is reopened. */
+  CompletionStage<LockstepException> getFatalError() {
+    return fatalError;
   }
 
   DiskUsage getUsage() {
@@ -189,10 +197,20 @@ final class Database implements AutoCloseable {
         group.forEach(transaction -> transaction.result().complete(true));
       } catch (RocksDBException | RuntimeException e) {
         group.forEach(transaction -> transaction.result().completeExceptionally(e));
+        if (!isDiskFull(e)) {
+          fatalError.complete(createDiskError(e));
+        }
       } catch (InterruptedException e) {
         return;
       }
     }
+  }
+
+  /** RocksDB stays read-only after a write error, and resumes by itself only after this one. */
+  private static boolean isDiskFull(Exception error) {
+    return error instanceof RocksDBException rocksError
+        && rocksError.getStatus() != null
+        && rocksError.getStatus().getSubCode() == Status.SubCode.NoSpace;
   }
 
   private void writeGroup(List<Transaction> group) throws RocksDBException {

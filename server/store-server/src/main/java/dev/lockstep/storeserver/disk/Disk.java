@@ -7,6 +7,7 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.storeserver.disk.Database.Mutation;
 import dev.lockstep.storeserver.proto.DiskUsage;
 import dev.lockstep.storeserver.proto.Entry;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +76,11 @@ public final class Disk implements AutoCloseable {
 
   public ContentFiles getFiles() {
     return files;
+  }
+
+  /** Completes with an error after which no write succeeds until the directory is reopened. */
+  public CompletionStage<LockstepException> getFatalError() {
+    return database.getFatalError();
   }
 
   public DiskUsage getUsage() {
