@@ -7,7 +7,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -16,7 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.apache.zookeeper.server.PurgeTxnLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +23,6 @@ public final class CatalogServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogServer.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration PURGE_INTERVAL = Duration.ofSeconds(10);
-  private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
   static {
     EmbeddedPeer.setSystemProperties();
@@ -180,10 +177,9 @@ public final class CatalogServer implements AutoCloseable {
   }
 
   private void purgeLogsUntilFailure() throws IOException, InterruptedException {
-    File directory = dataDirectory.getCurrent().root().toFile();
     while (peer.isAlive()) {
       Thread.sleep(PURGE_INTERVAL);
-      PurgeTxnLog.purge(directory, directory, RETAINED_SNAPSHOT_COUNT);
+      dataDirectory.getCurrent().purgeOldFiles();
     }
     throw new IOException("the ZooKeeper peer stopped");
   }

@@ -25,6 +25,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Quotas;
 import org.apache.zookeeper.common.AtomicFileWritingIdiom;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
 record HistoryFiles(Path root) {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
   private static final String CATALOG_ID_FILE = "catalogId";
+  private static final int RETAINED_SNAPSHOT_COUNT = 3;
   private static final Pattern FILE_NAME =
       Pattern.compile("(log|snapshot)\\.[0-9a-f]+|currentEpoch|acceptedEpoch|catalogId");
 
@@ -134,6 +136,18 @@ record HistoryFiles(Path root) {
         Files.copy(archive, getFileDirectory().resolve(entry.getName()));
       }
     }
+  }
+
+  /** Deletes all but the last three snapshots and the logs that they need. */
+  void purgeOldFiles() throws IOException {
+    // ZooKeeper syncs few of its snapshots, and a power loss must not empty all that remain.
+    for (Path file : listFiles()) {
+      if (file.toFile().getName().startsWith(FileSnap.SNAPSHOT_FILE_PREFIX)) {
+        syncPath(file);
+      }
+    }
+    syncPath(getFileDirectory());
+    PurgeTxnLog.purge(root.toFile(), root.toFile(), RETAINED_SNAPSHOT_COUNT);
   }
 
   void syncAll() throws IOException {
