@@ -1,0 +1,88 @@
+package dev.lockstep.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.commit.intent.Intent;
+import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.cleanup.OrphanScanner;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.transaction.workspace.DatasetRights;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node continues after recovery has discarded its attempt, as after a pause. */
+class DiscardedAttemptTest extends WarehouseTestBase {
+  private static final Operation LARGE_INSERT =
+      Operation.Sql.of(
+          "INSERT INTO fleet.events SELECT (hash(range) >> 1)::BIGINT, 1 FROM range(1000000)");
+  private static final Operation READ_OF_INSERTED_ROWS =
+      Operation.Sql.of("CREATE TABLE fleet.ids AS SELECT count(DISTINCT id) AS n FROM fleet.events");
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-discarded-attempt-reports-first-commit.md",
+      withExceptions = AssertionError.class)
+  void reportsReplayIfAnotherAttemptHasCommitted() {
+    CommitRequest request = createRequest(Operation.Sql.of("INSERT INTO fleet.events VALUES (7, 7)"));
+    List<CommitResult> results = new ArrayList<>();
+    AtomicBoolean hasPaused = new AtomicBoolean();
+    ObjectStore store =
+        new ForwardingObjectStore(warehouse.getStore()) {
+          @Override
+          public byte[] getRange(String key, long offset, int length) {
+            if (!hasPaused.getAndSet(true)) {
+              discardOpenAttempt();
+              results.add(warehouse.getManager().commit(request));
+            }
+            return super.getRange(key, offset, length);
+          }
+        };
+
+    try (SnapshotResolver resolver =
+        warehouse.startResolver(TestWarehouse.createNodeCache(store))) {
+      CommitResult result = warehouse.createManager(resolver, store).commit(request);
+      results.add(result);
+    }
+
+    assertThat(results).extracting(CommitResult::replayed).containsExactly(false, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-discarded-attempt-reports-corruption.md",
+      withExceptions = AssertionError.class)
+  void transactionReportsRetryableErrorAfterCleanupOfItsFiles() {
+    try (Transaction transaction = warehouse.begin()) {
+      transaction.apply(LARGE_INSERT);
+      discardOpenAttempt();
+      deleteOrphans();
+
+      assertThatThrownBy(() -> transaction.apply(READ_OF_INSERTED_ROWS))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  private static CommitRequest createRequest(Operation... operations) {
+    return TestWarehouse.createRequest(
+        BaseVersion.OMITTED, List.of(), DatasetRights.ALL, operations);
+  }
+
+  private void discardOpenAttempt() {
+    Intent intent = Iterables.getOnlyElement(warehouse.getCommitService().listIntents());
+    warehouse.getCommitService().getCommitter().abandonAttempt(intent.key(), intent.getAttemptId());
+  }
+
+  private void deleteOrphans() {
+    var _ =
+        new OrphanScanner(warehouse.createMaintenanceContext(), new MaintenanceMetrics())
+            .scan(/* dryRun= */ false);
+  }
+}
