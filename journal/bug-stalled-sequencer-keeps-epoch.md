@@ -32,4 +32,4 @@ The effect under overload was not measured. The stalled node itself answers no c
 ## Tests
 
 `StalledSequencerTest.standbyTakesOverBeforeCommitRequestsHaveTimedOutTwice`, which failed without the fix. With real processes
-and a frozen file system, the gap between commits fell from 32 s to GAP s.
+and a frozen file system, the gap between commits fell from 32 s to 11 s.

@@ -24,14 +24,16 @@ class DiscardedAttemptTest extends WarehouseTestBase {
       Operation.Sql.of(
           "INSERT INTO fleet.events SELECT (hash(range) >> 1)::BIGINT, 1 FROM range(1000000)");
   private static final Operation READ_OF_INSERTED_ROWS =
-      Operation.Sql.of("CREATE TABLE fleet.ids AS SELECT count(DISTINCT id) AS n FROM fleet.events");
+      Operation.Sql.of(
+          "CREATE TABLE fleet.ids AS SELECT count(DISTINCT id) AS n FROM fleet.events");
 
   @Test
   @ExpectedToFail(
       value = "journal/bug-discarded-attempt-reports-first-commit.md",
       withExceptions = AssertionError.class)
   void reportsReplayIfAnotherAttemptHasCommitted() {
-    CommitRequest request = createRequest(Operation.Sql.of("INSERT INTO fleet.events VALUES (7, 7)"));
+    CommitRequest request =
+        createRequest(Operation.Sql.of("INSERT INTO fleet.events VALUES (7, 7)"));
     List<CommitResult> results = new ArrayList<>();
     AtomicBoolean hasPaused = new AtomicBoolean();
     ObjectStore store =

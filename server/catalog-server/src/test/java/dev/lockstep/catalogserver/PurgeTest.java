@@ -35,6 +35,10 @@ final class PurgeTest {
         RecordingFile.readAllEvents(recordingFile).stream()
             .map(event -> event.getString("path"))
             .toList();
-    assertThat(files.listFiles()).hasSize(3).doesNotContain(initial).map(Path::toString).isSubsetOf(syncedPaths);
+    assertThat(files.listFiles())
+        .hasSize(3)
+        .doesNotContain(initial)
+        .map(Path::toString)
+        .isSubsetOf(syncedPaths);
   }
 }
