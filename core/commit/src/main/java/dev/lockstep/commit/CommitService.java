@@ -48,7 +48,8 @@ public final class CommitService implements AutoCloseable {
     NodeIdentity identity = config.identity();
     this.catalog = catalog;
     this.clusterClock = new ClusterClock(identity.name(), scheduler);
-    this.changeHistory = new ChangeHistory(MemoryBudget.SEQUENCER_CACHE_BYTES, scheduler);
+    this.changeHistory =
+        new ChangeHistory(nodeCache, store, MemoryBudget.SEQUENCER_CACHE_BYTES, scheduler);
     this.locator = new LeaseLocator(catalog, scheduler);
     WitnessQuorum witnesses = new WitnessQuorum(config.witnesses(), nodeCache, scheduler);
     this.headTracker = new HeadTracker(catalog, witnesses, scheduler);

@@ -101,11 +101,15 @@ class StaleBaseTest {
   @ValueSource(longs = {0, 1 << 30})
   void sharedHistoryReturnsEachSpanLikeWholeChain(long maxHeapBytes) {
     CommitService node = CLUSTER.startNode("reader");
-    NodeReader reader = new NodeCache(CLUSTER.getStore()::getRange, 1 << 28);
+    NodeCache reader = new NodeCache(CLUSTER.getStore()::getRange, 1 << 28);
     RootPointer pointer = node.getHeadTracker().readLatest();
     VersionIndex versions = new VersionIndex(reader, Head.read(reader, pointer));
-    ChangeLoader loader = new ChangeLoader(() -> versions, SystemScheduler.INSTANCE);
-    ChangeHistory history = new ChangeHistory(maxHeapBytes, SystemScheduler.INSTANCE);
+    ChangeHistory history =
+        new ChangeHistory(
+            new NodeCache(CLUSTER.getStore()::getRange, 0),
+            CLUSTER.getStore(),
+            maxHeapBytes,
+            SystemScheduler.INSTANCE);
     Deadline deadline = Deadline.createAfter(SystemScheduler.INSTANCE, Duration.ofHours(1));
 
     Futures.mapConcurrently(
@@ -120,7 +124,9 @@ class StaleBaseTest {
                   .orElseThrow()
                   .getTable(TestCommits.getTarget(random.nextInt(3)).name());
           return assertThat(
-                  history.listChanges(loader, table, version, maxVersion, deadline).orElseThrow())
+                  history
+                      .listChanges(pointer, table, version, maxVersion, deadline, () -> {})
+                      .orElseThrow())
               .map(RecordedChange::getChange)
               .isEqualTo(
                   table.listChangesSince(version, Integer.MAX_VALUE).orElseThrow().stream()

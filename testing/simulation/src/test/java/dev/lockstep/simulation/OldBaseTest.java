@@ -14,6 +14,7 @@ import dev.lockstep.simulation.runtime.SimulatedProcess;
 import dev.lockstep.simulation.workload.CommitEndpoint;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSuffix;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -147,9 +148,19 @@ class OldBaseTest {
       return new ForwardingObjectStore(store) {
         @Override
         public byte[] getRange(String key, long offset, int length) {
+          recordRead();
+          return super.getRange(key, offset, length);
+        }
+
+        @Override
+        public ObjectSuffix getSuffix(String key, int maxLength) {
+          recordRead();
+          return super.getSuffix(key, maxLength);
+        }
+
+        private void recordRead() {
           readCountsByProcess.merge(scheduler, 1, Integer::sum);
           scheduler.sleep(readDelay);
-          return super.getRange(key, offset, length);
         }
       };
     }

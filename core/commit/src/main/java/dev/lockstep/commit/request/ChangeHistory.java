@@ -11,7 +11,13 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.RecordedChange;
+import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.storage.ObjectStore;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,18 +88,21 @@ public final class ChangeHistory {
   /** {@code result} is empty if {@code span} has too many changes. */
   private record Load(Span span, CompletableFuture<Optional<Segment>> result) {}
 
+  private final NodeReader reader;
   private final Scheduler scheduler;
   private final ConcurrencyLimiter longLoads;
   private final Cache<Key, Segment> segments;
   private final Map<Key, Load> runningLoads = new ConcurrentHashMap<>();
 
-  public ChangeHistory(long maxHeapBytes, Scheduler scheduler) {
+  public ChangeHistory(
+      NodeCache nodeCache, ObjectStore store, long maxHeapBytes, Scheduler scheduler) {
+    this.reader = new HistoryReader(nodeCache, store, maxHeapBytes / 3, scheduler);
     this.scheduler = scheduler;
     this.longLoads = new ConcurrencyLimiter(MAX_CONCURRENT_LONG_LOADS, scheduler);
     this.segments =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumWeight(maxHeapBytes)
+            .maximumWeight(maxHeapBytes / 3 * 2)
             .<Key, Segment>weigher((_, segment) -> Ints.saturatedCast(segment.heapBytes))
             .build();
   }
@@ -101,11 +111,17 @@ public final class ChangeHistory {
    * Returns the user commits in (version, maxVersion], oldest first, or empty if they are more than
    * {@link #MAX_CHANGE_COUNT}.
    *
-   * @param table from a published snapshot; later changes are omitted
+   * @param table at {@code published} or an earlier version; later changes are omitted
+   * @param cancellationCheck runs before each read, and throws to end the load
    * @throws LockstepException with {@code OVERLOADED} if other loads last beyond {@code deadline}
    */
   public Optional<List<RecordedChange>> listChanges(
-      ChangeLoader loader, Table table, long version, long maxVersion, Deadline deadline) {
+      RootPointer published,
+      Table table,
+      long version,
+      long maxVersion,
+      Deadline deadline,
+      Runnable cancellationCheck) {
     Span span = new Span(version, Math.min(maxVersion, table.getContentVersion()));
     if (span.end <= span.start) {
       return Optional.of(List.of());
@@ -117,7 +133,8 @@ public final class ChangeHistory {
       Load load = Objects.requireNonNullElse(runningLoads.putIfAbsent(key, own), own);
       boolean isOwnLoad = load.equals(own);
       if (isOwnLoad) {
-        runLoad(key, own, known, new TableLoader(loader, table, deadline));
+        runLoad(
+            key, own, known, () -> new TableLoader(published, table, deadline, cancellationCheck));
       } else if (!scheduler.waitFor(load.result, deadline.getRemaining())) {
         throw createTimeoutError(table);
       }
@@ -132,14 +149,14 @@ public final class ChangeHistory {
     return Optional.of(known.listChanges(span));
   }
 
-  private void runLoad(Key key, Load load, @Nullable Segment known, TableLoader loader) {
+  private void runLoad(Key key, Load load, @Nullable Segment known, Supplier<TableLoader> loader) {
     var _ =
         load.result.completeAsync(
             () -> {
               try {
                 Segment cached = segments.getIfPresent(key);
                 Optional<Segment> segment =
-                    loader.extendSegment(cached == null ? known : cached, load.span);
+                    loader.get().extendSegment(cached == null ? known : cached, load.span);
                 segment.ifPresent(loaded -> segments.put(key, loaded));
                 return segment;
               } finally {
@@ -162,9 +179,17 @@ public final class ChangeHistory {
     private final Table table;
     private final Deadline deadline;
 
-    TableLoader(ChangeLoader loader, Table table, Deadline deadline) {
-      this.loader = loader;
-      this.table = table;
+    TableLoader(RootPointer published, Table table, Deadline deadline, Runnable cancellationCheck) {
+      NodeReader checkedReader =
+          refs -> {
+            cancellationCheck.run();
+            return reader.readNodes(refs);
+          };
+      this.loader =
+          new ChangeLoader(
+              () -> new VersionIndex(checkedReader, Head.read(checkedReader, published)),
+              scheduler);
+      this.table = new Table(checkedReader, table.getName(), table.getManifestRef());
       this.deadline = deadline;
     }
 

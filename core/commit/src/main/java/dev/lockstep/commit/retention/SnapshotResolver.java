@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.HeadTracker;
 import dev.lockstep.commit.request.ChangeHistory;
-import dev.lockstep.commit.request.ChangeLoader;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
@@ -109,11 +108,12 @@ public final class SnapshotResolver implements AutoCloseable {
   public Optional<List<TableChange>> listChanges(Table table, long version, Duration timeout) {
     return changeHistory
         .listChanges(
-            new ChangeLoader(this::readVersionIndex, scheduler),
+            getRecentPointer(table.getContentVersion()),
             table,
             version,
             Long.MAX_VALUE,
-            Deadline.createAfter(scheduler, timeout))
+            Deadline.createAfter(scheduler, timeout),
+            () -> {})
         .map(changes -> Lists.transform(changes, RecordedChange::getChange));
   }
 

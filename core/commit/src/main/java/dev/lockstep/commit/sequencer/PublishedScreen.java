@@ -1,7 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.request.ChangeHistory;
-import dev.lockstep.commit.request.ChangeLoader;
 import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -12,10 +11,8 @@ import dev.lockstep.format.change.ConflictProof;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.pack.NodeReader;
-import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
@@ -47,8 +44,11 @@ final class PublishedScreen {
   /** A base that is more versions behind the {@link WriteLog} is checked by its writer. */
   private static final int MAX_LOADED_VERSION_COUNT = 16_384;
 
-  /** Covers the recent history that a new sequencer lacks. More is left to the submitter. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  /**
+   * Half of a writer's timeout. After it, the writers' nodes load the same history again, which
+   * helps only if this node is the bottleneck.
+   */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** In the units of {@link WriteLog.Probe#estimateCost}. A cheaper screen needs no permit. */
   private static final long MAX_UNQUEUED_COST = 100_000;
@@ -62,9 +62,7 @@ final class PublishedScreen {
     }
   }
 
-  /** Loads are shared between attempts, so only the end of the term stops their reads. */
   private final NodeReader reader;
-
   private final ChangeHistory history;
   private final Scheduler scheduler;
   private final TermFence fence;
@@ -75,11 +73,7 @@ final class PublishedScreen {
   private final ConcurrencyLimiter limiter;
 
   PublishedScreen(SequencerContext context, TermFence fence, WriteLog writeLog) {
-    this.reader =
-        refs -> {
-          fence.checkActive();
-          return context.nodeCache().readNodes(refs);
-        };
+    this.reader = context.nodeCache();
     this.history = context.changeHistory();
     this.scheduler = context.scheduler();
     this.fence = fence;
@@ -233,11 +227,10 @@ final class PublishedScreen {
       if (endVersion - checkedVersion > MAX_LOADED_VERSION_COUNT) {
         return Optional.empty();
       }
-      ChangeLoader loader =
-          new ChangeLoader(() -> new VersionIndex(reader, Head.read(reader, published)), scheduler);
       try {
+        // A load is shared between attempts, so only the end of the term cancels it.
         return history
-            .listChanges(loader, table, checkedVersion, endVersion, deadline)
+            .listChanges(published, table, checkedVersion, endVersion, deadline, fence::checkActive)
             .map(
                 older ->
                     Stream.concat(

@@ -161,7 +161,7 @@ public final class NodeCache implements NodeReader {
     return node;
   }
 
-  private @Nullable Node findCached(NodeRef ref) {
+  public @Nullable Node findCached(NodeRef ref) {
     Map<NodeRef, Node> heldNodes = unpublished.get(ref.pack());
     Node node = heldNodes == null ? null : heldNodes.get(ref);
     if (node == null) {

@@ -30,7 +30,7 @@ public final class NodeFetcher implements NodeReader {
    * Returns the nodes that {@code lookup} has, and reads the others with one call to {@code
    * fallback}.
    */
-  static List<Node> fillMissing(
+  public static List<Node> fillMissing(
       List<NodeRef> refs, Function<NodeRef, @Nullable Node> lookup, NodeReader fallback) {
     List<@Nullable Node> found = new ArrayList<>(refs.size());
     List<NodeRef> missing = new ArrayList<>();

@@ -6,6 +6,7 @@ import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectPage;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSuffix;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,6 +47,11 @@ public final class StoreClient extends ForwardingObjectStore {
   @Override
   public byte[] getRange(String key, long offset, int length) {
     return sendRequest(() -> super.getRange(key, offset, length));
+  }
+
+  @Override
+  public ObjectSuffix getSuffix(String key, int maxLength) {
+    return sendRequest(() -> super.getSuffix(key, maxLength));
   }
 
   @Override
