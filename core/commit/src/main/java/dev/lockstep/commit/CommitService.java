@@ -149,7 +149,7 @@ public final class CommitService implements AutoCloseable {
   }
 
   public List<Intent> listIntents() {
-    return Intents.listIntents(catalog);
+    return Intents.listIntents(catalog).stream().filter(intent -> !intent.isDiscarded()).toList();
   }
 
   public int countIntents() {

@@ -119,11 +119,7 @@ public final class Committer {
    */
   public OpenResult openInteractiveAttempt(String key) {
     OpenResult result =
-        sendOpen(
-            createOpenRequest(key),
-            0,
-            ClientConnection.ALWAYS_OPEN,
-            /* waitsForOpenAttempt= */ true);
+        sendOpen(createOpenRequest(key).setIsInteractive(true), 0, ClientConnection.ALWAYS_OPEN);
     if (result instanceof OpenResult.Opened(Attempt attempt)) {
       renewer.addAttempt(attempt);
     }
@@ -276,14 +272,7 @@ public final class Committer {
       OpenRequest.Builder open, long minEpoch, ClientConnection connection) {
     // An attempt opened after its client has timed out would block that client's next retry for a
     // whole lease, which would time out in turn. Only a node, which completes its attempt, waits.
-    return sendOpen(open, minEpoch, connection, open.hasFingerprint());
-  }
-
-  private OpenResult sendOpen(
-      OpenRequest.Builder open,
-      long minEpoch,
-      ClientConnection connection,
-      boolean waitsForOpenAttempt) {
+    boolean waitsForOpenAttempt = open.hasFingerprint() || open.getIsInteractive();
     SequencerRequest request =
         SequencerRequest.newBuilder().setMinEpoch(minEpoch).setOpen(open).build();
     Deadline deadline = Deadline.createAfter(scheduler, OPEN_TIMEOUT);

@@ -23,9 +23,11 @@ import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.storage.RequestType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,6 +111,21 @@ class CommitterTest {
             KeyReusedException.class,
             error -> assertThat(error.getOutcome()).isEqualTo(new Committed(1)));
     assertThat(first.listIntents()).isEmpty();
+  }
+
+  @Test
+  void refusesChangeSetAboveRequestLimitAndLeavesKeyUnused() {
+    Change view = new Change.PutView(new TableName("dataset_0", "v"), "x".repeat(65 << 20), false);
+    try (Attempt attempt = openAttempt(second, "key")) {
+      assertErrorCode(
+          () ->
+              second
+                  .getCommitter()
+                  .submit(attempt, ChangeSet.of(view), ConflictChecker.CONSERVATIVE),
+          ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    assertThat(commits.commitChanges(first, "key", appendFiles(1))).isEqualTo(new Committed(2));
   }
 
   @Test

@@ -2,8 +2,13 @@ package dev.lockstep.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.Operation;
+import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
+import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
@@ -23,10 +28,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the epoch moves and when it stays, and what that does to leases, in simulated time. */
 class FailoverTest {
@@ -37,6 +44,9 @@ class FailoverTest {
 
   /** Runs on the calling process before each store request. */
   private Consumer<Scheduler> storeFault = _ -> {};
+
+  private Consumer<Scheduler> putFault = _ -> {};
+  private boolean isCatalogDown;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -138,10 +148,148 @@ class FailoverTest {
               .doesNotContain(abandoned.getId());
           world.controller().sleep(OBSERVATION_TIME);
           assertThat(world.observer().getEpoch()).isEqualTo(epoch);
+          // The writer gave up after 20 s, so its attempt is overdue, and its client resends.
+          assertThat(listOpenIntents(writerIndex)).isEmpty();
           storeFault = _ -> {};
+          var _ = startCommit(writerIndex);
+          assertThat(world.waitUntil(() -> world.history().countCommits() == 1, TAKEOVER_TIMEOUT))
+              .isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsSubmittedAttemptOfDeadNodeDuringStoreOutage(boolean hasFailover) {
+    world.runScript(
+        () -> {
+          int sequencerIndex = world.findNode(true);
+          int writerIndex = world.findNode(false);
+          int observerIndex = Cluster.NODE_COUNT - sequencerIndex - writerIndex;
+          SimulatedProcess sequencer = world.cluster().getProcess(sequencerIndex);
+          storeFault =
+              process -> {
+                if (process.equals(sequencer)) {
+                  storeFault = FailoverTest::failRequest;
+                  failRequest(process);
+                }
+              };
+          var _ = startCommit(writerIndex);
+          world.controller().sleep(Duration.ofSeconds(2));
+          assertThat(listOpenIntents(observerIndex)).hasSize(1);
+          world.cluster().getProcess(writerIndex).killProcess();
+          if (hasFailover) {
+            sequencer.killProcess();
+          }
+
+          assertThat(
+                  world.waitUntil(
+                      () -> listOpenIntents(observerIndex).isEmpty(), Duration.ofSeconds(30)))
+              .isTrue();
+          // Its files stay, because a restore could still adopt the pack with its commit.
+          assertThat(world.observer().getOpenAttemptIds()).hasSize(1);
+          storeFault = _ -> {};
+          assertThat(
+                  world.waitUntil(
+                      () -> world.observer().getOpenAttemptIds().isEmpty(), TAKEOVER_TIMEOUT))
+              .isTrue();
+          assertThat(world.history().countCommits()).isZero();
+        });
+  }
+
+  @Test
+  void replacesSequencerWhoseWritesAloneHang() {
+    world.runScript(
+        () -> {
+          SimulatedProcess sequencer = world.cluster().getProcess(world.findNode(true));
+          putFault =
+              process -> {
+                if (process.equals(sequencer)) {
+                  failRequest(process);
+                }
+              };
+
+          assertThat(
+                  world
+                      .controller()
+                      .waitFor(startCommit(world.findNode(false)), Duration.ofSeconds(8)))
+              .isTrue();
+          assertThat(world.history().countCommits()).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void keepsEpochWhileWritesOfAllNodesHang() {
+    world.runScript(
+        () -> {
+          long epoch = world.observer().getEpoch();
+          int sequencerIndex = world.findNode(true);
+          SimulatedProcess sequencer = world.cluster().getProcess(sequencerIndex);
+          putFault =
+              process -> {
+                if (process.equals(sequencer)) {
+                  putFault = FailoverTest::failRequest;
+                  failRequest(process);
+                }
+              };
+          var _ = startCommit(world.findNode(false));
+          world.controller().sleep(Duration.ofSeconds(15));
+          putFault = _ -> {};
 
           assertThat(world.waitUntil(() -> world.history().countCommits() == 1, TAKEOVER_TIMEOUT))
               .isTrue();
+          assertThat(world.observer().getEpoch()).isEqualTo(epoch);
+        });
+  }
+
+  @Test
+  void retriesInteractiveAttemptOfDeadNodeWithinFiveSeconds() {
+    world.runScript(
+        () -> {
+          int writerIndex = world.findNode(false);
+          Function<Node, OpenResult> open =
+              node -> node.getCommitter().openInteractiveAttempt("key");
+          var _ = world.runOnNode(writerIndex, open);
+          int sequencerIndex = world.findNode(true);
+          world.cluster().getProcess(writerIndex).killProcess();
+          long startNanos = world.controller().getNanos();
+
+          assertThat(world.runOnNode(sequencerIndex, open)).isInstanceOf(OpenResult.Opened.class);
+          assertThat(world.controller().getElapsedSince(startNanos))
+              .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(5));
+        });
+  }
+
+  @Test
+  void keepsInteractiveAttemptOfLiveNodeWhileRetryWaits() {
+    world.runScript(
+        () -> {
+          Function<Node, OpenResult> open =
+              node -> node.getCommitter().openInteractiveAttempt("key");
+          var opened = (OpenResult.Opened) world.runOnNode(0, open);
+
+          assertThat(Requests.tryRequest(() -> world.runOnNode(1, open))).isFalse();
+          assertThat(world.observer().getOpenAttemptIds())
+              .containsExactly(opened.attempt().getId());
+        });
+  }
+
+  @Test
+  void expiresLeaseAfterOutageAlthoughOneClockIsBehind() {
+    world.runScript(
+        () -> {
+          int standbyIndex = world.findNode(false);
+          var _ = openClientAttempt();
+          world.controller().sleep(Duration.ofSeconds(2));
+          for (int index = 0; index < Cluster.NODE_COUNT; index++) {
+            world
+                .cluster()
+                .getProcess(index)
+                .pauseProcess(index == standbyIndex ? Duration.ofSeconds(25) : OBSERVATION_TIME);
+          }
+          world.cluster().getProcess(standbyIndex).shiftWallClock(Duration.ofHours(-1));
+          world.controller().sleep(Duration.ofSeconds(28));
+
+          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
         });
   }
 
@@ -231,6 +379,37 @@ class FailoverTest {
         });
   }
 
+  @Test
+  void resolvesIntentBeforeFirstRequestAfterCatalogOutage() {
+    world.runScript(
+        () -> {
+          var _ = openClientAttempt();
+          isCatalogDown = true;
+          world.controller().sleep(OBSERVATION_TIME);
+          isCatalogDown = false;
+
+          KeyState state = callNode(0, node -> node.getCommitter().findOutcome("client"));
+
+          assertThat(state).isInstanceOf(KeyState.Absent.class);
+          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-intent-outlives-catalog-outage.md",
+      withExceptions = AssertionError.class)
+  void resolvesIntentWithin30SecondsDuringCatalogOutage() {
+    world.runScript(
+        () -> {
+          var _ = openClientAttempt();
+          isCatalogDown = true;
+          world.controller().sleep(Duration.ofSeconds(30));
+
+          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
+        });
+  }
+
   /** Returns as soon as a sequencer accepts requests again. */
   private void stopSequencers(Duration duration) {
     storeFault = FailoverTest::failRequest;
@@ -239,8 +418,20 @@ class FailoverTest {
     }
     world.controller().sleep(duration);
     storeFault = _ -> {};
-    Runnable lookup = () -> callNode(0, node -> node.getCommitter().findOutcome("other"));
-    assertThat(world.waitUntil(() -> Requests.tryRequest(lookup), OBSERVATION_TIME)).isTrue();
+    // Any node may be the first to restart.
+    IntPredicate answersLookup =
+        index ->
+            Requests.tryRequest(
+                () -> callNode(index, node -> node.getCommitter().findOutcome("other")));
+    assertThat(
+            world.waitUntil(
+                () -> IntStream.range(0, Cluster.NODE_COUNT).anyMatch(answersLookup),
+                OBSERVATION_TIME))
+        .isTrue();
+  }
+
+  private List<Intent> listOpenIntents(int nodeIndex) {
+    return callNode(nodeIndex, node -> node.commits().listIntents());
   }
 
   private Attempt openClientAttempt() {
@@ -267,11 +458,26 @@ class FailoverTest {
 
   private final class StoreFaultAdapter implements NodeAdapter {
     @Override
+    public Catalog adaptCatalog(Catalog catalog, Scheduler scheduler) {
+      return new ForwardingCatalog(catalog) {
+        @Override
+        public TransactionResult transact(List<Operation> operations) {
+          if (isCatalogDown) {
+            scheduler.sleep(Duration.ofSeconds(1));
+            return new TransactionResult.Unknown("the catalog has no quorum");
+          }
+          return super.transact(operations);
+        }
+      };
+    }
+
+    @Override
     public ObjectStore adaptStore(ObjectStore store, Scheduler scheduler) {
       return new ForwardingObjectStore(store) {
         @Override
         public void putIfAbsent(String key, byte[] content) {
           storeFault.accept(scheduler);
+          putFault.accept(scheduler);
           super.putIfAbsent(key, content);
         }
 

@@ -2,6 +2,7 @@ package dev.lockstep.commit.election;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.Catalog.Subscription;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult.Applied;
@@ -21,12 +22,14 @@ final class StandbySlot {
   private static final String DIRECTORY = "/standbys";
   private static final char SEPARATOR = '@';
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private final Catalog catalog;
   private final ByteString holder;
   private final Scheduler scheduler;
 
-  private Deadline nextRefresh;
+  private final Subscription sessionWatch;
+  private volatile Deadline nextRefresh;
   private volatile @Nullable Entry heldEntry;
 
   StandbySlot(Catalog catalog, NodeIdentity identity, Scheduler scheduler) {
@@ -34,6 +37,8 @@ final class StandbySlot {
     this.holder = ByteString.copyFromUtf8(identity.name() + SEPARATOR + identity.address());
     this.scheduler = scheduler;
     this.nextRefresh = Deadline.createAfter(scheduler, Duration.ZERO);
+    this.sessionWatch =
+        catalog.watchSession(() -> nextRefresh = Deadline.createAfter(scheduler, Duration.ZERO));
   }
 
   boolean isHeld() {
@@ -49,15 +54,24 @@ final class StandbySlot {
         .toList();
   }
 
-  /** Confirms or takes a slot, at most once per {@link #REFRESH_INTERVAL}. */
+  /** Confirms or takes a slot, once per {@link #REFRESH_INTERVAL} and for each new session. */
   void refreshSlot() {
     if (!nextRefresh.hasPassed()) {
       return;
     }
     List<Entry> entries = catalog.listEntriesStale(DIRECTORY);
     nextRefresh = Deadline.createAfter(scheduler, REFRESH_INTERVAL);
-    heldEntry =
+    Entry own =
         entries.stream().filter(entry -> entry.value().equals(holder)).findFirst().orElse(null);
+    if (own != null) {
+      // It may belong to an earlier session, with which it would expire. An update takes it over.
+      heldEntry = tryWrite(new Operation.Update(own.path(), own.revision(), holder));
+      if (heldEntry == null) {
+        nextRefresh = Deadline.createAfter(scheduler, RETRY_INTERVAL);
+      }
+      return;
+    }
+    heldEntry = null;
     List<String> takenPaths = entries.stream().map(Entry::path).toList();
     List<String> freePaths =
         IntStream.range(0, SLOT_COUNT)
@@ -65,15 +79,20 @@ final class StandbySlot {
             .filter(path -> !takenPaths.contains(path))
             .toList();
     for (String path : freePaths) {
-      if (heldEntry == null
-          && catalog.transact(new Operation.CreateEphemeral(path, holder))
-              instanceof Applied applied) {
-        heldEntry = new Entry(path, holder, applied.getRevision(path));
+      if (heldEntry == null) {
+        heldEntry = tryWrite(new Operation.CreateEphemeral(path, holder));
       }
     }
   }
 
+  private @Nullable Entry tryWrite(Operation write) {
+    return catalog.transact(write) instanceof Applied applied
+        ? new Entry(write.path(), holder, applied.getRevision(write.path()))
+        : null;
+  }
+
   void releaseSlot() {
+    sessionWatch.close();
     if (heldEntry != null) {
       catalog.transact(new Operation.Delete(heldEntry.path(), heldEntry.revision()));
       heldEntry = null;

@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param ownerName the node that opened or claimed the attempt
  * @param ownerToken identifies the call that did so, which makes its retries idempotent
  * @param fingerprint null while a client stages files and has not sent its commit request
- * @param createdAt by the sequencer's wall clock; for display only
+ * @param createdAt in cluster time
  * @param baseVersion the latest version when the attempt opened; it and all later ones are retained
  * @param refusal a conflict that format 1 has answered without recording it in a pack
+ * @param isInteractive whether a node renews the attempt although it has no fingerprint
+ * @param isDiscarded whether the attempt is resolved, and the record only keeps its files
  */
 public record Intent(
     String key,
@@ -27,7 +29,9 @@ public record Intent(
     @Nullable Fingerprint fingerprint,
     Instant createdAt,
     long baseVersion,
-    @Nullable String refusal) {
+    @Nullable String refusal,
+    boolean isInteractive,
+    boolean isDiscarded) {
 
   public static Intent fromBytes(ByteString bytes) {
     IntentRecord proto = Messages.parse(IntentRecord.parser(), bytes);
@@ -39,7 +43,9 @@ public record Intent(
         proto.hasFingerprint() ? new Fingerprint(proto.getFingerprint()) : null,
         Instant.ofEpochMilli(proto.getCreatedAtMillis()),
         proto.getBaseVersion(),
-        proto.hasRefusal() ? proto.getRefusal() : null);
+        proto.hasRefusal() ? proto.getRefusal() : null,
+        proto.getIsInteractive(),
+        proto.getIsDiscarded());
   }
 
   public ByteString toBytes() {
@@ -50,6 +56,8 @@ public record Intent(
             .setOwnerName(ownerName)
             .setOwnerToken(ownerToken)
             .setBaseVersion(baseVersion)
+            .setIsInteractive(isInteractive)
+            .setIsDiscarded(isDiscarded)
             .setCreatedAtMillis(createdAt.toEpochMilli());
     if (fingerprint != null) {
       proto.setFingerprint(fingerprint.value());
@@ -58,6 +66,24 @@ public record Intent(
       proto.setRefusal(refusal);
     }
     return proto.build().toByteString();
+  }
+
+  public Intent toDiscarded() {
+    return new Intent(
+        key,
+        stagingPrefix,
+        ownerName,
+        ownerToken,
+        fingerprint,
+        createdAt,
+        baseVersion,
+        refusal,
+        isInteractive,
+        true);
+  }
+
+  public boolean isRenewedByNode() {
+    return fingerprint != null || isInteractive;
   }
 
   public String getAttemptId() {

@@ -16,6 +16,7 @@ import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -25,6 +26,10 @@ import java.util.function.Function;
  */
 public final class ValidationLoop {
   private static final int MAX_VALIDATION_COUNT = 12;
+
+  /** A request has at most 64 MiB, and a sequencer holds many copies of its change set. */
+  private static final long MAX_CHANGE_SET_BYTES =
+      Math.min(60 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final Function<SequencerRequest.Builder, SequencerResponse> sequencer;
   private final NodeReader nodeReader;
@@ -58,6 +63,10 @@ public final class ValidationLoop {
             .setValidatedVersion(changeSet.readSet().baseVersion())
             .setRecordsRowConflict(recording != ConflictRecording.NONE)
             .setRecordsSchemaConflict(recording == ConflictRecording.ALL);
+    Optional<String> sizeError = findSizeError(submit.getChangeSet());
+    if (sizeError.isPresent()) {
+      return discardAttempt(attempt, ErrorCode.LIMIT_EXCEEDED, sizeError.get());
+    }
     if (dataPack instanceof DataPackState.Attached(ByteString files, _)) {
       submit.setDataPack(files);
     } else if (dataPack instanceof DataPackState.Uploading(CompletableFuture<?> upload, _)) {
@@ -121,6 +130,15 @@ public final class ValidationLoop {
         changeSet.changes(),
         new ReadSet(readSet.baseVersion(), reads, readSet.definitions()),
         changeSet.message());
+  }
+
+  /** Returns the refusal of an encoded {@code changeSet} that is too large for this node. */
+  public static Optional<String> findSizeError(ByteString changeSet) {
+    return changeSet.size() <= MAX_CHANGE_SET_BYTES
+        ? Optional.empty()
+        : Optional.of(
+            "the commit has %d bytes of metadata, above the limit of %d; commit fewer files or values at once"
+                .formatted(changeSet.size(), MAX_CHANGE_SET_BYTES));
   }
 
   /** Returns the version up to which {@code submit} is known to have no row conflict. */

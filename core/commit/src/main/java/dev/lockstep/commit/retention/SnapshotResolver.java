@@ -72,12 +72,8 @@ public final class SnapshotResolver implements AutoCloseable {
           openSnapshot(new VersionSelector.Exact(Pin.parse(id).version()));
       case VersionSelector.Tagged(String tag) ->
           openSnapshot(new VersionSelector.Exact(retention.readSettings().getTaggedVersion(tag)));
-      case VersionSelector.AsOf(Instant timestamp) -> {
-        long version = timestamps.findVersionAt(timestamp);
-        // The next version's time is what proves that this one is the answer.
-        retention.pin(VersionSet.of(version + 1).intersect(retention.readRetainedVersions()));
-        yield openSnapshot(new VersionSelector.Exact(version));
-      }
+      case VersionSelector.AsOf(Instant timestamp) ->
+          openVersion(timestamps.findVersionAt(timestamp));
     };
   }
 

@@ -7,6 +7,7 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.request.DataPackUploader;
 import dev.lockstep.commit.request.Responses;
+import dev.lockstep.commit.request.ValidationLoop;
 import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -100,6 +101,11 @@ final class CommitHandler {
   private SequencerResponse processSubmit(OpenIntent intent, SubmitRequest request) {
     try {
       checkArgument(intent.getIntent().fingerprint() != null, "no node has claimed the attempt");
+      // The writer's node may have a larger heap.
+      Optional<String> sizeError = ValidationLoop.findSizeError(request.getChangeSet());
+      if (sizeError.isPresent()) {
+        return discardAttempt(intent, ErrorCode.LIMIT_EXCEEDED, sizeError.get());
+      }
       ChangeSet changeSet = intent.decodeChanges(request.getChangeSet());
       return request.hasConflictMessage()
           ? submitConflict(intent, changeSet, request, request.getConflictMessage())

@@ -37,6 +37,8 @@ final class IntentRecovery {
   private final SequencerContext context;
   private final TermFence fence;
   private final IntentTable intents;
+  private final OverdueMarker marker;
+  private final TermStore store;
   private final StoredLeaseAges leaseAges;
   private final Function<SequencerRequest.Builder, SequencerResponse> sequencer;
   private final Set<OpenIntent> activeRecoveries = ConcurrentHashMap.newKeySet();
@@ -46,11 +48,15 @@ final class IntentRecovery {
       SequencerContext context,
       TermFence fence,
       IntentTable intents,
+      OverdueMarker marker,
+      TermStore store,
       Function<SequencerRequest.Builder, SequencerResponse> sequencer) {
     this.context = context;
     this.fence = fence;
     this.intents = intents;
-    this.leaseAges = new StoredLeaseAges(fence, context.scheduler());
+    this.leaseAges = new StoredLeaseAges(fence, context.clusterClock());
+    this.marker = marker;
+    this.store = store;
     this.sequencer = sequencer;
     leaseAges.restoreAges(context.catalog(), intents.listAll());
   }
@@ -72,6 +78,9 @@ final class IntentRecovery {
       var _ = startRecoveries();
       // A roll-forward needs the store and the serial section. A discard needs only the catalog.
       var _ = intents.discardAll(listOverdueIntents());
+      if (store.isStalled()) {
+        marker.markIntents(intents.listAll().stream().filter(OpenIntent::isInBatch).toList());
+      }
       leaseAges.storeAges(intents.listAll());
     } while (!fence.waitForEnd(StoredLeaseAges.INTERVAL));
   }

@@ -1,7 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
 import com.google.common.collect.Lists;
-import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.outcome.Fingerprint;
@@ -13,6 +12,7 @@ import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
 import dev.lockstep.commit.proto.CommitProtos.RenewRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
+import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.data.StagingPrefix;
@@ -38,19 +38,23 @@ final class IntentTable {
   private final TermFence fence;
   private final IntentWriter writer;
   private final OutcomeIndex outcomes;
+  private final ClusterClock clock;
   private final Scheduler scheduler;
   private final Map<String, OpenIntent> intentsByKey = new ConcurrentHashMap<>();
 
-  IntentTable(List<Entry> entries, TermFence fence, OutcomeIndex outcomes, Scheduler scheduler) {
+  IntentTable(TermFence fence, OutcomeIndex outcomes, ClusterClock clock, Scheduler scheduler) {
     this.fence = fence;
     this.writer = new IntentWriter(fence, scheduler);
     this.outcomes = outcomes;
     this.scheduler = scheduler;
-    for (Entry entry : entries) {
-      OpenIntent intent = new OpenIntent(Intent.fromBytes(entry.value()), scheduler);
-      intent.markWritten(entry.revision());
-      intentsByKey.put(intent.getIntent().key(), intent);
-    }
+    this.clock = clock;
+  }
+
+  /** Adds the intents of earlier terms, once this one has published its first pack. */
+  void addInherited(List<OpenIntent> intents) {
+    intents.forEach(intent -> intentsByKey.put(intent.getIntent().key(), intent));
+    var _ =
+        discardAll(intents.stream().filter(intent -> intent.getIntent().isDiscarded()).toList());
   }
 
   /** Creates a durable intent, unless the key has an outcome or another open attempt. */
@@ -190,7 +194,7 @@ final class IntentTable {
       existing.renewLease();
       return Responses.createOpened(existing.getIntent().getAttemptId());
     }
-    if (request.hasFingerprint()) {
+    if (request.hasFingerprint() || request.getIsInteractive()) {
       existing.markAwaited();
     }
     scheduler.waitFor(existing.getResolution(), MAX_PENDING_WAIT);
@@ -209,8 +213,10 @@ final class IntentTable {
         request.getOwnerName(),
         request.getOwnerToken(),
         request.hasFingerprint() ? new Fingerprint(request.getFingerprint()) : null,
-        scheduler.getWallTime(),
+        clock.getTime(),
         baseVersion,
-        null);
+        null,
+        request.getIsInteractive(),
+        /* isDiscarded= */ false);
   }
 }

@@ -21,7 +21,7 @@ final class IntentWriter {
   private static final int MAX_TRANSACTIONS_IN_FLIGHT = 2;
 
   /** Keeps a transaction below the catalog's size limit, even with the longest keys. */
-  private static final int MAX_GROUP_SIZE = 100;
+  static final int MAX_GROUP_SIZE = 100;
 
   private record Group(List<Operation> writes, CompletableFuture<Applied> result) {}
 

@@ -3,9 +3,12 @@ package dev.lockstep.commit.sequencer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Revision;
 import dev.lockstep.commit.intent.Intent;
+import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.outcome.KeyHash;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
@@ -66,6 +69,15 @@ final class OpenIntent {
   OpenIntent(Intent intent, MonotonicClock clock) {
     this.intent = intent;
     this.clock = clock;
+  }
+
+  static List<OpenIntent> loadAll(Catalog catalog, MonotonicClock clock) {
+    List<OpenIntent> intents = new ArrayList<>();
+    for (Entry entry : catalog.listEntries(Intents.DIRECTORY)) {
+      intents.add(new OpenIntent(Intent.fromBytes(entry.value()), clock));
+      intents.getLast().markWritten(entry.revision());
+    }
+    return intents;
   }
 
   synchronized Intent getIntent() {
@@ -144,6 +156,19 @@ final class OpenIntent {
     return Optional.of(createDeletion());
   }
 
+  /**
+   * Returns the operation of an {@link OverdueMarker}, if the intent is overdue and not yet marked.
+   * The old revision is kept, so that no later write of this object can succeed.
+   */
+  synchronized Optional<Operation> startMarking() {
+    if (intent.isDiscarded() || intent.refusal() != null || !getLeaseAge().isOverdue()) {
+      return Optional.empty();
+    }
+    intent = intent.toDiscarded();
+    return Optional.of(
+        new Operation.Update(intent.getPath(), requireNonNull(revision), intent.toBytes()));
+  }
+
   synchronized KeyOutcome createOutcome(Outcome outcome) {
     return new KeyOutcome(KeyHash.of(intent.key()), requireNonNull(intent.fingerprint()), outcome);
   }
@@ -193,7 +218,7 @@ final class OpenIntent {
    * Shortens the lease of a node's attempt, because a dead node would otherwise delay the retry.
    */
   synchronized void markAwaited() {
-    if (awaitedLeaseDeadline == null && intent.fingerprint() != null) {
+    if (awaitedLeaseDeadline == null && intent.isRenewedByNode()) {
       awaitedLeaseDeadline = Deadline.createAfter(clock, AWAITED_LEASE_DURATION);
     }
   }

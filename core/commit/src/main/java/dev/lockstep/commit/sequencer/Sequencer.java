@@ -164,7 +164,12 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     if (store == null || store.getEpoch() != epoch) {
       return monitor.getSuspectedEpoch() == epoch;
     }
-    return store.hasSlowCall() && storeProbe.isStoreUnreachable() && store.hasSlowCall();
+    // A write probe leaves an object to delete, so a call that is merely slow gets a read probe.
+    boolean hasFailedProbe =
+        store.isStalled()
+            ? storeProbe.isStoreUnwritable()
+            : store.hasSlowCall() && storeProbe.isStoreUnreachable();
+    return hasFailedProbe && store.hasSlowCall();
   }
 
   private void runFilterPrefetch() {

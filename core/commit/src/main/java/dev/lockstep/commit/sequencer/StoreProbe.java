@@ -2,6 +2,7 @@ package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,23 +15,34 @@ record StoreProbe(ObjectStore store, Scheduler scheduler) {
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(500);
   private static final int UNREACHABLE_REQUEST_COUNT = 4;
 
-  /** Returns whether one request succeeds within 0.5 s. */
+  /** Several packets, because a path may lose only the large ones. */
+  private static final int WRITE_BYTES = 16 << 10;
+
+  /** Returns whether one write succeeds within 0.5 s. */
   boolean isStoreResponsive() {
-    return sendRequests(1);
+    return sendRequests(this::writeObject, 1);
   }
 
-  /** Returns whether none of four requests succeeds within 2 s. */
+  /** Returns whether none of four reads succeeds within 2 s. */
   boolean isStoreUnreachable() {
-    return !sendRequests(UNREACHABLE_REQUEST_COUNT);
+    return !sendRequests(() -> store.findSize(Warehouse.MARKER_KEY), UNREACHABLE_REQUEST_COUNT);
   }
 
-  private boolean sendRequests(int maxRequestCount) {
+  /** Returns whether none of four writes succeeds within 2 s. */
+  boolean isStoreUnwritable() {
+    return !sendRequests(this::writeObject, UNREACHABLE_REQUEST_COUNT);
+  }
+
+  /** No intent covers the object, so the orphan scan deletes it. */
+  private void writeObject() {
+    store.putIfAbsent(
+        StagingPrefix.generate(scheduler.getRandom()).getDataPackKey(), new byte[WRITE_BYTES]);
+  }
+
+  private boolean sendRequests(Runnable request, int maxRequestCount) {
     CompletableFuture<Boolean> success = new CompletableFuture<>();
     for (int index = 0; index < maxRequestCount; index++) {
-      var _ =
-          scheduler
-              .startTask(() -> store.findSize(Warehouse.MARKER_KEY))
-              .thenRun(() -> success.complete(true));
+      var _ = CompletableFuture.runAsync(request, scheduler).thenRun(() -> success.complete(true));
       if (scheduler.waitFor(success, REQUEST_INTERVAL)) {
         return true;
       }

@@ -8,7 +8,7 @@ import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Revision;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.proto.CommitProtos.LeaseAges;
-import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.format.Messages;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The catalog entry through which a term passes the ages of its leases to the next one, so that a
  * failover does not postpone recovery. Not thread-safe.
  *
- * <p>Downtime is the difference of two nodes' wall clocks. Too large a value makes live writers
+ * <p>Downtime is the difference of two nodes' cluster times. Too large a value makes live writers
  * resend their commits, and too small a value postpones recovery by the length of the outage.
  */
 final class StoredLeaseAges {
@@ -34,13 +34,13 @@ final class StoredLeaseAges {
   private static final int MAX_STORED_AGES = 1000;
 
   private final TermFence fence;
-  private final Scheduler scheduler;
+  private final ClusterClock clock;
 
   private @Nullable Revision revision;
 
-  StoredLeaseAges(TermFence fence, Scheduler scheduler) {
+  StoredLeaseAges(TermFence fence, ClusterClock clock) {
     this.fence = fence;
-    this.scheduler = scheduler;
+    this.clock = clock;
   }
 
   /** Sets the age of each of {@code intents}. Must be called before the term accepts requests. */
@@ -61,7 +61,7 @@ final class StoredLeaseAges {
       return;
     }
     LeaseAges.Builder ages =
-        LeaseAges.newBuilder().setStoredAtMillis(scheduler.getWallTime().toEpochMilli());
+        LeaseAges.newBuilder().setStoredAtMillis(clock.getTime().toEpochMilli());
     intents.stream()
         .map(intent -> Map.entry(intent.getIntent().getAttemptId(), intent.getLeaseAge()))
         .filter(entry -> isWorthStoring(entry.getValue()))
@@ -81,8 +81,7 @@ final class StoredLeaseAges {
     Instant termEnd =
         Comparators.max(Instant.ofEpochMilli(ages.getStoredAtMillis()), intent.createdAt())
             .plus(INTERVAL);
-    Duration downtime =
-        Comparators.max(Duration.ZERO, Duration.between(termEnd, scheduler.getWallTime()));
+    Duration downtime = Comparators.max(Duration.ZERO, Duration.between(termEnd, clock.getTime()));
     String attemptId = intent.getAttemptId();
     return new LeaseAge(
         Duration.ofMillis(ages.getUptimeMillisOrDefault(attemptId, 0)),

@@ -1,7 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.catalog.Entry;
-import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.outcome.FilterCache;
 import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.commit.outcome.OutcomeWriter;
@@ -67,9 +65,13 @@ final class Term {
     SequencerContext context = nodeContext.withStore(store);
     Scheduler scheduler = context.scheduler();
     NodeCache nodeCache = context.nodeCache();
+    OverdueMarker marker =
+        new OverdueMarker(context.catalog(), fence, context.clusterClock(), scheduler);
+    CompletableFuture<Boolean> firstPackPublished = new CompletableFuture<>();
+    CompletableFuture<?> marking =
+        CompletableFuture.runAsync(
+            () -> marker.markInheritedIntents(firstPackPublished), scheduler);
     RootEntry root = store.callWithRetries(() -> RootEntry.readLatest(context.catalog()));
-    CompletableFuture<List<Entry>> intentEntries =
-        store.startCall(() -> context.catalog().listEntries(Intents.DIRECTORY));
     CompletableFuture<Optional<PackId>> newerPack =
         store.startCall(() -> PackHistory.findNewerPack(store, root.pointer(), fence.getEpoch()));
 
@@ -84,8 +86,7 @@ final class Term {
             () ->
                 new OutcomeWriter(nodeCache, head.outcomes(), context.outcomePolicy(), scheduler));
     OutcomeIndex outcomes = new OutcomeIndex(nodeCache, filterCache, outcomeWriter.listRecent());
-    IntentTable intents =
-        new IntentTable(scheduler.getResult(intentEntries), fence, outcomes, scheduler);
+    IntentTable intents = new IntentTable(fence, outcomes, context.clusterClock(), scheduler);
     scheduler.getResult(newerPack).ifPresent(pack -> refuseOldCatalog(fence, pack));
 
     Reservations reservations = new Reservations(scheduler);
@@ -99,13 +100,18 @@ final class Term {
     // From here on, the object store alone shows that earlier epochs' unpublished packs are void.
     CompletableFuture<RootPointer> firstPublication = builder.sealPack();
     var _ = store.callWithRetries(() -> fence.waitForResult(firstPublication));
+    firstPackPublished.complete(true);
+    scheduler.getResult(marking);
+    intents.addInherited(
+        store.callWithRetries(() -> OpenIntent.loadAll(context.catalog(), scheduler)));
 
     SerialSection serial = new SerialSection(fence, builder, publisher, reservations, scheduler);
     CommitHandler commitHandler =
         new CommitHandler(context, fence, intents, serial, publisher, reservations, writeLog);
     Term term = new Term(fence, intents, serial, commitHandler, publisher, scheduler);
     IntentRecovery recovery =
-        new IntentRecovery(context, fence, intents, request -> term.handleRequest(request.build()));
+        new IntentRecovery(
+            context, fence, intents, marker, store, request -> term.handleRequest(request.build()));
     fence.startDedicatedTask("the serial section", serial::runBatches);
     recovery.resolveInheritedIntents();
     fence.startDedicatedTask("the recovery scan", recovery::runScans);

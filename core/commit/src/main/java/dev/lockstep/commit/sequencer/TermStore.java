@@ -23,6 +23,7 @@ final class TermStore extends ForwardingObjectStore {
   private static final Logger LOG = LoggerFactory.getLogger(TermStore.class);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
   private static final Duration SLOW_CALL_THRESHOLD = Duration.ofMillis(500);
+  private static final Duration STALLED_CALL_THRESHOLD = Duration.ofSeconds(2);
 
   /** From the first failure of a call. Covers faults that a {@link StoreProbe} does not detect. */
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
@@ -86,7 +87,15 @@ final class TermStore extends ForwardingObjectStore {
   }
 
   boolean hasSlowCall() {
+    return hasCallOlderThan(SLOW_CALL_THRESHOLD);
+  }
+
+  boolean isStalled() {
+    return hasCallOlderThan(STALLED_CALL_THRESHOLD);
+  }
+
+  private boolean hasCallOlderThan(Duration age) {
     return startNanosByCall.values().stream()
-        .anyMatch(startNanos -> scheduler.hasElapsed(startNanos, SLOW_CALL_THRESHOLD));
+        .anyMatch(startNanos -> scheduler.hasElapsed(startNanos, age));
   }
 }

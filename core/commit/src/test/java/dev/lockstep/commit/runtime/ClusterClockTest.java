@@ -10,6 +10,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ClusterClockTest {
   @ParameterizedTest
@@ -52,6 +53,19 @@ final class ClusterClockTest {
     clock.recordRequestReading(createReading(clock, "peer", Instant.now().minusSeconds(3600)));
 
     assertThat(clock.isDisputed()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-two-clocks-disagree.md",
+      withExceptions = AssertionError.class)
+  void isNotSetBackByOnlyPeerThatWasSlowFromItsStart() {
+    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE);
+    Instant now = Instant.now();
+
+    clock.recordRequestReading(createReading(clock, "peer", now.minusSeconds(3600)));
+
+    assertThat(clock.getTime()).isAfter(now.minusSeconds(100));
   }
 
   /** Returns what a node reports whose wall clock shows {@code time} now. */

@@ -3,6 +3,9 @@ package dev.lockstep.commit.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.runtime.SystemScheduler;
@@ -12,12 +15,13 @@ import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class WitnessQuorumTest implements WitnessTransport {
   private final InMemoryCatalog catalog = new InMemoryCatalog();
-  private final Witness witness = new Witness(catalog);
+  private Witness witness = new Witness(catalog);
 
   @Test
   void newIncarnationDiscardsGreaterPointerOfLostCatalog() {
@@ -29,6 +33,25 @@ class WitnessQuorumTest implements WitnessTransport {
     assertThat(newNode.readLatest(List.of()).orElseThrow().pointer()).isEqualTo(createPointer(5));
     assertThatThrownBy(() -> oldNode.readLatest(List.of())).hasMessageContaining("restored");
     assertThat(oldNode.isActive()).isFalse();
+  }
+
+  @Test
+  void startsFromLatestRootAlthoughReplicaIsStale() {
+    catalog.transact(new Operation.Create(RootEntry.PATH, createPointer(1).toBytes()));
+    WitnessQuorum node = publishRoot(createPointer(2), new WitnessSet(1, 1));
+    Optional<Entry> staleRoot = catalog.read(RootEntry.PATH);
+    var _ = publishRoot(createPointer(3), new WitnessSet(1, 1));
+    Catalog laggingReplica =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) ->
+                method.getName().equals("readStale")
+                    ? staleRoot
+                    : method.invoke(catalog, arguments));
+
+    witness = new Witness(laggingReplica);
+
+    assertThat(node.readLatest(List.of()).orElseThrow().pointer()).isEqualTo(createPointer(3));
   }
 
   @Override

@@ -181,6 +181,22 @@ final class CommitEditor {
           .forEach(expired -> edits.put(VersionIndex.toKey(expired), Optional.empty()));
     }
     VersionIndex.TREE.prefetch(writer, versionIndex, edits.keySet());
+    // The time of an expired version tells until when its predecessor was the latest.
+    for (Range<Long> range : expire.versions()) {
+      ByteString keptKey = VersionIndex.toKey(range.lowerEndpoint() - 1);
+      var kept = VersionIndex.TREE.find(writer, versionIndex, keptKey);
+      var expired =
+          VersionIndex.TREE.find(writer, versionIndex, VersionIndex.toKey(range.lowerEndpoint()));
+      if (!range.isEmpty() && kept.isPresent() && expired.isPresent()) {
+        edits.putIfAbsent(
+            keptKey,
+            Optional.of(
+                new VersionIndex.VersionRecord(
+                    kept.get().timestampMicros(),
+                    kept.get().root(),
+                    expired.get().timestampMicros())));
+      }
+    }
     versionIndex = VersionIndex.TREE.update(writer, versionIndex, edits);
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.format.root;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.Value;
@@ -17,10 +18,22 @@ import java.util.Optional;
 
 /** Finds the root manifest of a retained version, by number or by time, in logarithmic work. */
 public final class VersionIndex {
-  /** One version. {@code root} is a weak reference. */
-  public record VersionRecord(long timestampMicros, NodeRef root) {}
+  /**
+   * One version.
+   *
+   * @param root a weak reference
+   * @param endMicros the time of the next version if that has expired, and otherwise its own
+   */
+  public record VersionRecord(long timestampMicros, NodeRef root, long endMicros) {
+    public VersionRecord(long timestampMicros, NodeRef root) {
+      this(timestampMicros, root, timestampMicros);
+    }
+  }
 
-  /** Summarized by the latest timestamp. */
+  /** Precedes every version, and can be converted to microseconds. */
+  private static final Instant MIN_TIMESTAMP = Timestamps.toInstant(Long.MIN_VALUE);
+
+  /** Summarized by the latest end. */
   public static final Tree<VersionRecord, Long> TREE =
       new Tree<>(
           new TreeType<>(
@@ -28,7 +41,7 @@ public final class VersionIndex {
               NodeCodec.ofLeaf(VersionIndex::encode, VersionIndex::decode),
               NodeCodec.<Long>ofLeaf(
                   micros -> Value.ofLong(micros).bytes(), bytes -> new Value(bytes).toLong()),
-              VersionRecord::timestampMicros,
+              VersionRecord::endMicros,
               Collections::max));
 
   private final NodeReader reader;
@@ -65,33 +78,44 @@ public final class VersionIndex {
   }
 
   /**
-   * Returns the version before the first indexed one that is later than {@code timestamp}: the one
-   * that was the latest at that time if it is still indexed, and -1 before the warehouse existed.
+   * Returns the version that was the latest at {@code timestamp} if it is still indexed, another
+   * expired one if not, and -1 before the warehouse existed.
    */
   public long findVersionAt(Instant timestamp) {
-    long micros = Timestamps.toMicros(timestamp);
+    long micros = Timestamps.toMicros(Comparators.max(timestamp, MIN_TIMESTAMP));
     var later =
         TREE.list(
             reader,
             head.versionIndex(),
             ByteString.EMPTY,
             latest -> latest > micros,
-            item -> item.timestampMicros > micros,
+            item -> item.endMicros > micros,
             1);
-    return later.isEmpty() ? head.version() : toVersion(later.getFirst().getKey()) - 1;
+    if (later.isEmpty()) {
+      return head.version();
+    }
+    long version = toVersion(later.getFirst().getKey());
+    return later.getFirst().getValue().timestampMicros > micros ? version - 1 : version;
   }
 
   private static ByteString encode(VersionRecord version) {
-    return RootProtos.VersionRecord.newBuilder()
-        .setTimestampMicros(version.timestampMicros)
-        .addAllRoot(NodeRef.encode(version.root))
-        .build()
-        .toByteString();
+    var proto =
+        RootProtos.VersionRecord.newBuilder()
+            .setTimestampMicros(version.timestampMicros)
+            .addAllRoot(NodeRef.encode(version.root));
+    if (version.endMicros != version.timestampMicros) {
+      proto.setNextTimestampMicros(version.endMicros);
+    }
+    return proto.build().toByteString();
   }
 
   private static VersionRecord decode(ByteString bytes) {
     var proto = Messages.parse(RootProtos.VersionRecord.parser(), bytes);
     return new VersionRecord(
-        proto.getTimestampMicros(), NodeRef.decodeAll(proto.getRootList()).getFirst());
+        proto.getTimestampMicros(),
+        NodeRef.decodeAll(proto.getRootList()).getFirst(),
+        proto.hasNextTimestampMicros()
+            ? proto.getNextTimestampMicros()
+            : proto.getTimestampMicros());
   }
 }

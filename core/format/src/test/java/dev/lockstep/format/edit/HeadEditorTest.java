@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
 import dev.lockstep.format.TestWarehouse;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
@@ -110,6 +111,38 @@ class HeadEditorTest {
           .isEqualTo(firstVersion + count);
     }
     assertThat(index.findVersionAt(Instant.ofEpochSecond(-1))).isEqualTo(-1);
+  }
+
+  @Test
+  void findsVersionByTimeAfterItsSuccessorsExpire() {
+    long kept = warehouse.getPointer().version();
+    LongStream.range(0, 60).forEach(id -> warehouse.commit(warehouse.createWrite(events, id)));
+    warehouse.commit(new Change.Expire(List.of(Range.closedOpen(kept + 1, kept + 20)), List.of()));
+    warehouse.commit(
+        new Change.Expire(
+            List.of(Range.closedOpen(kept + 20, kept + 40), Range.closedOpen(kept + 41, kept + 50)),
+            List.of()));
+
+    NodeReader reader = warehouse.createColdReader();
+    VersionIndex index = new VersionIndex(reader, Head.read(reader, warehouse.getPointer()));
+    for (long version = kept; version <= kept + 60; version++) {
+      long found = index.findVersionAt(Instant.ofEpochSecond(version, 5_000));
+      if (index.findSnapshot(version).isPresent()) {
+        assertThat(found).isEqualTo(version);
+      } else {
+        assertThat(index.findSnapshot(found)).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void findsNoVersionAtEarliestInstant() {
+    NodeReader reader = warehouse.createColdReader();
+
+    assertThat(
+            new VersionIndex(reader, Head.read(reader, warehouse.getPointer()))
+                .findVersionAt(Instant.MIN))
+        .isEqualTo(-1);
   }
 
   @Test
