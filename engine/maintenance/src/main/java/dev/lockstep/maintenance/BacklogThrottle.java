@@ -20,6 +20,9 @@ public final class BacklogThrottle implements WriteThrottle {
   /** Over two minutes of ingest on the hottest table at the reference load. */
   public static final int MAX_BACKLOG = 2_048;
 
+  /** About 750,000 integers. Every node that scans or compacts the table holds them in memory. */
+  public static final long MAX_PREDICATE_BYTES = 16 << 20;
+
   private static final EntryContent TRUNCATION =
       new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS);
 
@@ -45,7 +48,22 @@ public final class BacklogThrottle implements WriteThrottle {
         && table.findSummary().orElseThrow().deleteCount() <= MAX_BACKLOG;
   }
 
+  private static void checkPredicateBytes(Table table, Change.WriteRows write) {
+    boolean hasLargePredicate =
+        write.contents().stream()
+            .flatMap(content -> content.findPredicate().stream())
+            .anyMatch(RowPredicate::isLarge);
+    long pendingBytes = hasLargePredicate ? table.estimatePredicateBytes() : 0;
+    if (pendingBytes > MAX_PREDICATE_BYTES) {
+      throw new LockstepException(
+          ErrorCode.OVERLOADED,
+          "table %s has %d bytes of delete conditions that compaction has not applied, above the limit of %d; retry later"
+              .formatted(table.getName(), pendingBytes, MAX_PREDICATE_BYTES));
+    }
+  }
+
   private static void checkBacklog(Table table, Change.WriteRows write) {
+    checkPredicateBytes(table, write);
     if (table.getBacklog() > MAX_BACKLOG && !isAdmissibleDelete(table, write)) {
       throw new LockstepException(
           ErrorCode.OVERLOADED,

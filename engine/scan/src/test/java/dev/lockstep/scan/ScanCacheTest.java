@@ -40,6 +40,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -308,5 +309,22 @@ class ScanCacheTest extends ScanTestBase {
     }
 
     assertThat(values).containsExactly("[[150]]", "[[15000]]");
+  }
+
+  @Test
+  void chargesLongDeleteListToMemoryCache() {
+    createFile(10);
+    List<Filter> operands =
+        LongStream.range(0, 20_000)
+            .mapToObj(id -> Filter.equalTo(1, Value.ofLong(2 * id)))
+            .toList();
+    history.writeEntries(history.createDelete(new Filter.Or(operands)));
+    Table table = history.openColdTable(store);
+    ScanRequest request = ScanRequest.of(table, List.of(), Filter.all());
+
+    assertThat(readRows(scanner.openScan(this, request))).hasSize(5);
+    assertThat(scanner.getMemoryCacheBytes()).isGreaterThan(20_000 * 100);
+    scanner.clearCaches();
+    assertThat(readRows(scanner.openScan(this, request))).hasSize(5);
   }
 }

@@ -23,7 +23,7 @@ public sealed interface Filter {
   /** Rows that satisfy any operand. */
   record Or(List<Filter> operands) implements Filter {
     public Or {
-      operands = List.copyOf(operands);
+      operands = operands instanceof ValueList ? operands : List.copyOf(operands);
     }
   }
 

@@ -4,10 +4,35 @@ import com.google.common.collect.Lists;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.proto.SchemaProtos;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts filters to and from their stored form. */
 final class FilterProtos {
+  /** The tags and lengths around the values of a comparison. */
+  private static final long BYTES_PER_RANGE = 14;
+
   private FilterProtos() {}
+
+  /** Returns about the size of {@link #toProto}, without building it. */
+  static long estimateBytes(Filter filter) {
+    return switch (filter) {
+      case Filter.Or(ValueList values) ->
+          BYTES_PER_RANGE * values.size() + 2L * values.getValueBytes();
+      case Filter.Or(var operands) -> sumBytes(operands);
+      case Filter.And(var operands) -> sumBytes(operands);
+      case Filter.IsNull _ -> BYTES_PER_RANGE;
+      case Filter.Range range ->
+          BYTES_PER_RANGE + getLength(range.lower()) + getLength(range.upper());
+    };
+  }
+
+  private static long sumBytes(List<Filter> operands) {
+    return operands.stream().mapToLong(FilterProtos::estimateBytes).sum();
+  }
+
+  private static int getLength(@Nullable Value bound) {
+    return bound == null ? 0 : bound.getLength();
+  }
 
   static SchemaProtos.Filter toProto(Filter filter) {
     var proto = SchemaProtos.Filter.newBuilder();
@@ -45,7 +70,10 @@ final class FilterProtos {
           new Filter.And(
               Lists.transform(proto.getAnd().getOperandsList(), FilterProtos::fromProto));
       case OR ->
-          new Filter.Or(Lists.transform(proto.getOr().getOperandsList(), FilterProtos::fromProto));
+          new Filter.Or(
+              ValueList.packOperands(
+                  List.copyOf(
+                      Lists.transform(proto.getOr().getOperandsList(), FilterProtos::fromProto))));
       case IS_NULL -> new Filter.IsNull(proto.getIsNull());
       case RANGE -> {
         var range = proto.getRange();

@@ -36,6 +36,9 @@ public record RowPredicate(
 
   public static final RowPredicate ALL_ROWS = new RowPredicate(Filter.all(), Map.of());
 
+  /** About 200 integers, or 100 UUIDs. */
+  private static final int MIN_LARGE_BYTES = 4 << 10;
+
   public RowPredicate {
     columnTypes = ImmutableSortedMap.copyOf(columnTypes);
   }
@@ -47,6 +50,16 @@ public record RowPredicate(
   public static RowPredicate of(Filter filter, TableSchema schema) {
     return new RowPredicate(
         filter, Maps.toMap(filter.getColumnIds(), id -> schema.getColumn(id).type()));
+  }
+
+  /** Returns about the stored size of {@link #filter}. */
+  public long estimateBytes() {
+    return FilterProtos.estimateBytes(filter);
+  }
+
+  /** Returns whether the size of this predicate counts, as that of a long IN list does. */
+  public boolean isLarge() {
+    return estimateBytes() >= MIN_LARGE_BYTES;
   }
 
   /** Returns whether every row that satisfies {@link #filter} matches. */

@@ -26,6 +26,12 @@ public sealed interface EntryContent {
     };
   }
 
+  default Optional<RowPredicate> findPredicate() {
+    return this instanceof PredicateDelete(RowPredicate predicate)
+        ? Optional.of(predicate)
+        : Optional.empty();
+  }
+
   /** Returns bounds on the rows that this content adds or removes. */
   default Bounds getBounds() {
     return switch (this) {

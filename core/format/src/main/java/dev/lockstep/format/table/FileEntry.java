@@ -1,8 +1,10 @@
 package dev.lockstep.format.table;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.proto.TableProtos;
+import java.util.List;
 
 /**
  * One immutable member of a table: a data file or a delete.
@@ -56,6 +58,14 @@ public record FileEntry(
   /** Returns whether compaction produced this entry. */
   public boolean isCompacted() {
     return sequence == Sequences.getEndOfVersion(Sequences.getVersion(sequence));
+  }
+
+  /** Returns about the stored size of the predicates among {@code entries}. */
+  public static long sumPredicateBytes(List<FileEntry> entries) {
+    return entries.stream()
+        .flatMap(entry -> entry.content.findPredicate().stream())
+        .mapToLong(RowPredicate::estimateBytes)
+        .sum();
   }
 
   public TableProtos.FileEntry toProto() {

@@ -103,6 +103,12 @@ public final class Table {
     return findSummary().map(EntrySummary::entryCount).orElse(0L) - predicateDeletes.size();
   }
 
+  /** Returns about the stored size of the predicates of the pending deletes. */
+  public long estimatePredicateBytes() {
+    return FileEntry.sumPredicateBytes(
+        listEntries(summary -> summary.deleteCount() > 0, FileEntry::isDelete, Integer.MAX_VALUE));
+  }
+
   /** Returns the summary of all entries, or empty if there is none. */
   public Optional<EntrySummary> findSummary() {
     prefetch();

@@ -37,6 +37,9 @@ public final class Tree<V, S> {
   /** The most nodes that a scan fetches concurrently on one level. */
   private static final int SCAN_WIDTH = 64;
 
+  /** An edit copies its leaf, so a leaf holds this much, or one larger value. */
+  private static final int MAX_LEAF_BYTES = 1 << 20;
+
   private final TreeType<V, S> type;
   private final NodeCodec<TreeNode<V, S>> codec;
 
@@ -226,7 +229,7 @@ public final class Tree<V, S> {
         root == null ? new TreeNode<>(0, List.of()) : readForRewrite(writer, root);
     int height = oldRoot.height();
     List<Slot<V, S>> slots = applyEdits(writer, oldRoot, edits);
-    while (slots.size() > type.maxNodeSize()) {
+    while (slots.size() > type.maxNodeSize() || splitByBytes(height, slots).size() > 1) {
       slots = writeNodes(writer, height++, slots);
     }
     while (slots.size() == 1 && slots.getFirst() instanceof Subtree<V, S> onlyChild) {
@@ -296,7 +299,10 @@ public final class Tree<V, S> {
         end++;
       }
       List<Edit<V, S>> childEdits = edits.subList(start, end);
-      boolean runIsUnderfull = !run.isEmpty() && run.size() < type.maxNodeSize() / 2;
+      boolean runIsUnderfull =
+          !run.isEmpty()
+              && run.size() < type.maxNodeSize() / 2
+              && (branch.height() > 1 || child.ref().length() <= MAX_LEAF_BYTES / 2);
       if (!childEdits.isEmpty() || runIsUnderfull) {
         run.addAll(applyEdits(writer, readForRewrite(writer, child.ref()), childEdits));
       } else {
@@ -309,10 +315,34 @@ public final class Tree<V, S> {
     return slots;
   }
 
-  /**
-   * Splits {@code slots} evenly into the fewest nodes, and returns the slots that reference them.
-   */
+  /** Divides the items of leaves into runs within {@link #MAX_LEAF_BYTES}. */
+  private List<List<Slot<V, S>>> splitByBytes(int height, List<Slot<V, S>> slots) {
+    List<List<Slot<V, S>>> runs = new ArrayList<>();
+    int start = 0;
+    long byteCount = 0;
+    for (int index = 0; height == 0 && index < slots.size(); index++) {
+      int itemBytes = slots.get(index).encoded().size();
+      if (index > start && byteCount + itemBytes > MAX_LEAF_BYTES) {
+        runs.add(slots.subList(start, index));
+        start = index;
+        byteCount = 0;
+      }
+      byteCount += itemBytes;
+    }
+    runs.add(slots.subList(start, slots.size()));
+    return runs;
+  }
+
+  /** Writes {@code slots} as nodes, and returns the slots that reference them. */
   private List<Slot<V, S>> writeNodes(NodeWriter writer, int height, List<Slot<V, S>> slots) {
+    List<Slot<V, S>> subtrees = new ArrayList<>();
+    splitByBytes(height, slots)
+        .forEach(run -> subtrees.addAll(writeEvenNodes(writer, height, run)));
+    return subtrees;
+  }
+
+  /** Splits {@code slots} evenly into the fewest nodes. */
+  private List<Slot<V, S>> writeEvenNodes(NodeWriter writer, int height, List<Slot<V, S>> slots) {
     List<Slot<V, S>> subtrees = new ArrayList<>();
     int start = 0;
     for (int remainingNodes = Math.ceilDiv(slots.size(), type.maxNodeSize());

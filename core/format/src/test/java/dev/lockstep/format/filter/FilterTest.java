@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -213,5 +214,20 @@ class FilterTest {
               && (lower == null || row[columnId] >= lower.toLong() + (lowerInclusive ? 0 : 1))
               && (upper == null || row[columnId] <= upper.toLong() - (upperInclusive ? 0 : 1));
     };
+  }
+
+  @Test
+  void packsLongStoredList() {
+    Filter filter =
+        new Filter.Or(
+            IntStream.range(0, 1_000)
+                .mapToObj(length -> Filter.equalTo(3, Value.ofString("x".repeat(length % 20))))
+                .toList());
+
+    Filter.Or stored = (Filter.Or) FilterProtos.fromProto(FilterProtos.toProto(filter));
+
+    assertThat(stored).isEqualTo(filter).hasSameHashCodeAs(filter);
+    assertThat(stored.operands()).isInstanceOf(ValueList.class);
+    assertThat(FilterProtos.estimateBytes(stored)).isEqualTo(FilterProtos.estimateBytes(filter));
   }
 }

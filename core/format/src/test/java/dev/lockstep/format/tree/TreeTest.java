@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class TreeTest {
   private static final NodeCodec<Long> LONG_CODEC =
@@ -80,5 +81,27 @@ class TreeTest {
                       .limit(3)
                       .toList());
         });
+  }
+
+  @Test
+  void copiesNoLargeNeighborOfEditedItem() {
+    NodeCodec<ByteString> codec = NodeCodec.ofLeaf(value -> value, bytes -> bytes);
+    Tree<ByteString, TreeType.NoSummary> tree = new Tree<>(TreeType.withoutSummary(32, codec));
+    PackWriter pack = new PackWriter(1, 1);
+    NodeWriter writer = pack.openScope("", _ -> List.of());
+    var edits = tree.createEdits();
+    for (int key = 0; key < 10; key++) {
+      byte[] value = new byte[key == 4 ? 1 : 2 << 20];
+      edits.put(Value.ofLong(key).bytes(), Optional.of(ByteString.copyFrom(value)));
+    }
+    NodeRef root = tree.update(writer, null, edits);
+    int oldSize = pack.toBytes(pack.getPackId(), ByteString.EMPTY).length;
+
+    edits.clear();
+    edits.put(Value.ofLong(4).bytes(), Optional.of(ByteString.EMPTY));
+    root = tree.update(writer, root, edits);
+
+    assertThat(pack.toBytes(pack.getPackId(), ByteString.EMPTY).length - oldSize).isLessThan(1_000);
+    assertThat(tree.listAll(writer, root)).hasSize(10);
   }
 }

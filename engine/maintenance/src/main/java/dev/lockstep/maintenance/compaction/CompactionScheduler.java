@@ -233,7 +233,10 @@ public final class CompactionScheduler {
     state.tableIds = tables.stream().map(Table::getId).toList();
     long agedVersion = getAgedVersion(tables);
     long startNanos = context.scheduler().getNanos();
+    List<Table> urgentTables = List.of();
     if (fullRound || context.scheduler().hasElapsed(state.lastMajorCheckNanos, listingInterval)) {
+      urgentTables = compactor.selectUrgentTables(tables);
+      urgentTables.forEach(table -> majorQueue.requestTable(table.getName(), agedVersion));
       state.lastMajorCheckNanos = startNanos;
       state.dueLargeFileCount = requestMajorSteps(tables, agedVersion, fullRound);
       state.checked = dataset;
@@ -253,6 +256,9 @@ public final class CompactionScheduler {
       List<Table> busyTables =
           tables.stream().filter(table -> state.getNewBacklog(table) >= MIN_BACKLOG).toList();
       runRound(snapshot, busyTables, agedVersion, state);
+    } else if (!urgentTables.isEmpty()) {
+      // Only a round retires the deletes that major steps have applied.
+      runRound(snapshot, urgentTables, agedVersion, state);
     }
   }
 

@@ -238,6 +238,21 @@ public final class DatasetCompactor {
     return plan;
   }
 
+  /** Returns those of {@code tables} whose large deletes are about to be throttled. */
+  List<Table> selectUrgentTables(List<Table> tables) {
+    List<Table> urgentTables = new ArrayList<>();
+    for (Table table : tables) {
+      try {
+        if (PendingDeletes.hasUrgentSize(table)) {
+          urgentTables.add(table);
+        }
+      } catch (RuntimeException e) {
+        runner.reportFailure(table, List.of(), e);
+      }
+    }
+    return urgentTables;
+  }
+
   /** Returns how many files of {@code table} await a major step, other than for deletes. */
   public long countDueLargeFiles(Table table) {
     try {

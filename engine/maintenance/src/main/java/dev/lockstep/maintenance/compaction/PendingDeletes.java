@@ -1,6 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.TableSchema;
@@ -25,6 +26,8 @@ final class PendingDeletes {
   /** From this count, all deletes are applied, well before writers are throttled. */
   private static final int URGENT_DELETE_COUNT = BacklogThrottle.MAX_BACKLOG / 2;
 
+  private static final long URGENT_PREDICATE_BYTES = BacklogThrottle.MAX_PREDICATE_BYTES / 2;
+
   /** A delete, with a filter that all the rows that it removes satisfy. */
   record Delete(FileEntry entry, Filter filter) {
     boolean mayAffect(EntrySummary summary) {
@@ -44,6 +47,7 @@ final class PendingDeletes {
 
   private final Table table;
   private final List<Delete> deletes;
+  private final boolean isUrgent;
 
   PendingDeletes(Table table) {
     this.table = table;
@@ -54,12 +58,26 @@ final class PendingDeletes {
             .stream()
             .map(entry -> new Delete(entry, createFilter(entry)))
             .toList();
+    this.isUrgent =
+        deletes.size() >= URGENT_DELETE_COUNT
+            || FileEntry.sumPredicateBytes(Lists.transform(deletes, Delete::entry))
+                >= URGENT_PREDICATE_BYTES;
   }
 
   private static Filter createFilter(FileEntry delete) {
-    return delete.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)
-        ? predicate.filter()
-        : delete.content().getBounds().toFilter(FileWeights.getFile(delete).columnIds());
+    EntryContent content = delete.content();
+    if (!(content instanceof EntryContent.PredicateDelete(RowPredicate predicate))) {
+      return content.getBounds().toFilter(FileWeights.getFile(delete).columnIds());
+    }
+    // A plan tests each filter against many files.
+    return predicate.isLarge()
+        ? content.getBounds().toFilter(predicate.columnTypes().keySet())
+        : predicate.filter();
+  }
+
+  /** Returns whether all deletes of {@code table} are due for the size of their predicates. */
+  static boolean hasUrgentSize(Table table) {
+    return table.getBacklog() > 0 && table.estimatePredicateBytes() >= URGENT_PREDICATE_BYTES;
   }
 
   List<Delete> getDeletes() {
@@ -67,7 +85,7 @@ final class PendingDeletes {
   }
 
   boolean isUrgent() {
-    return deletes.size() >= URGENT_DELETE_COUNT;
+    return isUrgent;
   }
 
   boolean isTruncated() {
@@ -109,6 +127,7 @@ final class PendingDeletes {
   /** Returns whether {@code file}, which {@code delete} affects, can be dropped unread. */
   boolean removesWholeFile(Delete delete, FileEntry file) {
     return delete.entry.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)
+        && !predicate.isLarge()
         && predicate.mustMatchAllRows(file.content().getBounds())
         && !maySpareOlderRows(delete);
   }

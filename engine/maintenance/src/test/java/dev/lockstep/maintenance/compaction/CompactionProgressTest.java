@@ -5,6 +5,7 @@ import static dev.lockstep.maintenance.compaction.CompactionTest.generatePayload
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
@@ -161,6 +162,30 @@ class CompactionProgressTest {
 
     warehouse.compact(warehouse.getLatest(), -1);
     checkWrite(createDelete());
+  }
+
+  @Test
+  void appliesLongListsAtOnceAndThrottlesThemBySize() {
+    warehouse.writeRows(table, List.of(createRow(1, 1L, "deleted"), createRow(2, 2L, "kept")));
+    warehouse.compactFully();
+    List<Filter> operands =
+        LongStream.range(0, 50_000)
+            .mapToObj(index -> Filter.equalTo(2, Value.ofLong(1 + 1_000 * index)))
+            .toList();
+    EntryContent longList =
+        new EntryContent.PredicateDelete(
+            RowPredicate.of(Filter.or(operands), warehouse.getTable(table).getSchema()));
+    checkWrite(longList);
+    warehouse.commit(_ -> Collections.nCopies(17, createWrite(longList)));
+
+    assertThatThrownBy(() -> checkWrite(longList))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    checkWrite(createDelete());
+
+    warehouse.compactUntilIdle(-1, /* maxRoundCount= */ 5);
+    checkWrite(longList);
+    assertThat(warehouse.readRowsCold(new VersionSelector.Latest(), table))
+        .containsExactly(createRow(2, 2L, "kept"));
   }
 
   private EntryContent createDelete() {

@@ -10,6 +10,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.filter.CompiledFilter;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of a table, with direct references to what is cached for it. Thread-safe. */
 public final class ScanEntry implements Split {
+  private static final int COMPILED_BYTES_PER_STORED_BYTE = 6;
+
   private final FileStore store;
   private final long tableId;
   private final FileEntry entry;
@@ -26,6 +29,9 @@ public final class ScanEntry implements Split {
   // Created on first use, because most entries are only ever pruned.
   private volatile @Nullable FileHandle handle;
   private volatile @Nullable CompiledFilter deleteFilter;
+
+  /** Holds the filter of a large predicate instead of {@link #deleteFilter}. */
+  private volatile @Nullable CacheSlot<CompiledFilter> largeFilterSlot;
 
   ScanEntry(FileStore store, long tableId, FileEntry entry) {
     this.store = store;
@@ -68,12 +74,23 @@ public final class ScanEntry implements Split {
 
   CompiledFilter getDeleteFilter() {
     CompiledFilter filter = deleteFilter;
+    if (filter != null) {
+      return filter;
+    }
+    CacheSlot<CompiledFilter> slot = largeFilterSlot;
+    filter = slot == null ? null : slot.get();
     if (filter == null) {
       RowPredicate predicate = getPredicate();
       filter =
           CompiledFilter.compile(
               predicate.filter(), id -> requireNonNull(predicate.columnTypes().get(id)));
-      deleteFilter = filter;
+      if (predicate.isLarge()) {
+        slot = slot == null ? new CacheSlot<>(store.getMemoryBudget()) : slot;
+        slot.set(filter, COMPILED_BYTES_PER_STORED_BYTE * predicate.estimateBytes());
+        largeFilterSlot = slot;
+      } else {
+        deleteFilter = filter;
+      }
     }
     return filter;
   }

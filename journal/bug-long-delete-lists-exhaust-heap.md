@@ -1,0 +1,42 @@
+# Deletes with long IN lists put every maintenance node into a crash loop
+
+- Ids: containment-1
+- Rank: 1
+- Status: fixed
+- Finder: an independent tester (a model), testing containment
+
+## Symptom
+
+After 29 deletes of 50,000 ids each, the compacting node exited with `OutOfMemoryError`. So did the next one, and both
+again after a restart.
+
+## Cause
+
+Each listed value took about 100 bytes in every decoded copy of its predicate, and about as much again in the compiled
+filter that a scan kept outside any budget. The throttle and compaction's urgency counted deletes, not their size.
+
+## Fix
+
+A stored list is decoded into a `ValueList`, which packs its values. A large compiled filter is a member of the memory
+cache, and can be evicted. Compaction plans with the envelope of a large predicate, and applies a table's deletes at
+once when their predicates have 8 MiB. Above 16 MiB, another large predicate gets `OVERLOADED`. Leaves of the file index
+are split by bytes.
+
+Long lists stay predicates. Running them as queries would have made such a delete scan its table and conflict with
+concurrent writes.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+A job that deletes more than about 750,000 ids faster than compaction rewrites the table has to retry. A rewrite checks
+all files between a large list's least and greatest value. The bound is per table, so dozens of tables at that bound at
+once can still exceed a small heap. Speed was not measured.
+
+## Tests
+
+`CompactionProgressTest.appliesLongListsAtOnceAndThrottlesThemBySize` and
+`ScanCacheTest.chargesLongDeleteListToMemoryCache` failed without the fix. `FilterTest.packsLongStoredList` covers the
+packed form. The reproduction holds.
