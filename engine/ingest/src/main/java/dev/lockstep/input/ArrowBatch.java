@@ -72,6 +72,11 @@ public final class ArrowBatch implements RowSource {
   }
 
   @Override
+  public boolean mayIgnoreColumns() {
+    return false;
+  }
+
+  @Override
   public void updateFingerprint(Hasher hasher) {
     RowFingerprint fingerprint = new RowFingerprint(hasher);
     ArrowFingerprints.addBatch(new ArrowCursor(batch, dictionaries), fingerprint);

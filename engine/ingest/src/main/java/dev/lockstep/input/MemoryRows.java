@@ -60,6 +60,11 @@ public final class MemoryRows implements RowSource {
   }
 
   @Override
+  public boolean mayIgnoreColumns() {
+    return false;
+  }
+
+  @Override
   public void updateFingerprint(Hasher hasher) {
     RowFingerprint fingerprint = new RowFingerprint(hasher);
     rows.forEach(fingerprint::addRow);

@@ -27,6 +27,14 @@ public interface RowSource {
     return Optional.empty();
   }
 
+  /**
+   * Returns false only if a column that the schema lacks is an error. Partition directories and
+   * pandas indexes are ignored instead, so they must not be matched against an outdated schema.
+   */
+  default boolean mayIgnoreColumns() {
+    return true;
+  }
+
   /** Adds the content of the rows, but not details of their transport, to {@code hasher}. */
   void updateFingerprint(Hasher hasher);
 

@@ -261,7 +261,8 @@ final class CommitExecution {
   }
 
   /**
-   * Returns nothing for a request with SQL or an import, which must see one consistent snapshot.
+   * Returns nothing for a request with SQL or an import, which must see one consistent snapshot,
+   * or with input that would not fail on a schema without an added column.
    */
   private Map<TableName, BoundTable> findCachedTables() {
     Map<TableName, BoundTable> tables = new HashMap<>();
@@ -270,7 +271,8 @@ final class CommitExecution {
             .allMatch(
                 operation ->
                     operation instanceof Operation.OnTable
-                        && !(operation instanceof Operation.Import))) {
+                        && !(operation instanceof Operation.Import)
+                        && !mayIgnoreColumns(operation))) {
       return tables;
     }
     List<TableName> names = listTableNames();
@@ -284,6 +286,12 @@ final class CommitExecution {
       schemaLoader.recordMiss();
     }
     return tables;
+  }
+
+  private static boolean mayIgnoreColumns(Operation operation) {
+    return operation instanceof Operation.WithRows write
+        && write.rows() instanceof RowInput.Unstaged(var source)
+        && source.mayIgnoreColumns();
   }
 
   /** A client's attempt cannot be bound again, so it may only assume what its files assume. */

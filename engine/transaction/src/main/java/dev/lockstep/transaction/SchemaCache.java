@@ -21,7 +21,7 @@ final class SchemaCache {
 
   /**
    * Returns a table seen at or before {@code maxVersion}. If the sequencer then accepts its ids,
-   * they were valid at {@code maxVersion} too. A table seen later may have replaced the one that a
+   * they were valid at {@code maxVersion} too, because a rename changes the schema id. A table seen later may have replaced the one that a
    * writer read at {@code maxVersion}, which would hide a conflict.
    */
   Optional<BoundTable> findTable(TableName name, long maxVersion) {

@@ -201,7 +201,8 @@ final class RootEditor {
       changedTables.remove(target.name());
     }
     // A rename must advance the content version, by which the log of a table finds its commits.
-    editor.setSchema(editor.getSchema());
+    // The new schema id refuses earlier writers even if the table later regains its name.
+    editor.setSchema(editor.getSchema().invalidateWriters());
     addTable(newName, editor);
   }
 

@@ -82,6 +82,12 @@ public record TableSchema(
         id + 1, minCompatibleId, lastColumnId, columns, primaryKey, newClustering, id + 1);
   }
 
+  /** Returns the next schema, which has the same columns but refuses the writers of this one. */
+  public TableSchema invalidateWriters() {
+    return new TableSchema(
+        id + 1, id + 1, lastColumnId, columns, primaryKey, clustering, minClusteredId);
+  }
+
   private static int findLastColumnId(List<Column> columns) {
     return columns.stream().mapToInt(Column::id).max().orElse(0);
   }

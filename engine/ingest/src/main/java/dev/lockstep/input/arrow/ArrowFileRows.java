@@ -1,5 +1,6 @@
 package dev.lockstep.input.arrow;
 
+import dev.lockstep.common.LockstepException;
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
@@ -92,6 +93,18 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
       if (reader == null) {
         stream.close();
       }
+    }
+  }
+
+  @Override
+  public boolean mayIgnoreColumns() {
+    try (ArrowStream stream = new ArrowStream(file)) {
+      ArrowCursor batch = stream.readBatch();
+      return batch == null
+          || batch.getNames().contains(ColumnMatcher.UNNAMED_INDEX)
+          || !listImpliedColumns(stream).isEmpty();
+    } catch (IOException | LockstepException _) {
+      return true; // Loading reports the error with its position.
     }
   }
 

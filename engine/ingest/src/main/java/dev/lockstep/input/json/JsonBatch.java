@@ -103,6 +103,11 @@ public final class JsonBatch implements RowSource {
   }
 
   @Override
+  public boolean mayIgnoreColumns() {
+    return false;
+  }
+
+  @Override
   public void updateFingerprint(Hasher hasher) {
     RowFingerprint fingerprint = new RowFingerprint(hasher);
     for (JsonPage page : pages) {
