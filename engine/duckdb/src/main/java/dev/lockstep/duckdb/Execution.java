@@ -172,6 +172,11 @@ public final class Execution implements AutoCloseable {
     getSession().sendRequest(createRequest(MessageType.EXECUTE, sql));
   }
 
+  /** Runs the later statements of the current connection as they are written. */
+  public void disableOptimizer() {
+    execute("SET SESSION enable_optimizer = false");
+  }
+
   /** Starts a query and returns its first rows. The next statement discards unread rows. */
   public RowBatch startQuery(String sql) {
     RowBatch batch =

@@ -65,6 +65,8 @@ final class Lease implements AutoCloseable {
       feeder.closePasses();
       synchronized (this) {
         busy = false;
+        // A failed request may have left a result or a transaction open.
+        reusable &= message.getType() != MessageType.ERROR;
       }
     }
     return message;

@@ -1,5 +1,7 @@
 package dev.lockstep.duckdb;
 
+import dev.lockstep.common.LockstepException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.format.filter.Filter;
@@ -92,6 +94,18 @@ final class TransferTest {
       ArrowRowWriter.writeRows(batch.columns(), new ArrayDeque<>(batch.rows())::poll, actual);
 
       assertThat(readArrow(actual)).containsExactlyElementsOf(readArrow(expected));
+    }
+  }
+
+  @Test
+  void discardsTheConnectionOfAFailedStatement() {
+    try (Execution execution = database.openExecution(Duration.ofMinutes(1))) {
+      assertThatThrownBy(() -> execution.startQuery("BEGIN; SELECT error('failure')"))
+          .isInstanceOf(LockstepException.class);
+    }
+
+    try (Execution execution = database.openExecution(Duration.ofMinutes(1))) {
+      assertThat(execution.startQuery("SELECT 1").getScalar()).isEqualTo(1);
     }
   }
 

@@ -17,6 +17,8 @@ import java.util.function.Consumer;
  * @param executorMemoryBytes the most heap for one statement of the Java executor; 0 leaves all
  *     statements to DuckDB
  * @param rowsPerWorker the fewest rows for which an aggregation starts a further thread
+ * @param maxSerialRows above this many rows of a scan, DuckDB's Parquet reader and threads outweigh
+ *     their fixed costs
  * @param pruningEnabled false reads every file; only for checking that pruning changes no result
  */
 public record QueryConfig(
@@ -27,6 +29,7 @@ public record QueryConfig(
     long decodedFileBytes,
     long executorMemoryBytes,
     int rowsPerWorker,
+    long maxSerialRows,
     Duration defaultTimeout,
     boolean pruningEnabled) {
 
@@ -48,6 +51,7 @@ public record QueryConfig(
         MemoryBudget.SEGMENT_CACHE_BYTES,
         Runtime.getRuntime().maxMemory() / 12,
         65_536,
+        2_000_000,
         Duration.ofMinutes(5),
         true);
   }
@@ -76,6 +80,10 @@ public record QueryConfig(
     return copyWith(draft -> draft.rowsPerWorker = rowCount);
   }
 
+  public QueryConfig withMaxSerialRows(long rowCount) {
+    return copyWith(draft -> draft.maxSerialRows = rowCount);
+  }
+
   public QueryConfig withPruningEnabled(boolean enabled) {
     return copyWith(draft -> draft.pruningEnabled = enabled);
   }
@@ -91,6 +99,7 @@ public record QueryConfig(
         draft.decodedFileBytes,
         draft.executorMemoryBytes,
         draft.rowsPerWorker,
+        draft.maxSerialRows,
         defaultTimeout,
         draft.pruningEnabled);
   }
@@ -103,6 +112,7 @@ public record QueryConfig(
     long decodedFileBytes = decodedFileBytes();
     long executorMemoryBytes = executorMemoryBytes();
     int rowsPerWorker = rowsPerWorker();
+    long maxSerialRows = maxSerialRows();
     boolean pruningEnabled = pruningEnabled();
   }
 }

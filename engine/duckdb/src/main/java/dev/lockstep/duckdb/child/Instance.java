@@ -1,5 +1,9 @@
 package dev.lockstep.duckdb.child;
 
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.util.StringJoiner;
+import java.util.Set;
 import dev.lockstep.duckdb.protocol.InstanceSettings;
 import dev.lockstep.sql.SqlLiterals;
 import java.sql.SQLException;
@@ -9,6 +13,22 @@ import org.duckdb.DuckDBDriver;
 
 /** One in-memory DuckDB instance that can reach no file outside its directory. Thread-safe. */
 final class Instance implements AutoCloseable {
+  /**
+   * The passes without which a large statement takes quadratic time or too much memory; {@code
+   * deliminator} also gives the Java executor the joins that it prunes by. Several of the
+   * others change results; see journal/bug-duckdb-optimizer.md.
+   */
+  private static final Set<String> REQUIRED_OPTIMIZERS =
+      Set.of(
+          "build_side_probe_side",
+          "cte_inlining",
+          "deliminator",
+          "filter_pushdown",
+          "in_clause",
+          "join_order",
+          "top_n",
+          "unused_columns");
+
   private final RowSourceFunction rowSources = new RowSourceFunction();
   private final DuckDBConnection root;
   private final boolean parallel;
@@ -30,11 +50,10 @@ final class Instance implements AutoCloseable {
       rowSources.register(root);
       LegacyMatchFunction.registerFunction(root);
       DialectFunctions.registerFunctions(root);
-      // I/O threads and compressed operators cost a short statement more than they gain; see
-      // journal/query-binding.md. Statistics propagation loses the NULL of a CASE without ELSE,
-      // and the row group pruner can make ORDER BY ... LIMIT skip rows. Encryption is the only
-      // integrity check that spill files can have. It protects no secret, so the weak random
-      // generator of the built-in Mbed TLS suffices; see journal/local-file-integrity.md.
+      // I/O threads cost a short statement more than they gain; see journal/query-binding.md.
+      // Encryption is the only integrity check that spill files can have. It protects no secret,
+      // so the weak random generator of the built-in Mbed TLS suffices; see
+      // journal/local-file-integrity.md.
       Jdbc.execute(
           root,
           """
@@ -44,19 +63,31 @@ final class Instance implements AutoCloseable {
           SET max_temp_directory_size = '%dB';
           SET force_mbedtls_unsafe = true;
           SET temp_file_encryption = true;
-          SET disabled_optimizers = 'statistics_propagation,row_group_pruner,%s';
+          SET disabled_optimizers = '%s';
           SET allowed_directories = [%s];
           SET enable_external_access = false;
-          SET allowed_configs = ['streaming_buffer_size'];
+          SET allowed_configs = ['streaming_buffer_size', 'enable_optimizer'];
           SET lock_configuration = true
           """
               .formatted(
                   settings.getSpillLimitBytes(),
-                  parallel ? "" : "compressed_materialization",
+                  listDisabledOptimizers(root),
                   SqlLiterals.quote(settings.directory().toString())));
     } catch (SQLException e) {
       throw new IllegalStateException("cannot start DuckDB with " + settings, e);
     }
+  }
+
+  private static String listDisabledOptimizers(Connection connection) throws SQLException {
+    StringJoiner names = new StringJoiner(",");
+    try (ResultSet result = Jdbc.query(connection, "SELECT name FROM duckdb_optimizers()")) {
+      while (result.next()) {
+        if (!REQUIRED_OPTIMIZERS.contains(result.getString(1))) {
+          names.add(result.getString(1));
+        }
+      }
+    }
+    return names.toString();
   }
 
   DuckDBConnection openConnection() throws SQLException {

@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb.child;
 
+import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.ErrorCode;
@@ -33,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 public final class RowReader implements AutoCloseable {
   private static final long INFINITE_DAYS = Integer.MAX_VALUE;
 
+  /** The types to respell, and the quoted names and enum values to skip. A type follows a name. */
+  private static final Pattern TYPE_PART =
+      Pattern.compile(
+          "(?<null>\"NULL\"(?=[,)\\[]|$))|(?<quoted>(?:\"[^\"]*+\")++|'[^']*+')|TIMESTAMP WITH TIME ZONE");
+
   private final ResultSet resultSet;
   private final List<ResultColumn> columns;
 
@@ -48,15 +54,20 @@ public final class RowReader implements AutoCloseable {
   public RowReader(Connection connection, String sql, long maxRowBytes) throws SQLException {
     this.maxRowBytes = maxRowBytes;
     ResultSet started = Jdbc.query(connection, sql);
-    List<ResultColumn> reported = readColumns(started.getMetaData());
-    if (Jdbc.hasGarbledType(reported)) {
+    try {
+      List<ResultColumn> reported = readColumns(started.getMetaData());
+      if (Jdbc.hasGarbledType(reported)) {
+        started.close();
+        reported = Jdbc.describeColumns(connection, sql);
+        started = Jdbc.query(connection, sql);
+      }
+      this.columns = reported;
+      this.types = columns.stream().map(column -> TypeTree.parse(column.type())).toList();
+    } catch (SQLException | RuntimeException e) {
       started.close();
-      reported = Jdbc.describeColumns(connection, sql);
-      started = Jdbc.query(connection, sql);
+      throw e;
     }
     this.resultSet = started;
-    this.columns = reported;
-    this.types = columns.stream().map(column -> TypeTree.parse(column.type())).toList();
   }
 
   static List<ResultColumn> readColumns(ResultSetMetaData metadata) throws SQLException {
@@ -71,7 +82,13 @@ public final class RowReader implements AutoCloseable {
 
   /** Converts DuckDB's spelling of a type to that of {@link ResultColumn#type}. */
   public static String normalizeType(String type) {
-    return type.replace("TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ").replace("\"NULL\"", "INTEGER");
+    return TYPE_PART
+        .matcher(type)
+        .replaceAll(
+            match ->
+                match.group("null") != null
+                    ? "INTEGER"
+                    : match.group("quoted") != null ? "$0" : "TIMESTAMPTZ");
   }
 
   /** Reads rows until they take {@code maxBytes} of heap or the result ends, which closes it. */

@@ -1,9 +1,5 @@
 package dev.lockstep.executor.aggregate;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.lockstep.executor.expression.Constants;
-import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.expression.ValueType.Kind;
 import dev.lockstep.executor.plan.AggregateCall;
@@ -12,8 +8,6 @@ import java.math.MathContext;
 
 /** The ways in which DuckDB rounds the average of integers or decimals to a DOUBLE. */
 enum ExactAverage {
-  /** Casts the sum to DOUBLE, then divides it by the count. */
-  CAST_SUM,
   /** Divides the unscaled sum by the scaled count. */
   DOUBLE_DIVISION,
   /** Like {@link #DOUBLE_DIVISION}, but first rounds to the significand of an x86 long double. */
@@ -24,9 +18,6 @@ enum ExactAverage {
   private static final double LONG_DOUBLE_ULP_RATIO = 0x1p-11;
 
   static ExactAverage forCall(AggregateCall call) {
-    if (call.name().equals(AggregateCall.SUM_OVER_COUNT)) {
-      return CAST_SUM;
-    }
     ValueType input = call.arguments().getFirst().type();
     boolean has16Bits =
         input.kind() == Kind.SMALLINT
@@ -36,10 +27,6 @@ enum ExactAverage {
 
   /** Divides {@code sum}, an unscaled Long or BigInteger, by {@code count}. */
   double divide(Object sum, ValueType sumType, long count) {
-    if (this == CAST_SUM) {
-      Constant dividend = Constants.cast(new Constant(sum, sumType), ValueType.DOUBLE);
-      return (Double) requireNonNull(dividend.value()) / count;
-    }
     double dividend = ((Number) sum).doubleValue();
     double divisor = count * Math.pow(10, sumType.scale());
     if (Math.abs(dividend) < MAX_EXACT_INTEGER && divisor < MAX_EXACT_INTEGER) {

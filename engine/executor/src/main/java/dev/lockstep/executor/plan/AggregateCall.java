@@ -6,7 +6,6 @@ import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ValueType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +22,6 @@ public record AggregateCall(
     @Nullable Expression filter,
     List<SortKey> sortKeys,
     @Nullable Constant option) {
-  /** The name of an average that is rounded like {@code sum(x)::DOUBLE / count(x)}. */
-  public static final String SUM_OVER_COUNT = "avg as sum / count";
-
   /** Returns the arguments, followed by the sort keys and by the filter. */
   public List<Expression> listInputs() {
     List<Expression> inputs = new ArrayList<>(arguments);
@@ -46,29 +42,6 @@ public record AggregateCall(
   /** Returns whether this counts all rows. */
   public boolean isRowCount() {
     return name.equals("count") && arguments.isEmpty() && filter == null;
-  }
-
-  /**
-   * Renames an average that DuckDB's optimizer would replace with a sum and a count, which changes
-   * its last digit. With groups, it does so only if {@code calls} already has one of the two.
-   */
-  AggregateCall rewriteAverage(List<AggregateCall> calls, boolean isGrouped) {
-    boolean isRewritten =
-        isPlainCall(Set.of("avg", "mean"), arguments)
-            && arguments.getFirst().type().isExact()
-            && (!isGrouped
-                || calls.stream()
-                    .anyMatch(call -> call.isPlainCall(Set.of("sum", "count"), arguments)));
-    return isRewritten
-        ? new AggregateCall(SUM_OVER_COUNT, arguments, type, distinct, filter, sortKeys, option)
-        : this;
-  }
-
-  private boolean isPlainCall(Set<String> names, List<Expression> expectedArguments) {
-    return names.contains(name)
-        && !distinct
-        && filter == null
-        && arguments.equals(expectedArguments);
   }
 
   AggregateCall rewriteExpressions(UnaryOperator<Expression> rewriter) {

@@ -226,7 +226,7 @@ final class PlanReader {
         PlanNode.Aggregate.of(
             input,
             keys,
-            calls.stream().map(call -> call.rewriteAverage(calls, !keys.isEmpty())).toList());
+            calls);
     plain.calls().forEach(callChecker);
     List<List<Integer>> sets = readIndexLists(node.path("grouping_sets"));
     return new PlanNode.Aggregate(

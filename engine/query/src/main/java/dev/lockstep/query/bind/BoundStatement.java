@@ -12,9 +12,11 @@ import java.util.function.Function;
  * @param scans every scan of a base table, those inside views included
  * @param relationNames the tables and views that it names
  * @param deterministic whether its text and the content of {@code scans} determine its result
+ * @param hasRandomFilter whether it must run without the optimizer, which would move such a filter
+ *     below DISTINCT, a set operation or a join
  */
 public record BoundStatement(
-    Renderer renderer, List<BoundScan> scans, Set<TableName> relationNames, boolean deterministic) {
+    Renderer renderer, List<BoundScan> scans, Set<TableName> relationNames, boolean deterministic, boolean hasRandomFilter) {
   /** Produces SQL, given the subquery for each scan. */
   @FunctionalInterface
   public interface Renderer {

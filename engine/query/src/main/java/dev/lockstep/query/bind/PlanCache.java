@@ -208,8 +208,9 @@ public final class PlanCache {
     try {
       json = serializePlan(execution, setup, sql);
       Optional<PlanNode> root = Planner.createPlan(json, stubs, PlanExecution::checkCall);
-      // A macro's alias is a struct, unlike a function's. Only typeof hides that from the plan.
+      // A function's lone alias names its column. A macro's does not, so names would bind elsewhere.
       if (root.isEmpty()
+          && !statement.hasAliasedSeries()
           && sql.matches("(?is).*(range|generate_series)\"?\\(.*")
           && !sql.matches("(?is).*typeof.*")) {
         setup.addAll(

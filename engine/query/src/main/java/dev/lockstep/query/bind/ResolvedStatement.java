@@ -51,6 +51,7 @@ final class ResolvedStatement {
   private final Function<String, StatementParser.Parsed> parser;
   private final Query root;
   private int relationCount;
+  private boolean hasAliasedSeries;
 
   ResolvedStatement(
       StatementParser.Parsed parsed,
@@ -78,6 +79,7 @@ final class ResolvedStatement {
     Query query =
         new Query(template, arguments, values.size(), new ArrayList<>(), new ArrayList<>());
     shapeKey.add(template.slots());
+    hasAliasedSeries |= template.hasAliasedSeries();
     for (SlotAnalysis.Use use : template.slots().getUses()) {
       List<String> elements = List.of(use.variable().render(arguments));
       if (use.variable().source() == Variable.Source.LITERAL) {
@@ -110,6 +112,11 @@ final class ResolvedStatement {
       }
     }
     return query;
+  }
+
+  /** Returns whether the statement or a view has {@link Template#hasAliasedSeries}. */
+  boolean hasAliasedSeries() {
+    return hasAliasedSeries;
   }
 
   /** Returns the columns that the statement may read from each of {@link #tables}. */

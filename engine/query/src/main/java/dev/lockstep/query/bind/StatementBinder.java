@@ -51,6 +51,7 @@ public final class StatementBinder {
     final Set<TableName> names = new LinkedHashSet<>();
     final Deque<TableName> openViews;
     boolean deterministic = true;
+    boolean hasRandomFilter;
     int relationCount;
 
     Findings(Deque<TableName> openViews) {
@@ -108,7 +109,7 @@ public final class StatementBinder {
     BoundStatement.Renderer renderer =
         bindTemplate(
             parsed, parameters, context.defaultDataset(), FilterBinder.Restriction.NONE, findings);
-    return new BoundStatement(renderer, findings.scans, findings.names, findings.deterministic);
+    return new BoundStatement(renderer, findings.scans, findings.names, findings.deterministic, findings.hasRandomFilter);
   }
 
   public List<ResultColumn> describeRelation(TableName name) {
@@ -180,6 +181,7 @@ public final class StatementBinder {
       Findings findings) {
     String defaultDataset = arguments.defaultDataset();
     findings.deterministic &= template.deterministic();
+    findings.hasRandomFilter |= template.hasRandomFilter();
     prefetchTables(template, defaultDataset, context);
     List<BoundStatement.Renderer> relations = new ArrayList<>();
     for (Scan scan : template.scans()) {

@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.sql.lexer.Lexer;
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.format.schema.Column;
@@ -15,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 record Explain(String statement, boolean analyze) {
   static final List<ResultColumn> COLUMNS = List.of(new ResultColumn("plan", "VARCHAR"));
-  private static final Pattern PREFIX =
-      Pattern.compile("\\s*+EXPLAIN\\b(\\s++ANALY[SZ]E\\b)?", Pattern.CASE_INSENSITIVE);
+  private static final Pattern KEYWORD = Pattern.compile("EXPLAIN", Pattern.CASE_INSENSITIVE);
 
   static Optional<Explain> parse(String sql) {
-    Matcher matcher = PREFIX.matcher(sql);
-    return matcher.lookingAt()
-        ? Optional.of(new Explain(sql.substring(matcher.end()), matcher.group(1) != null))
-        : Optional.empty();
+    // The search spares most statements a second tokenization.
+    List<Token> tokens = KEYWORD.matcher(sql).find() ? Lexer.tokenize(sql) : List.of();
+    if (tokens.size() < 2 || !tokens.getFirst().matches("EXPLAIN")) {
+      return Optional.empty();
+    }
+    boolean analyze = tokens.get(1).matches("ANALYZE") || tokens.get(1).matches("ANALYSE");
+    return Optional.of(new Explain(sql.substring(tokens.get(analyze ? 1 : 0).getEndOffset()), analyze));
   }
 
   QueryResult run(JavaRun javaRun) {

@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets DuckDB read the scans of one execution. Each source has physical column names. */
 final class ScanSources {
-  /** Beyond this many rows, DuckDB's Parquet reader and threads outweigh their fixed costs. */
-  private static final long MAX_SERIAL_ROWS = 2_000_000;
-
   private static final Pattern LIMIT = Pattern.compile("\\bLIMIT\\b");
   private static final Pattern BLOCKING_CLAUSE =
       Pattern.compile("\\b((GROUP|ORDER) BY\\b|(count|count_star|sum|avg|min|max)\\()");
@@ -53,12 +50,14 @@ final class ScanSources {
   private final Execution execution;
   private final ScanContext context;
   private final ParquetSources parquetSources;
+  private final long maxSerialRows;
 
   ScanSources(Components components, Execution execution, QueryContext queryContext) {
     this.scanner = components.scanner();
     this.execution = execution;
     this.context = components.createScanContext(execution, queryContext);
     this.parquetSources = new ParquetSources(components.temporaryFiles(), execution);
+    this.maxSerialRows = components.config().maxSerialRows();
   }
 
   /**
@@ -106,7 +105,7 @@ final class ScanSources {
     Scan scan = scanner.openScan(context, createRequest(bound));
     List<String> branches = new ArrayList<>();
     // Java filters a lookup faster, and reads no more than a LIMIT needs.
-    if (scan.estimateRowCount() > MAX_SERIAL_ROWS
+    if (scan.estimateRowCount() > maxSerialRows
         && LookupColumns.findLookup(bound.filter()).isEmpty()
         && !mayEndEarly(statement)) {
       branches.addAll(parquetSources.extractQueries(scan, bound.columns()));
@@ -135,7 +134,7 @@ final class ScanSources {
 
   /** Returns whether the sources so far gain from several threads. */
   boolean isLarge() {
-    return parquetSources.getRowCount() > MAX_SERIAL_ROWS;
+    return parquetSources.getRowCount() > maxSerialRows;
   }
 
   /** Returns a subquery for the rows of {@code request}. */

@@ -89,6 +89,9 @@ final class Session implements InternalSession {
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());
     deterministic &= statement.deterministic();
+    if (statement.hasRandomFilter()) {
+      execution.disableOptimizer();
+    }
     return "(" + sources.renderStatement(statement, List.of()) + ")";
   }
 

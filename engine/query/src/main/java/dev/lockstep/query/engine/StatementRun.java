@@ -77,6 +77,9 @@ final class StatementRun {
     if (sources.isLarge()) {
       execution.switchToParallel();
     }
+    if (statement.hasRandomFilter()) {
+      execution.disableOptimizer();
+    }
     return runTask(() -> opener.apply(sql));
   }
 

@@ -8,7 +8,7 @@ import java.util.Set;
  * Classifies the scalar functions whose result is not determined by their arguments. A test
  * compares these sets with DuckDB's catalog, so an upgrade cannot add such a function unnoticed.
  */
-final class Functions {
+public final class Functions {
   /** These read or change the state of the instance, run SQL, block, or take raw internal state. */
   private static final Set<String> FORBIDDEN =
       Set.of(
@@ -43,23 +43,12 @@ final class Functions {
           "vector_type",
           "write_log");
 
+  /** These have another value at each call. */
+  private static final Set<String> RANDOM =
+      Set.of("gen_random_uuid", "random", "uuid", "uuidv4", "uuidv7");
+
   private static final Set<String> VOLATILE =
-      Set.of(
-          "age",
-          "ago",
-          "current_localtime",
-          "current_schemas",
-          "current_time",
-          "error",
-          "gen_random_uuid",
-          "get_current_time",
-          "localtime",
-          "pg_conf_load_time",
-          "pg_postmaster_start_time",
-          "random",
-          "uuid",
-          "uuidv4",
-          "uuidv7");
+      Set.of("age", "ago", "current_schemas", "error", "pg_conf_load_time", "pg_postmaster_start_time");
 
   private Functions() {}
 
@@ -70,16 +59,18 @@ final class Functions {
   /** Returns whether {@code node} itself can differ between two runs on the same rows. */
   static boolean isVolatile(JsonNode node) {
     if (Ast.hasClass(node, "COLUMN_REF")) {
-      // These two are functions unless a column has their name.
+      // These are functions unless a column has their name.
       String name = Identifiers.normalize(Ast.getTexts(node.path("column_names")).getLast());
-      return name.equals("current_time")
-          || name.equals("localtime")
-          || SessionValue.isKeyword(name);
+      return SessionValue.isKeyword(name);
     }
     return isVolatile(Ast.getFunctionName(node)) || node.hasNonNull("sample");
   }
 
   static boolean isVolatile(String name) {
-    return VOLATILE.contains(name) || SessionValue.findByFunction(name).isPresent();
+    return isRandom(name) || VOLATILE.contains(name) || SessionValue.findByFunction(name).isPresent();
+  }
+
+  public static boolean isRandom(String name) {
+    return RANDOM.contains(name);
   }
 }

@@ -21,6 +21,7 @@ final class RowCounts {
   static boolean isRowCount(JsonNode node) {
     return Ast.getFunctionName(node).equals("count")
         && !node.path("distinct").asBoolean()
+        && !getArgument(node).path("columns").asBoolean()
         && !Ast.getText(getArgument(node), "relation_name").isEmpty();
   }
 

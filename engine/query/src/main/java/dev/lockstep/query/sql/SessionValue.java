@@ -19,6 +19,8 @@ enum SessionValue {
   TIMESTAMP("current_timestamp", Set.of("now", "get_current_timestamp", "transaction_timestamp")),
   LOCAL_TIMESTAMP("localtimestamp", Set.of("current_localtimestamp")),
   DATE("current_date", Set.of("current_date", "today")),
+  TIME("current_time", Set.of("get_current_time")),
+  LOCAL_TIME("localtime", Set.of("current_localtime")),
   SCHEMA("current_schema", Set.of("current_schema")),
   CATALOG("current_catalog", Set.of("current_catalog", "current_database")),
   VERSION(null, Set.of("lockstep_version"));
@@ -66,6 +68,8 @@ enum SessionValue {
       case TIMESTAMP -> SqlLiterals.render(arguments.now());
       case LOCAL_TIMESTAMP -> SqlLiterals.render(now);
       case DATE -> SqlLiterals.render(now.toLocalDate());
+      case TIME -> SqlLiterals.cast(SqlLiterals.render(arguments.now()), "TIMETZ");
+      case LOCAL_TIME -> SqlLiterals.cast(SqlLiterals.render(now), "TIME");
       case SCHEMA -> SqlLiterals.cast(SqlLiterals.render(arguments.defaultDataset()), "VARCHAR");
       case VERSION -> SqlLiterals.cast(Long.toString(arguments.version()), "BIGINT");
       case CATALOG -> SqlLiterals.cast(SqlLiterals.quote(Scan.CATALOG_NAME), "VARCHAR");

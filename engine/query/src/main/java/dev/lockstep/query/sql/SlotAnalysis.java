@@ -1,5 +1,6 @@
 package dev.lockstep.query.sql;
 
+import java.util.HashSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import dev.lockstep.duckdb.ErrorTranslator;
@@ -51,6 +52,7 @@ public final class SlotAnalysis {
       SlotLevel maxLevel) {}
 
   private final Map<Variable, SlotLevel> levels = new LinkedHashMap<>();
+  private final Set<String> partsOfNames = new HashSet<>();
   private final List<Use> uses;
   private final boolean hasGroupingSets;
   private final boolean isVolatile;
@@ -72,6 +74,11 @@ public final class SlotAnalysis {
     return uses;
   }
 
+  /** Returns the identifiers of the column references in expressions that name a column. */
+  Set<String> getPartsOfNames() {
+    return partsOfNames;
+  }
+
   boolean canBeSlot(Variable variable) {
     return levels.getOrDefault(variable, SlotLevel.NEVER) != SlotLevel.NEVER;
   }
@@ -86,6 +93,9 @@ public final class SlotAnalysis {
         .findVariable(node)
         .ifPresent(
             variable -> levels.merge(variable, chooseLevel(variable, position), Comparators::min));
+    if (position.isInName) {
+      partsOfNames.addAll(Ast.getTexts(node.path("column_names")));
+    }
     if (node.isArray()) {
       node.forEach(element -> visitNode(element, position, slots));
     } else if (node.has("class")) {
@@ -110,7 +120,7 @@ public final class SlotAnalysis {
       boolean isNamed =
           field.equals("pivots")
               || field.equals("aggregates")
-              || (field.equals("select_list") && !hasOwnAlias(element));
+              || (field.equals("select_list") && !hasOwnAlias(element) && !Ast.hasClass(element, "COLUMN_REF"));
       visitNode(
           element, new Position(false, false, false, outer.isInName || isNamed, maxLevel), slots);
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.query.sql;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.HashMultiset;
@@ -35,6 +37,9 @@ final class TemplateCompiler {
       if (StrftimeGuard.appliesTo(node)) {
         StrftimeGuard.rewriteCall(node);
       }
+      if (ClockFunctions.appliesTo(node)) {
+        ClockFunctions.rewriteCall(node, slots);
+      }
       SessionValue.find(node)
           .ifPresent(value -> Ast.replaceWithColumn(node, slots.addIdentifier(value.toVariable())));
     }
@@ -53,13 +58,28 @@ final class TemplateCompiler {
                         usage.findColumnNames(table.node()),
                         pushdown.getCondition(table.node())))
             .toList();
+    Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
     return new Template(
         slots.split(formatChecked(query)),
         scans,
         parameterCount,
         deterministic,
+        Ast.containsNode(query, TemplateCompiler::hasRandomFilter),
+        Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
         keywords,
         new SlotAnalysis(query, slots));
+  }
+
+  private static boolean hasRandomFilter(JsonNode node) {
+    return Stream.of("where_clause", "condition", "having", "qualify")
+        .flatMap(field -> Ast.listNodes(node.path(field), child -> !child.has("cte_map")).stream())
+        .anyMatch(child -> Functions.isRandom(Ast.getFunctionName(child)));
+  }
+
+  private static boolean isAliasedSeries(JsonNode node) {
+    return Set.of("generate_series", "range").contains(Ast.getFunctionName(node.path("function")))
+        && !Ast.getText(node, "alias").isEmpty()
+        && node.path("column_name_alias").isEmpty();
   }
 
   /** Returns the highest parameter number. */
@@ -110,6 +130,8 @@ final class TemplateCompiler {
     return Ast.hasType(node, "BASE_TABLE")
         || Ast.hasClass(node, "PARAMETER")
         || StrftimeGuard.appliesTo(node)
+        || ClockFunctions.appliesTo(node)
+        || ImpliedJoinKeys.appliesTo(node)
         || RowCounts.isRowCount(node)
         || SessionValue.find(node).isPresent();
   }

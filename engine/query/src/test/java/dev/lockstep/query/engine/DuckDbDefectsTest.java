@@ -1,5 +1,10 @@
 package dev.lockstep.query.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.lockstep.query.InternalSession;
+import java.util.List;
+import java.time.LocalDate;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +44,126 @@ final class DuckDbDefectsTest extends EngineTestBase {
 
     assertThat(query("SELECT count(*) FROM f.t WHERE (CASE WHEN b THEN 'a' END) IN ('a')"))
         .isEqualTo("50000");
+  }
+
+  @Test
+  void comparesTheTruncatedHourOfADate() {
+    warehouse.createTable("f.t", "day DATE");
+    warehouse.insert("f.t", row(LocalDate.of(2027, 1, 5)), row(LocalDate.of(2027, 1, 6)));
+    String sql = "SELECT list(day) FROM f.t WHERE date_trunc('hour', day) %s '2027-01-05'";
+
+    assertThat(query(sql.formatted("="))).isEqualTo("[2027-01-05]");
+    assertThat(query(sql.formatted("<>"))).isEqualTo("[2027-01-06]");
+  }
+
+  @Test
+  void ordersANegatedNumberBeforeNan() {
+    warehouse.createTable("f.t", "x DOUBLE");
+    warehouse.insert("f.t", row(1.0), row(Double.NaN));
+
+    assertThat(query("SELECT list(x) FROM f.t WHERE -x < 'NaN'")).isEqualTo("[1.0]");
+  }
+
+  @Test
+  void samplesBeforeAJoin() {
+    // All 1,000 rows pass, or none, with a probability of 2^-999.
+    assertThat(
+            query(
+                "SELECT count(DISTINCT n) BETWEEN 1 AND 999, count(*) = 100 * count(DISTINCT n) FROM"
+                    + " (SELECT n FROM range(1000) r(n) WHERE random() < 0.5) CROSS JOIN range(100)"))
+        .isEqualTo("true,true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "range(1000) r(n) WHERE random() < (SELECT 0.5)",
+        "(SELECT DISTINCT n // 100 AS n FROM range(100000) r(n)) WHERE random() < 0.5",
+        "(SELECT n // 100 FROM range(100000) r(n) UNION SELECT 0) WHERE random() < 0.5"
+      })
+  void evaluatesARandomFilterForEachRowOfItsInput(String source) {
+    String sql = "SELECT count(*) BETWEEN 1 AND 999 FROM " + source;
+
+    assertThat(query(sql)).isEqualTo("true");
+    try (InternalSession session = engine.openSession(createContext())) {
+      assertThat(format(session.query("FROM " + session.bindSelect(sql, List.of())).readAllRows()))
+          .isEqualTo("true");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a JOIN b ON a.k = b.k OR (a.k IS NULL AND b.k IS NULL)",
+        "a, b WHERE (a.k = b.k AND a.k < 3) OR (b.k = a.k AND b.k > 2) OR (b.k IS NULL AND a.k IS NULL)"
+      })
+  void findsTheJoinKeyInADisjunction(String join) {
+    String sql =
+        "WITH a(k) AS (SELECT nullif(range, 0) FROM range(1000)), b AS (FROM a) SELECT count(*) FROM "
+            + join;
+    try (InternalSession session = engine.openSession(createContext())) {
+      String bound = "FROM " + session.bindSelect(sql, List.of());
+
+      assertThat(format(session.query(bound).readAllRows())).isEqualTo("1000");
+      assertThat(format(session.query("EXPLAIN " + bound).readAllRows()))
+          .containsPattern("(?i)hash.join");
+    }
+  }
+
+  @Test
+  void numbersQuestionMarksInTextOrder() {
+    assertThat(
+            query(
+                "SELECT sum(n) OVER w FROM range(10) r(n) WHERE n > ?"
+                    + " WINDOW w AS (ORDER BY n ROWS ? PRECEDING) ORDER BY n LIMIT?",
+                6,
+                1,
+                5))
+        .isEqualTo("7;15;17");
+  }
+
+  @Test
+  void keepsUnicodeSpacesInLiterals() {
+    assertThat(query("SELECT /* it's */ ['a\u3000b']")).isEqualTo("[a\u3000b]");
+    assertThat(query("SELECT E'it\\'s \\\\', 'a\u00a0b'")).isEqualTo("it's \\,a\u00a0b");
+  }
+
+  @Test
+  void keepsFieldNamesThatSpellTypes() {
+    assertThat(query("SELECT {'\"NULL\"': 1, 'NULL': NULL, 'TIMESTAMP WITH TIME ZONE': 3}"))
+        .isEqualTo("{\"NULL\"=1, NULL=null, TIMESTAMP WITH TIME ZONE=3}");
+    assertThat(query("SELECT [1]")).isEqualTo("[1]");
+  }
+
+  @Test
+  void joinsOnlyTheRowsThatDistinctOnKeeps() {
+    engine = openEngine(config -> config.withMaxSerialRows(0).withThreadCount(1));
+    warehouse.createTable("f.events", "id INTEGER, vehicle INTEGER, status INTEGER");
+    List<Object[]> events = IntStream.range(0, 20).mapToObj(i -> row(i, i % 10, i < 11 ? 3 : 0)).toList();
+    warehouse.write("f.events", warehouse.stagePaddedRows("f.events", events, events.size()));
+
+    assertThat(
+            query(
+                """
+                SELECT list(vehicle) FROM (
+                  SELECT DISTINCT ON (vehicle) vehicle, status FROM f.events
+                  WHERE id >= (SELECT min(id) FROM f.events) ORDER BY vehicle, id DESC)
+                SEMI JOIN (VALUES (3), (4)) faults(status) USING (status)
+                """))
+        .isEqualTo("[0]");
+  }
+
+  @Test
+  void deduplicatesAFilteredFullJoin() {
+    warehouse.createTable("f.t", "k INTEGER, x INTEGER");
+    warehouse.insert("f.t", row(1, 4), row(2, 5), row(3, null));
+    engine = openEngine(config -> config.withExecutorMemoryBytes(0));
+
+    assertThat(
+            query(
+                "SELECT DISTINCT b.x FROM f.t a FULL JOIN f.t b ON a.k = b.k"
+                    + " JOIN f.t c ON a.x IS NOT DISTINCT FROM c.x WHERE b.x >= 4 ORDER BY 1"))
+        .isEqualTo("4;5");
   }
 
   @Test

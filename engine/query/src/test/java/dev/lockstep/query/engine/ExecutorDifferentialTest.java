@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.InternalSession;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -32,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares the Java executor with plain DuckDB on generated statements, at every version and in
+ * Compares both executors with unoptimized DuckDB on generated statements, at every version and in
  * every file layout of {@link GeneratedTables}. For a long run, see {@code bin/test-executor}.
  */
 final class ExecutorDifferentialTest {
@@ -48,15 +49,13 @@ final class ExecutorDifferentialTest {
   private static final Pattern PLACEHOLDER = Pattern.compile("@(\\w+)@");
   private static final Pattern PARAMETER = Pattern.compile("\\$(\\d+)");
 
-  /** DuckDB's optimizer takes longer than these statements, so later runs of a shape omit it. */
-  private static final int OPTIMIZED_RUNS_PER_SHAPE = 12;
-
   /** Whether a statement meets such an error depends on which rows its plan evaluates. */
   private static final Pattern ROW_ERROR =
       Pattern.compile("Invalid Input Error: More than one row|Out of Range Error: Overflow");
 
   private static final String EQUAL = "equal in Java";
-  private static final String AVOIDED_ERROR = "error in DuckDB only";
+  private static final String EQUAL_IN_DUCKDB = "equal in DuckDB";
+  private static final String AVOIDED_ERROR = "error in the reference only";
 
   /** Forms that one round of generated statements is unlikely to reach. All are ordered. */
   private static final List<String> FIXED_TEMPLATES =
@@ -73,6 +72,9 @@ final class ExecutorDifferentialTest {
       SELECT id FROM small WHERE (integer_, boolean_) IN (SELECT integer_, boolean_ FROM unkeyed) ORDER BY 1
       FROM generate_series(TIMESTAMPTZ '2024-01-31', TIMESTAMPTZ '2024-04-29', INTERVAL 1 MONTH) UNION ALL FROM range(DATE '2024-01-31', DATE '2024-04-29', INTERVAL 1 MONTH) ORDER BY 1
       SELECT id % 900, median(a), median(b), quantile_cont(a, 0.37), quantile_cont(b, 0.37) FROM (SELECT id, sum(decimal_ - id) * 701 a, sum(id) b FROM large GROUP BY 1) GROUP BY 1 ORDER BY 1
+      SELECT count(*) FROM (SELECT DISTINCT ON (code_) quantity_ FROM large WHERE id >= (SELECT min(id) FROM large WHERE amount_ > 0) ORDER BY code_, id DESC) JOIN tiny ON quantity_ = tiny.id
+      SELECT id FROM small WHERE date_trunc('hour', date_) <> '2024-02-28' AND -double_ < 'NaN' ORDER BY 1
+      SELECT DISTINCT b.id FROM tiny a FULL JOIN small b ON a.code_ = b.code_ JOIN unkeyed c ON a.integer_ IS NOT DISTINCT FROM c.integer_ WHERE b.id >= 4 ORDER BY 1
       SELECT id, split_part(varchar_, ' ', code_), timestamptz_ - INTERVAL '0 months 0 days 3600000000 microseconds' FROM small ORDER BY 1
       """
           .lines()
@@ -80,13 +82,28 @@ final class ExecutorDifferentialTest {
 
   /** {@code inlinedSql} has literals in place of the parameters. */
   private record Statement(
-      String sql, List<Object> parameters, String inlinedSql, boolean isOrdered) {}
+      String sql, List<Object> parameters, String inlinedSql, boolean isOrdered) {
+    Statement wrapIn(String format) {
+      return new Statement(
+          format.formatted(sql), parameters, format.formatted(inlinedSql), /* isOrdered= */ false);
+    }
+  }
+
+  @FunctionalInterface
+  private interface Runner {
+    QueryResult execute(QueryContext context, String sql, List<Object> parameters);
+  }
 
   private final Multiset<String> outcomes = TreeMultiset.create();
+  private final Multiset<String> forcedOutcomes = TreeMultiset.create();
   private final List<String> differences = new ArrayList<>();
   private final Set<String> comparedShapes = new HashSet<>();
   @TempDir private Path directory;
   private QueryEngine engine;
+
+  /** Runs every statement in DuckDB, as it does those on large tables. */
+  private QueryEngine parquetEngine;
+
   private ReferenceResults reference;
   private GeneratedTables tables;
 
@@ -106,20 +123,29 @@ final class ExecutorDifferentialTest {
     try (var openedEngine =
             new DuckDbQueryEngine(
                 seed % 4 == 1 ? config.withRowsPerWorker(500) : config, warehouse.store);
+        var openedParquetEngine =
+            new DuckDbQueryEngine(
+                QueryConfig.createDefault(directory.resolve("parquet"))
+                    .withThreadCount(2)
+                    .withExecutorMemoryBytes(0)
+                    .withMaxSerialRows(0),
+                warehouse.store);
         var openedReference = new ReferenceResults(fingerprintFile)) {
       engine = openedEngine;
+      parquetEngine = openedParquetEngine;
       reference = openedReference;
       Random random = new Random(seed);
       tables = new GeneratedTables(warehouse, engine, reference, random);
       runRound(random);
     }
     System.out.printf(
-        "seed=%d executions=%d shapes=%d differences=%d outcomes=%s%n",
-        seed, outcomes.count(EQUAL), comparedShapes.size(), differences.size(), outcomes);
+        "seed=%d executions=%d shapes=%d differences=%d outcomes=%s forcedOutcomes=%s%n",
+        seed, outcomes.count(EQUAL), comparedShapes.size(), differences.size(), outcomes, forcedOutcomes);
     assertThat(differences.stream().sorted(Comparator.comparingInt(String::length))).isEmpty();
     assertThat(comparedShapes).hasSizeGreaterThan(SHAPES_PER_ROUND * 3 / 4);
     assertThat(outcomes.count(EQUAL)).isGreaterThan(outcomes.size() * 3 / 4);
     assertThat(outcomes.count(AVOIDED_ERROR)).isLessThan(outcomes.size() / 100);
+    assertThat(forcedOutcomes.count(EQUAL_IN_DUCKDB)).isGreaterThan(forcedOutcomes.size() * 3 / 4);
   }
 
   private void runRound(Random seeds) {
@@ -144,7 +170,7 @@ final class ExecutorDifferentialTest {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long maxCpuNanos = threads.getCurrentThreadCpuTime() + MAX_CPU_NANOS_PER_SHAPE;
     long maxPlanCount = engine.getMetrics().planCount() + MAX_PLANS_PER_SHAPE;
-    // A shape that mostly falls back ends early, because such runs are slow and compare nothing.
+    // A shape that mostly falls back ends early, because such runs are slow.
     for (int run = 0;
         run < RUNS_PER_SHAPE
             && skippedCount < 2 + run / 4
@@ -161,19 +187,21 @@ final class ExecutorDifferentialTest {
         continue;
       }
       List<QueryContext> contexts = tables.listContexts(version);
-      QueryContext fallbackContext =
-          run == 0 && formSeed < 0 ? contexts.get(Math.floorMod(formSeed, contexts.size())) : null;
       for (QueryContext context : contexts) {
-        String outcome = runStatement(statement, context, version, run < OPTIMIZED_RUNS_PER_SHAPE);
+        String outcome = runStatement("default", statement, context, version, engine::execute);
         outcomes.add(outcome);
-        if (context.equals(fallbackContext)) {
-          compareDerivedFilters(statement, context);
-        }
         if (!outcome.equals(EQUAL)) {
           skippedCount++;
           break;
         }
         comparedShapes.add(template);
+      }
+      if (run == 0) {
+        compareInDuckDb(statement, contexts.get(Math.floorMod(formSeed, contexts.size())), version);
+      }
+      if (run < 2) {
+        QueryContext padded = contexts.getFirst().withDefaultDataset(GeneratedTables.PADDED_DATASET);
+        forcedOutcomes.add(runStatement("Parquet", statement, padded, version, parquetEngine::execute));
       }
     }
   }
@@ -203,79 +231,65 @@ final class ExecutorDifferentialTest {
     return new Statement(sql, parameters, inlinedSql, isOrdered);
   }
 
-  /** A list makes DuckDB run a statement, and a volatile function also leaves it without a plan. */
-  private void compareDerivedFilters(Statement statement, QueryContext context) {
-    String sql = "FROM (%s) WHERE [hash(COLUMNS(*))] IS NOT NULL".formatted(statement.sql);
-    try (QueryResult pruned = engine.execute(context, sql, statement.parameters);
-        QueryResult unpruned =
-            engine.execute(context, sql + " AND random() >= 0", statement.parameters)) {
-      if (!ReferenceResults.formatResult(pruned.getColumns(), pruned.readAllRows(), false)
-          .equals(
-              ReferenceResults.formatResult(
-                  unpruned.getColumns(), unpruned.readAllRows(), false))) {
-        differences.add(
-            "derived filters change the result in dataset=%s: %s"
-                .formatted(context.defaultDataset(), statement.inlinedSql));
-      }
-    } catch (LockstepException _) {
-      // runStatement has compared the error.
+  /** Runs {@code statement} as a fallback, and as the source of DML, which has no derived filter. */
+  private void compareInDuckDb(Statement statement, QueryContext context, int version) {
+    // A list makes DuckDB run a statement, with the scan filters that its plan implies.
+    Statement fallback = statement.wrapIn("FROM (%s) WHERE [hash(COLUMNS(*))] IS NOT NULL");
+    forcedOutcomes.add(runStatement("fallback", fallback, context, version, engine::execute));
+    try (InternalSession session = engine.openSession(context)) {
+      forcedOutcomes.add(
+          runStatement(
+              "DML source",
+              statement.wrapIn("FROM (%s)"),
+              context,
+              version,
+              (_, sql, parameters) ->
+                  session.query("FROM " + session.bindSelect(sql, parameters))));
     }
   }
 
   /** Returns the outcome. */
   private String runStatement(
-      Statement statement, QueryContext context, int version, boolean optimizes) {
+      String mode, Statement statement, QueryContext context, int version, Runner runner) {
     String sql = statement.inlinedSql;
     Supplier<String> description =
-        () -> "dataset=%s version=%d: %s".formatted(context.defaultDataset(), version, sql);
+        () ->
+            "mode=%s dataset=%s version=%d: %s"
+                .formatted(mode, context.defaultDataset(), version, sql);
     List<String> actual;
-    try (QueryResult result = engine.execute(context, statement.sql, statement.parameters)) {
-      String reason = result.getStats().fallbackReason();
-      if (reason != null) {
-        if (reason.equals("internal error") || reason.equals("column reference")) {
-          differences.add(description.get() + "\n  " + reason);
-        }
-        return "fallback: " + reason;
-      }
+    String reason;
+    try (QueryResult result = runner.execute(context, statement.sql, statement.parameters)) {
+      reason = result.getStats().fallbackReason();
       actual =
           ReferenceResults.formatResult(
               result.getColumns(), result.readAllRows(), statement.isOrdered);
     } catch (LockstepException e) {
       // Only DuckDB reports errors in SQL.
       if (e.getCode() != ErrorCode.INVALID_SQL
-          && !reference
-              .computeResult(version, sql, statement.isOrdered, /* optimizes= */ true)
-              .getFirst()
-              .contains(" Error: ")) {
+          || !(ROW_ERROR.matcher(e.getMessage()).lookingAt()
+              || reference.computeResult(version, sql, statement.isOrdered).getFirst().contains(" Error: "))) {
         differences.add(description.get() + "\n  " + e);
       }
       return "error: " + Ascii.truncate(e.getMessage().replaceAll("[0-9\n]+", ""), 40, "");
     } catch (RuntimeException e) {
       throw new AssertionError(description.get(), e);
     }
-    if (reference.hasReturned(version, sql, actual)
-        || (!optimizes
-            && actual.equals(
-                reference.computeResult(
-                    version, sql, statement.isOrdered, /* optimizes= */ false)))) {
-      return EQUAL;
+    if ("internal error".equals(reason) || "column reference".equals(reason)) {
+      differences.add(description.get() + "\n  " + reason);
     }
-    return compareWithOptimizedResult(statement, version, actual, description);
-  }
-
-  private String compareWithOptimizedResult(
-      Statement statement, int version, List<String> actual, Supplier<String> description) {
-    List<String> expected =
-        reference.computeResult(
-            version, statement.inlinedSql, statement.isOrdered, /* optimizes= */ true);
-    if (actual.equals(expected)) {
-      return EQUAL;
+    String equalOutcome = reason == null ? EQUAL : EQUAL_IN_DUCKDB;
+    if (reference.hasReturned(version, sql, actual)) {
+      return equalOutcome;
+    }
+    List<String> expected = reference.computeResult(version, sql, statement.isOrdered);
+    if (ReferenceResults.isEquivalent(actual, expected)) {
+      return equalOutcome;
     }
     if (ROW_ERROR.matcher(expected.getFirst()).lookingAt()) {
       return AVOIDED_ERROR;
     }
     int index = Arrays.mismatch(actual.toArray(), expected.toArray());
-    String difference =
+    differences.add(
         "%s%n  row %d of %d: %s%n  expected, of %d: %s"
             .formatted(
                 description.get(),
@@ -283,15 +297,7 @@ final class ExecutorDifferentialTest {
                 actual.size() - 1,
                 Iterables.get(actual, index, ""),
                 expected.size() - 1,
-                Iterables.get(expected, index, ""));
-    // The executor starts from the unoptimized plan, so it lacks the defects of DuckDB's optimizer.
-    if (actual.equals(
-        reference.computeResult(
-            version, statement.inlinedSql, statement.isOrdered, /* optimizes= */ false))) {
-      System.out.println("Optimizer defect in " + difference);
-      return "DuckDB differs from its own unoptimized result";
-    }
-    differences.add(difference);
+                Iterables.get(expected, index, "")));
     return "different";
   }
 }

@@ -22,10 +22,12 @@ import java.util.stream.Stream;
  * Each version is stored in a schema of plain DuckDB, and in several datasets with different file
  * layouts, which decide the order of rows, the batches and what can be pruned. The first dataset is
  * never compacted. The others are at random versions, the second into one file, and the rest into
- * files that are sorted by random columns.
+ * files that are sorted by random columns. {@link #PADDED_DATASET} has large files, which have
+ * deleted rows at every second version.
  */
 final class GeneratedTables {
   static final int VERSION_COUNT = 6;
+  static final String PADDED_DATASET = "padded";
   static final int LARGE_KEY_COUNT = Integer.getInteger("executor.rows", 7_000);
   private static final List<GeneratedType> TYPES = List.of(GeneratedType.values());
 
@@ -73,6 +75,9 @@ final class GeneratedTables {
         if (layoutRandom.nextInt(3) == 0) {
           warehouse.compact(engine, listNames(table).get(1));
         }
+        if (version % 2 == 0) {
+          writePaddedFile(table);
+        }
         reference.execute("CREATE TABLE v%d.%2$s AS FROM main.%2$s".formatted(version, table.name));
       }
       snapshots.add(warehouse.getSnapshot());
@@ -90,7 +95,7 @@ final class GeneratedTables {
   }
 
   private static List<String> listNames(TableSpec table) {
-    return listDatasets().map(dataset -> dataset + "." + table.name).toList();
+    return Stream.concat(listDatasets(), Stream.of(PADDED_DATASET)).map(dataset -> dataset + "." + table.name).toList();
   }
 
   private static Stream<String> listDatasets() {
@@ -197,6 +202,15 @@ final class GeneratedTables {
                   1 + fileRows.size() / layoutRandom.nextInt(1, 3))));
     }
     warehouse.replaceEntries(name, files);
+  }
+
+  private void writePaddedFile(TableSpec table) throws SQLException {
+    String name = PADDED_DATASET + "." + table.name;
+    List<Object[]> rows =
+        Lists.transform(reference.queryRows("FROM " + table.name).rows(), List::toArray);
+    warehouse.replaceEntries(
+        name,
+        rows.isEmpty() ? List.of() : List.of(warehouse.stagePaddedRows(name, rows, 1 + rows.size() / 3)));
   }
 
   private void deleteRows(TableSpec table) throws SQLException {

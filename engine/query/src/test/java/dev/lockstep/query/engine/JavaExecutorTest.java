@@ -165,7 +165,7 @@ final class JavaExecutorTest extends EngineTestBase {
               for (String sql :
                   List.of(
                       "SELECT max(k) FROM #",
-                      "SELECT max(#.k) FROM #",
+                      "SELECT max(#.k) AS m FROM #",
                       "SELECT max(b.k) FROM # a, # b",
                       "SELECT max(k) FROM # a WHERE 0 IS DISTINCT FROM a.k")) {
                 assertThat(queryInJava(sql.replace("#", table))).isEqualTo(expected);
@@ -237,13 +237,13 @@ final class JavaExecutorTest extends EngineTestBase {
         warehouse.insert("f.t", row(day, ""));
         assertThat(
                 queryInJava(
-                    "SELECT day(now()), day(current_date), day(max(t)), lockstep_version() FROM generate_series(now() - INTERVAL 2 DAY, now(), INTERVAL 1 DAY) s(t)"))
-            .isEqualTo("%d,%1$d,%1$d,%2$d", day, warehouse.getSnapshot().getVersion());
+                    "SELECT day(now()), day(current_date), day(max(t)), day(ago(INTERVAL 0 DAY)), lockstep_version() FROM generate_series(now() - INTERVAL 2 DAY, now(), INTERVAL 1 DAY) s(t)"))
+            .isEqualTo("%d,%1$d,%1$d,%1$d,%2$d", day, warehouse.getSnapshot().getVersion());
       }
       assertThat(engine.getMetrics().planCount()).isOne();
       for (String call :
           List.of(
-              "ago(INTERVAL 1 DAY)", "age(DATE '2020-01-01')", "random()", "\"current_date\"")) {
+              "age(DATE '2020-01-01')", "random()", "\"current_date\"")) {
         assertThat(getStats("SELECT " + call).fallbackReason())
             .isEqualTo("volatile function or sample");
       }
@@ -485,5 +485,33 @@ final class JavaExecutorTest extends EngineTestBase {
     warehouse.insert("f.times", row(LocalDateTime.parse("2020-01-01T00:00")));
     assertThat(query("SELECT count(*) FROM f.times WHERE ts < 'infinity'::TIMESTAMP_S"))
         .isEqualTo("1");
+  }
+
+  @Test
+  void bindsTheAliasOfASeriesToItsColumn() {
+    assertThat(
+            query(
+                "WITH series AS (SELECT * FROM generate_series($1, 2) AS k)"
+                    + " SELECT v FROM f.t WHERE k IN (SELECT k FROM series)",
+                2))
+        .isEqualTo("b");
+  }
+
+  @Test
+  void namesAColumnAfterItsQualifiedExpression() {
+    try (QueryResult result = execute("SELECT sum(f.t.k) FROM f.t")) {
+      assertThat(result.getColumns().getFirst().name()).isEqualTo("sum(t.k)");
+    }
+  }
+
+  @Test
+  void countsEachColumnOfAQualifiedStar() {
+    assertThat(query("SELECT count(COLUMNS(t.*)) FROM f.t")).isEqualTo("3,3");
+  }
+
+  @Test
+  void explainsAStatementAfterAComment() {
+    assertThat(query("/* lockstep min_version=1 */ EXPLAIN -- a\n ANALYZE SELECT 1"))
+        .contains("result rows=1");
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import com.google.common.primitives.Doubles;
+import com.google.common.collect.Streams;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -28,10 +30,12 @@ import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 
 /**
- * Plain DuckDB, and the fingerprints of all results that it has returned. A file keeps them between
+ * Plain DuckDB without its optimizer, and the fingerprints of all results that it has returned. A file keeps them between
  * runs, so a later run of the same seed needs DuckDB only where a result has changed.
  */
 final class ReferenceResults implements AutoCloseable {
+  private static final double RELATIVE_TOLERANCE = 1e-12;
+
   private final Connection connection =
       DriverManager.getConnection("jdbc:duckdb:;threads=1;disable_database_invalidation=true");
   private final Set<Long> fingerprints = new HashSet<>();
@@ -43,8 +47,8 @@ final class ReferenceResults implements AutoCloseable {
     if (Files.exists(file)) {
       Files.readAllLines(file).forEach(line -> fingerprints.add(Long.valueOf(line)));
     }
-    execute(
-        "SET GLOBAL TimeZone = 'UTC'; SET disabled_optimizers = 'statistics_propagation,compressed_materialization'");
+    // The binder applies the deliminator even without the optimizer.
+    execute("SET GLOBAL TimeZone = 'UTC'; SET disabled_optimizers = 'deliminator'; PRAGMA disable_optimizer");
   }
 
   void execute(String sql) throws SQLException {
@@ -61,10 +65,10 @@ final class ReferenceResults implements AutoCloseable {
   }
 
   /** Returns the result in the form of {@link #formatResult}, or else the error message. */
-  List<String> computeResult(int version, String sql, boolean isOrdered, boolean optimizes) {
+  List<String> computeResult(int version, String sql, boolean isOrdered) {
     try {
       RowBatch batch =
-          new RowReader(getSession(version, optimizes), sql, Long.MAX_VALUE).readAllRows();
+          new RowReader(getSession(version), sql, Long.MAX_VALUE).readAllRows();
       List<String> result = formatResult(batch.columns(), batch.rows(), isOrdered);
       fingerprints.add(computeFingerprint(version, sql, result));
       return result;
@@ -73,8 +77,8 @@ final class ReferenceResults implements AutoCloseable {
     }
   }
 
-  private Connection getSession(int version, boolean optimizes) throws SQLException {
-    String setup = "SET schema = 'v" + version + (optimizes ? "'" : "'; PRAGMA disable_optimizer");
+  private Connection getSession(int version) throws SQLException {
+    String setup = "SET schema = 'v" + version + "'; PRAGMA disable_optimizer";
     if (!sessionsBySetup.containsKey(setup)) {
       sessionsBySetup.put(setup, connection.unwrap(DuckDBConnection.class).duplicate());
       Jdbc.execute(sessionsBySetup.get(setup), setup);
@@ -110,24 +114,45 @@ final class ReferenceResults implements AutoCloseable {
   /** Returns the columns, and then one line per row. */
   static List<String> formatResult(
       List<ResultColumn> columns, List<List<Object>> rows, boolean isOrdered) {
-    boolean isInexact = columns.getLast().name().equals("inexact");
     Stream<String> lines =
         rows.stream()
             .map(
                 row ->
                     row.stream()
-                        .map(value -> formatValue(value, isInexact))
+                        .map(ReferenceResults::formatValue)
                         .collect(joining(", ")));
     return Stream.concat(Stream.of(columns.toString()), isOrdered ? lines : lines.sorted())
         .toList();
   }
 
+  /** Compares two formatted results. A last column named {@code inexact} has a tolerance. */
+  static boolean isEquivalent(List<String> actual, List<String> expected) {
+    return actual.equals(expected)
+        || (expected.getFirst().contains("name=inexact")
+            && actual.size() == expected.size()
+            && Streams.zip(actual.stream(), expected.stream(), ReferenceResults::isClose)
+                .allMatch(Boolean::booleanValue));
+  }
+
+  private static boolean isClose(String actualLine, String expectedLine) {
+    int start = expectedLine.lastIndexOf(' ') + 1;
+    if (!actualLine.regionMatches(0, expectedLine, 0, start)) {
+      return false;
+    }
+    Double actual = Doubles.tryParse(actualLine.substring(start));
+    Double expected = Doubles.tryParse(expectedLine.substring(start));
+    return actualLine.equals(expectedLine)
+        || (actual != null
+            && expected != null
+            && Math.abs(actual / expected - 1) <= RELATIVE_TOLERANCE);
+  }
+
   /** Either of 0.0 and -0.0 can represent their group. */
-  private static String formatValue(Object value, boolean isInexact) {
+  private static String formatValue(Object value) {
     return switch (value) {
       case null -> "NULL";
       case Double number ->
-          isInexact ? "%.6g".formatted(number * Math.PI + 0.0) : Double.toString(number + 0.0);
+Double.toString(number + 0.0);
       case Float number -> (number + 0.0f) + "f";
       case byte[] bytes -> "0x" + HexFormat.of().formatHex(bytes);
       default -> value.getClass().getSimpleName() + " " + value;

@@ -54,4 +54,14 @@ final class StatementClockTest extends EngineTestBase {
     assertThat(query(context, "SELECT id FROM f.events WHERE ts = now()")).isEqualTo("42");
     assertThat(query(context, "SELECT [id] FROM f.events WHERE ts = now()")).isEqualTo("[42]");
   }
+
+  @Test
+  void derivesAllClockFunctionsFromOneValue() {
+    assertThat(
+            query(
+                createContext().withNow(Instant.parse("2020-03-04T05:06:07Z")),
+                "SELECT ago(INTERVAL 1 HOUR), ago('1 day'), age(TIMESTAMP '2020-03-01'),"
+                    + " localtime, current_time::VARCHAR"))
+        .isEqualTo("2020-03-04T04:06:07Z,2020-03-03T05:06:07Z,3 days,05:06:07,05:06:07+00");
+  }
 }

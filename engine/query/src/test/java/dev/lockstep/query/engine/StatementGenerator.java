@@ -51,7 +51,7 @@ final class StatementGenerator {
       return "SELECT %s, %s(%s) AS inexact FROM %s GROUP BY 1"
           .formatted(
               choose(input.columns).sql,
-              chooseText("stddev|stddev_samp|stddev_pop|variance|var_samp|var_pop"),
+              chooseText("stddev|stddev_samp|stddev_pop|variance|var_samp|var_pop|avg"),
               findColumn(input.columns, GeneratedType.SMALLINT),
               input.sql);
     }
@@ -146,6 +146,12 @@ final class StatementGenerator {
         terms.add(generateSubquery(input));
         yield createQuery("", terms, from, input.rowCount);
       }
+      case 9 ->
+          createQuery(
+              "DISTINCT ON (%s) ".formatted(choose(input.columns).sql),
+              terms,
+              from + " ORDER BY " + generateTotalOrder(input.columns),
+              input.rowCount);
       default -> createQuery("", terms, from, input.rowCount);
     };
   }
@@ -531,7 +537,8 @@ final class StatementGenerator {
           case EVENT_TIME ->
               "EVENT_TIME date_trunc('minute', #)|EVENT_TIME date_trunc('hour', #)|EVENT_TIME date_trunc('week', #)|EVENT_TIME time_bucket(INTERVAL 5 HOUR, #)|EVENT_TIME # - INTERVAL 1 HOUR|EVENT_TIME timezone('America/New_York', timezone('UTC', #))|DATE CAST(# AS DATE)|QUANTITY hour(#)|QUANTITY isodow(#)|DOUBLE floor(epoch(#) / 3600)";
           case TIMESTAMP, DATE ->
-              "DATE CAST(# AS DATE)|TIMESTAMP date_trunc('month', #)|CODE month(#)";
+              "DATE CAST(# AS DATE)|TIMESTAMP date_trunc('month', #)|TIMESTAMP date_trunc('hour', #)|TIMESTAMP date_trunc('second', #)|CODE month(#)";
+          case DOUBLE -> "DOUBLE -#|BOOLEAN # IS NULL";
           case BOOLEAN ->
               "BOOLEAN NOT #|BOOLEAN # OR {BOOLEAN}|CODE CAST(# AS INTEGER)|VARCHAR CASE WHEN # THEN {VARCHAR} ELSE {NAME} END";
           default -> "BOOLEAN # IS NULL";

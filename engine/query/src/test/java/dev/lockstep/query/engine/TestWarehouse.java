@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import java.util.Arrays;
+import java.util.Random;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -208,6 +210,18 @@ final class TestWarehouse {
         Lists.transform(columns, Column::id),
         List.of(),
         encoder.getBounds());
+  }
+
+  /** Stages a file that an unreferenced column makes large, so that DuckDB can read it directly. */
+  EntryContent stagePaddedRows(String table, List<Object[]> rows, int rowGroupRowCount) {
+    TableSchema schema = getTable(table).getSchema();
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns.add(new Column(schema.lastColumnId() + 1, "padding", parseType("BLOB"), true));
+    byte[] padding = new byte[(int) ParquetTail.MAX_WHOLE_FILE_BYTES];
+    new Random(0).nextBytes(padding);
+    List<Object[]> paddedRows = rows.stream().map(row -> Arrays.copyOf(row, columns.size())).toList();
+    paddedRows.getFirst()[columns.size() - 1] = padding;
+    return new EntryContent.Rows(stageFile(schema, columns, paddedRows, rowGroupRowCount));
   }
 
   private FileLocation storeLargeFile(byte[] content) {

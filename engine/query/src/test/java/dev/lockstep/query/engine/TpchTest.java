@@ -33,6 +33,8 @@ class TpchTest extends EngineTestBase {
   @Test
   void matchesPlainDuckDbBeforeAndAfterDeletes() throws Exception {
     try (Connection plain = DriverManager.getConnection("jdbc:duckdb:")) {
+      // As in the engine. This pass changes how an average is rounded.
+      Jdbc.execute(plain, "SET disabled_optimizers = 'aggregate_function_rewriter'");
       for (TpchTable<?> table : TpchTable.getTables()) {
         loadTable(table, plain);
       }

@@ -48,28 +48,10 @@ public final class ReferenceDatabase implements AutoCloseable {
             "autoload_known_extensions",
             "false"));
     connection = DriverManager.getConnection("jdbc:duckdb:", properties);
-    // The row group pruner makes ORDER BY ... LIMIT skip rows after a DELETE.
-    // Statistics propagation gives wrong results, as for (CASE WHEN b THEN 'a' END) IN ('a').
+    // The optimizer has defects. The binder applies the deliminator even without it.
     executeSql(
-        "SET TimeZone = 'UTC'; SET Calendar = 'gregorian'; SET disabled_optimizers = 'statistics_propagation,row_group_pruner'");
+        "SET TimeZone = 'UTC'; SET Calendar = 'gregorian'; SET disabled_optimizers = 'deliminator'; PRAGMA disable_optimizer");
     executeSql("CREATE SCHEMA " + Step.DATASET + "; USE " + Step.DATASET);
-  }
-
-  /** Runs {@code sql}, and again without the optimizer if DuckDB reports a defect of its own. */
-  public Outcome runQuery(String sql) {
-    Outcome outcome = executeQuery(sql);
-    if (!(outcome instanceof Outcome.Failure(String message, _))
-        || !message.startsWith("INTERNAL Error")) {
-      return outcome;
-    }
-    try {
-      executeSql("PRAGMA disable_optimizer");
-      Outcome unoptimized = executeQuery(sql);
-      executeSql("PRAGMA enable_optimizer");
-      return unoptimized;
-    } catch (SQLException e) {
-      return createFailure(e);
-    }
   }
 
   /**
@@ -100,7 +82,7 @@ public final class ReferenceDatabase implements AutoCloseable {
     return results.size() == 1 ? Optional.of(variants.getFirst()) : Optional.empty();
   }
 
-  private Outcome executeQuery(String sql) {
+  public Outcome runQuery(String sql) {
     // Values are read as text, because the driver changes dates before 1582 and infinite ones.
     try (PreparedStatement original = connection.prepareStatement(sql);
         PreparedStatement asText =

@@ -1,0 +1,103 @@
+package dev.lockstep.query.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Adds to a condition the equalities that all branches of an OR imply, as in {@code a = b OR (a IS
+ * NULL AND b IS NULL)}. DuckDB runs without its expression rewriter, and would compare all pairs of
+ * rows in such a join.
+ */
+final class ImpliedJoinKeys {
+  private static final String AND = "CONJUNCTION_AND";
+  private static final String OR = "CONJUNCTION_OR";
+
+  /** Bounds the comparisons of subtrees for one OR. */
+  private static final int MAX_CANDIDATE_COUNT = 32;
+
+  private ImpliedJoinKeys() {}
+
+  static boolean appliesTo(JsonNode node) {
+    return !findKeys(node).isEmpty();
+  }
+
+  /** Extends the WHERE or ON condition of {@code node}, if it has one. */
+  static void addKeys(ObjectNode node) {
+    List<JsonNode> keys = findKeys(node);
+    if (!keys.isEmpty()) {
+      String field = getConditionField(node);
+      ObjectNode conjunction = node.objectNode().put("class", "CONJUNCTION").put("type", AND);
+      conjunction.putArray("children").addAll(listOperands(node.path(field), AND)).addAll(keys);
+      node.set(field, conjunction);
+    }
+  }
+
+  /** In an ASOF join, a further comparison could change which row is the nearest. */
+  private static String getConditionField(JsonNode node) {
+    return Ast.getText(node, "ref_type").equals("REGULAR") ? "condition" : "where_clause";
+  }
+
+  private static List<JsonNode> findKeys(JsonNode node) {
+    List<JsonNode> keys = new ArrayList<>();
+    for (JsonNode conjunct : listOperands(node.path(getConditionField(node)), AND)) {
+      List<JsonNode> branches = listOperands(conjunct, OR);
+      if (branches.size() > 1) {
+        branches.stream()
+            .limit(2)
+            .flatMap(branch -> listOperands(branch, AND).stream())
+            .filter(ImpliedJoinKeys::isKeyComparison)
+            .limit(MAX_CANDIDATE_COUNT)
+            .filter(test -> branches.stream().allMatch(branch -> impliesKey(branch, test)))
+            .<ObjectNode>map(JsonNode::deepCopy)
+            .forEach(
+                key -> {
+                  if (keys.stream().noneMatch(earlier -> impliesKey(earlier, key))) {
+                    keys.add(key.put("type", "COMPARE_NOT_DISTINCT_FROM"));
+                  }
+                });
+      }
+    }
+    return keys;
+  }
+
+  private static List<JsonNode> listOperands(JsonNode node, String type) {
+    return Ast.hasType(node, type) ? node.path("children").valueStream().toList() : List.of(node);
+  }
+
+  private static boolean isKeyComparison(JsonNode node) {
+    return (Ast.hasType(node, "COMPARE_EQUAL") || Ast.hasType(node, "COMPARE_NOT_DISTINCT_FROM"))
+        && isKey(node.path("left"))
+        && isKey(node.path("right"));
+  }
+
+  private static boolean isKey(JsonNode node) {
+    return Ast.containsNode(node, child -> Ast.hasClass(child, "COLUMN_REF"))
+        && !Ast.containsNode(
+            node,
+            child ->
+                Functions.isVolatile(child)
+                    || Ast.hasClass(child, "SUBQUERY")
+                    || Ast.hasClass(child, "STAR"));
+  }
+
+  /** Returns whether the operands of {@code comparison} are not distinct if {@code branch} holds. */
+  private static boolean impliesKey(JsonNode branch, JsonNode comparison) {
+    List<List<String>> operands = describeOperands(comparison);
+    List<List<String>> nullOperands = new ArrayList<>();
+    for (JsonNode test : listOperands(branch, AND)) {
+      if (Ast.hasType(test, "OPERATOR_IS_NULL")) {
+        nullOperands.add(Ast.listScalars(test.path("children")));
+      } else if (isKeyComparison(test) && describeOperands(test).containsAll(operands)) {
+        return true;
+      }
+    }
+    return nullOperands.containsAll(operands);
+  }
+
+  private static List<List<String>> describeOperands(JsonNode comparison) {
+    return List.of(
+        Ast.listScalars(comparison.path("left")), Ast.listScalars(comparison.path("right")));
+  }
+}

@@ -1,0 +1,50 @@
+# DuckDB's optimizer changes results
+
+- Ids: executor-2, executor-6, transactions-4, reports-1, testreview-2, leads-3 (the NaN comparison)
+- Rank: 1
+- Status: fixed
+- Finder: a group of independent testers (models), testing SQL answers, DML, public bug reports of other engines, and test changes
+
+## Symptom
+
+| Statement | Result | Pass |
+|---|---|---|
+| A join on `DISTINCT ON` over a large table | Rows that are not the latest | `join_filter_pushdown` |
+| `date_trunc('hour', day) > c` on a DATE, also in DELETE | One more day | `expression_rewriter` |
+| `-x >= 'NaN'` | Every row | `expression_rewriter` |
+| `WHERE random() < 0.3` below a join | Sampled after the join | `filter_pullup` |
+| `SELECT DISTINCT` over a filtered FULL JOIN | `INTERNAL` | `outer_join_simplification` with `join_elimination` |
+
+## Cause
+
+The nodes ran 43 or 44 of DuckDB's 46 passes. The differential tests could not see their defects: the reference ran the same passes, `ExecutorDifferentialTest` printed a
+difference from the unoptimized plan and passed, and no test table was large enough for DuckDB's Parquet reader.
+
+## Fix
+
+`Instance` lists the eight passes that large statements need, and disables all others, also those of a later DuckDB.
+
+Without `expression_rewriter`, a join on `a = b OR (a IS NULL AND b IS NULL)` or on TPC-H query 19's condition compares all pairs: 2.8 s instead of 5 ms for 40,000 rows a side.
+`ImpliedJoinKeys` adds the equality that all branches imply. Guarding the two known rules instead would have left about 30 others unchecked.
+
+`filter_pushdown` must stay, and it moves random filters too: see [bug-random-filter-moved.md](bug-random-filter-moved.md).
+
+Java imitated the rewrite of `avg` to `sum / count`. That pass is off, so the imitation is deleted.
+
+Both differential tests now take their expected rows from DuckDB without its optimizer. `ExecutorDifferentialTest` compares fallbacks, treats every `INTERNAL` as a difference, and also runs each shape as a
+forced fallback, as the source of DML, and through the Parquet reader.
+
+## Failed attempts
+
+`deliminator` was disabled at first. The binder consults it too, so the plans for Java changed, and `EXISTS` no longer pruned (`ColdQueryTest`). It stays on in the nodes, and is off in the references.
+
+## Cost
+
+Fallbacks and DML are slower; not measured.
+
+A join whose equality is spelled `NOT (a <> b)` or `a IN (b)` compares all pairs of rows in DuckDB. The last digit of some averages changes.
+
+## Tests
+
+These failed without the fix: `DuckDbDefectsTest.joinsOnlyTheRowsThatDistinctOnKeeps`, `comparesTheTruncatedHourOfADate`, `ordersANegatedNumberBeforeNan`, `samplesBeforeAJoin` and
+`deduplicatesAFilteredFullJoin`, and `ExecutorDifferentialTest`. `findsTheJoinKeyInADisjunction` checks the plan. The reproductions hold.
