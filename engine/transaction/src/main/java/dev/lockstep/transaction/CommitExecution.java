@@ -261,8 +261,8 @@ final class CommitExecution {
   }
 
   /**
-   * Returns nothing for a request with SQL or an import, which must see one consistent snapshot,
-   * or with input that would not fail on a schema without an added column.
+   * Returns nothing for a request with SQL or an import, which must see one consistent snapshot, or
+   * with input that would not fail on a schema without an added column.
    */
   private Map<TableName, BoundTable> findCachedTables() {
     Map<TableName, BoundTable> tables = new HashMap<>();

@@ -21,8 +21,9 @@ final class SchemaCache {
 
   /**
    * Returns a table seen at or before {@code maxVersion}. If the sequencer then accepts its ids,
-   * they were valid at {@code maxVersion} too, because a rename changes the schema id. A table seen later may have replaced the one that a
-   * writer read at {@code maxVersion}, which would hide a conflict.
+   * they were valid at {@code maxVersion} too, because a rename changes the schema id. A table seen
+   * later may have replaced the one that a writer read at {@code maxVersion}, which would hide a
+   * conflict.
    */
   Optional<BoundTable> findTable(TableName name, long maxVersion) {
     return Optional.ofNullable(observations.getIfPresent(name))

@@ -1,13 +1,13 @@
 package dev.lockstep.duckdb.child;
 
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.util.StringJoiner;
-import java.util.Set;
 import dev.lockstep.duckdb.protocol.InstanceSettings;
 import dev.lockstep.sql.SqlLiterals;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Properties;
+import java.util.Set;
+import java.util.StringJoiner;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 
@@ -15,8 +15,8 @@ import org.duckdb.DuckDBDriver;
 final class Instance implements AutoCloseable {
   /**
    * The passes without which a large statement takes quadratic time or too much memory; {@code
-   * deliminator} also gives the Java executor the joins that it prunes by. Several of the
-   * others change results; see journal/bug-duckdb-optimizer.md.
+   * deliminator} also gives the Java executor the joins that it prunes by. Several of the others
+   * change results; see journal/bug-duckdb-optimizer.md.
    */
   private static final Set<String> REQUIRED_OPTIMIZERS =
       Set.of(

@@ -75,8 +75,7 @@ public final class Accumulators {
     return switch (call.name()) {
       case "count" -> new CountAccumulator();
       case "sum", "count_if", "countif" -> createSum(input, call.type(), /* average= */ null);
-      case "avg", "mean" ->
-          createSum(input, call.type(), ExactAverage.forCall(call));
+      case "avg", "mean" -> createSum(input, call.type(), ExactAverage.forCall(call));
       case "min", "bool_and" -> createChoice(call, ChoiceAccumulator.Rule.LEAST_KEY, memory);
       case "max", "bool_or" -> createChoice(call, ChoiceAccumulator.Rule.GREATEST_KEY, memory);
       case "first", "arbitrary" -> createChoice(call, ChoiceAccumulator.Rule.FIRST, memory);

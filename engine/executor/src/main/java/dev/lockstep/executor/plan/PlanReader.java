@@ -222,11 +222,7 @@ final class PlanReader {
     List<Expression> keys = scope.readKeys(node.path("groups"));
     List<AggregateCall> calls =
         node.path("expressions").valueStream().map(scope::readAggregate).toList();
-    PlanNode.Aggregate plain =
-        PlanNode.Aggregate.of(
-            input,
-            keys,
-            calls);
+    PlanNode.Aggregate plain = PlanNode.Aggregate.of(input, keys, calls);
     plain.calls().forEach(callChecker);
     List<List<Integer>> sets = readIndexLists(node.path("grouping_sets"));
     return new PlanNode.Aggregate(

@@ -1,8 +1,8 @@
 package dev.lockstep.input.arrow;
 
-import dev.lockstep.common.LockstepException;
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hasher;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.ImpliedColumn;

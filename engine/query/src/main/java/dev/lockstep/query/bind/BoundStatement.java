@@ -16,7 +16,11 @@ import java.util.function.Function;
  *     below DISTINCT, a set operation or a join
  */
 public record BoundStatement(
-    Renderer renderer, List<BoundScan> scans, Set<TableName> relationNames, boolean deterministic, boolean hasRandomFilter) {
+    Renderer renderer,
+    List<BoundScan> scans,
+    Set<TableName> relationNames,
+    boolean deterministic,
+    boolean hasRandomFilter) {
   /** Produces SQL, given the subquery for each scan. */
   @FunctionalInterface
   public interface Renderer {

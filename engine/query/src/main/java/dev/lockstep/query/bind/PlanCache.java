@@ -208,7 +208,8 @@ public final class PlanCache {
     try {
       json = serializePlan(execution, setup, sql);
       Optional<PlanNode> root = Planner.createPlan(json, stubs, PlanExecution::checkCall);
-      // A function's lone alias names its column. A macro's does not, so names would bind elsewhere.
+      // A function's lone alias names its column. A macro's does not, so names would bind
+      // elsewhere.
       if (root.isEmpty()
           && !statement.hasAliasedSeries()
           && sql.matches("(?is).*(range|generate_series)\"?\\(.*")

@@ -109,7 +109,8 @@ public final class StatementBinder {
     BoundStatement.Renderer renderer =
         bindTemplate(
             parsed, parameters, context.defaultDataset(), FilterBinder.Restriction.NONE, findings);
-    return new BoundStatement(renderer, findings.scans, findings.names, findings.deterministic, findings.hasRandomFilter);
+    return new BoundStatement(
+        renderer, findings.scans, findings.names, findings.deterministic, findings.hasRandomFilter);
   }
 
   public List<ResultColumn> describeRelation(TableName name) {

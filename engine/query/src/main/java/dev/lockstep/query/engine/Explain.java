@@ -1,7 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.sql.lexer.Token;
-import dev.lockstep.sql.lexer.Lexer;
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.format.schema.Column;
@@ -11,6 +9,8 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +37,8 @@ record Explain(String statement, boolean analyze) {
       return Optional.empty();
     }
     boolean analyze = tokens.get(1).matches("ANALYZE") || tokens.get(1).matches("ANALYSE");
-    return Optional.of(new Explain(sql.substring(tokens.get(analyze ? 1 : 0).getEndOffset()), analyze));
+    return Optional.of(
+        new Explain(sql.substring(tokens.get(analyze ? 1 : 0).getEndOffset()), analyze));
   }
 
   QueryResult run(JavaRun javaRun) {

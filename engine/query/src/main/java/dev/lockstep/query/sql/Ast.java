@@ -43,7 +43,9 @@ final class Ast {
   static ObjectNode parse(Execution execution, String sql) {
     JsonNode root;
     try {
-      root = MAPPER.readTree(callFunction(execution, "json_serialize_sql", ParserInput.normalizeText(sql)));
+      root =
+          MAPPER.readTree(
+              callFunction(execution, "json_serialize_sql", ParserInput.normalizeText(sql)));
     } catch (JsonProcessingException e) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply", e);

@@ -48,7 +48,13 @@ public final class Functions {
       Set.of("gen_random_uuid", "random", "uuid", "uuidv4", "uuidv7");
 
   private static final Set<String> VOLATILE =
-      Set.of("age", "ago", "current_schemas", "error", "pg_conf_load_time", "pg_postmaster_start_time");
+      Set.of(
+          "age",
+          "ago",
+          "current_schemas",
+          "error",
+          "pg_conf_load_time",
+          "pg_postmaster_start_time");
 
   private Functions() {}
 
@@ -67,7 +73,9 @@ public final class Functions {
   }
 
   static boolean isVolatile(String name) {
-    return isRandom(name) || VOLATILE.contains(name) || SessionValue.findByFunction(name).isPresent();
+    return isRandom(name)
+        || VOLATILE.contains(name)
+        || SessionValue.findByFunction(name).isPresent();
   }
 
   public static boolean isRandom(String name) {

@@ -82,7 +82,9 @@ final class ImpliedJoinKeys {
                     || Ast.hasClass(child, "STAR"));
   }
 
-  /** Returns whether the operands of {@code comparison} are not distinct if {@code branch} holds. */
+  /**
+   * Returns whether the operands of {@code comparison} are not distinct if {@code branch} holds.
+   */
   private static boolean impliesKey(JsonNode branch, JsonNode comparison) {
     List<List<String>> operands = describeOperands(comparison);
     List<List<String>> nullOperands = new ArrayList<>();

@@ -39,7 +39,9 @@ final class ParserInput {
                 .matcher(text)
                 .replaceAll(
                     match ->
-                        match.group().equals("\\'") ? "''" : Matcher.quoteReplacement(match.group()));
+                        match.group().equals("\\'")
+                            ? "''"
+                            : Matcher.quoteReplacement(match.group()));
       }
       normalized.append(text);
     }

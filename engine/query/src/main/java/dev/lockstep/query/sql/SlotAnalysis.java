@@ -1,10 +1,10 @@
 package dev.lockstep.query.sql;
 
-import java.util.HashSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.format.schema.Identifiers;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +120,9 @@ public final class SlotAnalysis {
       boolean isNamed =
           field.equals("pivots")
               || field.equals("aggregates")
-              || (field.equals("select_list") && !hasOwnAlias(element) && !Ast.hasClass(element, "COLUMN_REF"));
+              || (field.equals("select_list")
+                  && !hasOwnAlias(element)
+                  && !Ast.hasClass(element, "COLUMN_REF"));
       visitNode(
           element, new Position(false, false, false, outer.isInName || isNamed, maxLevel), slots);
     }

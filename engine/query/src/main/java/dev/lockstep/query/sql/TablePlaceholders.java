@@ -120,8 +120,8 @@ final class TablePlaceholders {
 
   /**
    * Returns whether each renamed dataset went into a scan. One that is left in the text was part of
-   * a column reference, a column name or a SHOW statement. No column may be named after a
-   * renamed table either.
+   * a column reference, a column name or a SHOW statement. No column may be named after a renamed
+   * table either.
    */
   static boolean fitsTemplate(StatementParser.Parsed renamed) {
     Template template = renamed.template();
@@ -133,7 +133,7 @@ final class TablePlaceholders {
             null,
             0);
     return !template.body().render(arguments, _ -> "").contains(DATASET_PREFIX)
- && template.slots().getPartsOfNames().stream().noneMatch(part -> part.startsWith(PREFIX));
+        && template.slots().getPartsOfNames().stream().noneMatch(part -> part.startsWith(PREFIX));
   }
 
   /** Returns the template of the renamed statement, with this statement's names in its scans. */

@@ -1,7 +1,5 @@
 package dev.lockstep.query.sql;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.HashMultiset;
@@ -12,6 +10,8 @@ import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Validates one syntax tree, rewrites it and has DuckDB format it. Used once. */
 final class TemplateCompiler {

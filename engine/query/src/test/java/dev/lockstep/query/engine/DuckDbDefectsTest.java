@@ -1,17 +1,17 @@
 package dev.lockstep.query.engine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lockstep.query.InternalSession;
-import java.util.List;
-import java.time.LocalDate;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.query.InternalSession;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that DuckDB or its driver, with default settings, answers wrongly. */
 final class DuckDbDefectsTest extends EngineTestBase {
@@ -139,7 +139,8 @@ final class DuckDbDefectsTest extends EngineTestBase {
   void joinsOnlyTheRowsThatDistinctOnKeeps() {
     engine = openEngine(config -> config.withMaxSerialRows(0).withThreadCount(1));
     warehouse.createTable("f.events", "id INTEGER, vehicle INTEGER, status INTEGER");
-    List<Object[]> events = IntStream.range(0, 20).mapToObj(i -> row(i, i % 10, i < 11 ? 3 : 0)).toList();
+    List<Object[]> events =
+        IntStream.range(0, 20).mapToObj(i -> row(i, i % 10, i < 11 ? 3 : 0)).toList();
     warehouse.write("f.events", warehouse.stagePaddedRows("f.events", events, events.size()));
 
     assertThat(

@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.InternalSession;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -9,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
@@ -140,7 +140,12 @@ final class ExecutorDifferentialTest {
     }
     System.out.printf(
         "seed=%d executions=%d shapes=%d differences=%d outcomes=%s forcedOutcomes=%s%n",
-        seed, outcomes.count(EQUAL), comparedShapes.size(), differences.size(), outcomes, forcedOutcomes);
+        seed,
+        outcomes.count(EQUAL),
+        comparedShapes.size(),
+        differences.size(),
+        outcomes,
+        forcedOutcomes);
     assertThat(differences.stream().sorted(Comparator.comparingInt(String::length))).isEmpty();
     assertThat(comparedShapes).hasSizeGreaterThan(SHAPES_PER_ROUND * 3 / 4);
     assertThat(outcomes.count(EQUAL)).isGreaterThan(outcomes.size() * 3 / 4);
@@ -200,8 +205,10 @@ final class ExecutorDifferentialTest {
         compareInDuckDb(statement, contexts.get(Math.floorMod(formSeed, contexts.size())), version);
       }
       if (run < 2) {
-        QueryContext padded = contexts.getFirst().withDefaultDataset(GeneratedTables.PADDED_DATASET);
-        forcedOutcomes.add(runStatement("Parquet", statement, padded, version, parquetEngine::execute));
+        QueryContext padded =
+            contexts.getFirst().withDefaultDataset(GeneratedTables.PADDED_DATASET);
+        forcedOutcomes.add(
+            runStatement("Parquet", statement, padded, version, parquetEngine::execute));
       }
     }
   }
@@ -231,7 +238,9 @@ final class ExecutorDifferentialTest {
     return new Statement(sql, parameters, inlinedSql, isOrdered);
   }
 
-  /** Runs {@code statement} as a fallback, and as the source of DML, which has no derived filter. */
+  /**
+   * Runs {@code statement} as a fallback, and as the source of DML, which has no derived filter.
+   */
   private void compareInDuckDb(Statement statement, QueryContext context, int version) {
     // A list makes DuckDB run a statement, with the scan filters that its plan implies.
     Statement fallback = statement.wrapIn("FROM (%s) WHERE [hash(COLUMNS(*))] IS NOT NULL");
@@ -267,7 +276,10 @@ final class ExecutorDifferentialTest {
       // Only DuckDB reports errors in SQL.
       if (e.getCode() != ErrorCode.INVALID_SQL
           || !(ROW_ERROR.matcher(e.getMessage()).lookingAt()
-              || reference.computeResult(version, sql, statement.isOrdered).getFirst().contains(" Error: "))) {
+              || reference
+                  .computeResult(version, sql, statement.isOrdered)
+                  .getFirst()
+                  .contains(" Error: "))) {
         differences.add(description.get() + "\n  " + e);
       }
       return "error: " + Ascii.truncate(e.getMessage().replaceAll("[0-9\n]+", ""), 40, "");

@@ -95,7 +95,9 @@ final class GeneratedTables {
   }
 
   private static List<String> listNames(TableSpec table) {
-    return Stream.concat(listDatasets(), Stream.of(PADDED_DATASET)).map(dataset -> dataset + "." + table.name).toList();
+    return Stream.concat(listDatasets(), Stream.of(PADDED_DATASET))
+        .map(dataset -> dataset + "." + table.name)
+        .toList();
   }
 
   private static Stream<String> listDatasets() {
@@ -210,7 +212,9 @@ final class GeneratedTables {
         Lists.transform(reference.queryRows("FROM " + table.name).rows(), List::toArray);
     warehouse.replaceEntries(
         name,
-        rows.isEmpty() ? List.of() : List.of(warehouse.stagePaddedRows(name, rows, 1 + rows.size() / 3)));
+        rows.isEmpty()
+            ? List.of()
+            : List.of(warehouse.stagePaddedRows(name, rows, 1 + rows.size() / 3)));
   }
 
   private void deleteRows(TableSpec table) throws SQLException {

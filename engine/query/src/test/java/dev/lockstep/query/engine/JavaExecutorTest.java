@@ -241,9 +241,7 @@ final class JavaExecutorTest extends EngineTestBase {
             .isEqualTo("%d,%1$d,%1$d,%1$d,%2$d", day, warehouse.getSnapshot().getVersion());
       }
       assertThat(engine.getMetrics().planCount()).isOne();
-      for (String call :
-          List.of(
-              "age(DATE '2020-01-01')", "random()", "\"current_date\"")) {
+      for (String call : List.of("age(DATE '2020-01-01')", "random()", "\"current_date\"")) {
         assertThat(getStats("SELECT " + call).fallbackReason())
             .isEqualTo("volatile function or sample");
       }

@@ -1,12 +1,12 @@
 package dev.lockstep.query.engine;
 
-import com.google.common.primitives.Doubles;
-import com.google.common.collect.Streams;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Doubles;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.duckdb.child.Jdbc;
@@ -30,8 +30,9 @@ import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 
 /**
- * Plain DuckDB without its optimizer, and the fingerprints of all results that it has returned. A file keeps them between
- * runs, so a later run of the same seed needs DuckDB only where a result has changed.
+ * Plain DuckDB without its optimizer, and the fingerprints of all results that it has returned. A
+ * file keeps them between runs, so a later run of the same seed needs DuckDB only where a result
+ * has changed.
  */
 final class ReferenceResults implements AutoCloseable {
   private static final double RELATIVE_TOLERANCE = 1e-12;
@@ -48,7 +49,8 @@ final class ReferenceResults implements AutoCloseable {
       Files.readAllLines(file).forEach(line -> fingerprints.add(Long.valueOf(line)));
     }
     // The binder applies the deliminator even without the optimizer.
-    execute("SET GLOBAL TimeZone = 'UTC'; SET disabled_optimizers = 'deliminator'; PRAGMA disable_optimizer");
+    execute(
+        "SET GLOBAL TimeZone = 'UTC'; SET disabled_optimizers = 'deliminator'; PRAGMA disable_optimizer");
   }
 
   void execute(String sql) throws SQLException {
@@ -67,8 +69,7 @@ final class ReferenceResults implements AutoCloseable {
   /** Returns the result in the form of {@link #formatResult}, or else the error message. */
   List<String> computeResult(int version, String sql, boolean isOrdered) {
     try {
-      RowBatch batch =
-          new RowReader(getSession(version), sql, Long.MAX_VALUE).readAllRows();
+      RowBatch batch = new RowReader(getSession(version), sql, Long.MAX_VALUE).readAllRows();
       List<String> result = formatResult(batch.columns(), batch.rows(), isOrdered);
       fingerprints.add(computeFingerprint(version, sql, result));
       return result;
@@ -116,11 +117,7 @@ final class ReferenceResults implements AutoCloseable {
       List<ResultColumn> columns, List<List<Object>> rows, boolean isOrdered) {
     Stream<String> lines =
         rows.stream()
-            .map(
-                row ->
-                    row.stream()
-                        .map(ReferenceResults::formatValue)
-                        .collect(joining(", ")));
+            .map(row -> row.stream().map(ReferenceResults::formatValue).collect(joining(", ")));
     return Stream.concat(Stream.of(columns.toString()), isOrdered ? lines : lines.sorted())
         .toList();
   }
@@ -151,8 +148,7 @@ final class ReferenceResults implements AutoCloseable {
   private static String formatValue(Object value) {
     return switch (value) {
       case null -> "NULL";
-      case Double number ->
-Double.toString(number + 0.0);
+      case Double number -> Double.toString(number + 0.0);
       case Float number -> (number + 0.0f) + "f";
       case byte[] bytes -> "0x" + HexFormat.of().formatHex(bytes);
       default -> value.getClass().getSimpleName() + " " + value;

@@ -1,7 +1,5 @@
 package dev.lockstep.query.engine;
 
-import java.util.Arrays;
-import java.util.Random;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -42,9 +40,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 
 /** Commits changes to an in-memory store, with no catalog and no conflict checks. */
@@ -217,9 +217,10 @@ final class TestWarehouse {
     TableSchema schema = getTable(table).getSchema();
     List<Column> columns = new ArrayList<>(schema.columns());
     columns.add(new Column(schema.lastColumnId() + 1, "padding", parseType("BLOB"), true));
-    byte[] padding = new byte[(int) ParquetTail.MAX_WHOLE_FILE_BYTES];
+    byte[] padding = new byte[ParquetTail.MAX_WHOLE_FILE_BYTES];
     new Random(0).nextBytes(padding);
-    List<Object[]> paddedRows = rows.stream().map(row -> Arrays.copyOf(row, columns.size())).toList();
+    List<Object[]> paddedRows =
+        rows.stream().map(row -> Arrays.copyOf(row, columns.size())).toList();
     paddedRows.getFirst()[columns.size() - 1] = padding;
     return new EntryContent.Rows(stageFile(schema, columns, paddedRows, rowGroupRowCount));
   }

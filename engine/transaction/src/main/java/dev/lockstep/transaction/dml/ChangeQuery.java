@@ -12,6 +12,7 @@ import dev.lockstep.transaction.sql.DmlStatement.Assignment;
 import dev.lockstep.transaction.sql.DmlStatement.Target;
 import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.sql.ValueOrigins;
+import dev.lockstep.transaction.sql.WithClause;
 import dev.lockstep.transaction.workspace.BoundTable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -65,26 +66,34 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
 
   /** Makes the statement's common table expressions visible to {@code query}. */
   String addWithClause(String query) {
-    SqlFragment withClause = target.withClause();
+    return addWithClause(findWithClause(), query);
+  }
+
+  static String addWithClause(@Nullable WithClause withClause, String query) {
     return withClause == null ? query : "%s SELECT * FROM (%s)".formatted(withClause, query);
   }
 
-  String renderInsertSelect(Map<Column, String> values) {
-    return renderSelect(false, true, values);
+  @Nullable WithClause findWithClause() {
+    return target.withClause() == null ? null : WithClause.parse(target.withClause());
   }
 
-  String renderUpdateSelect(Map<Column, String> values) {
+  /** Like the next two methods, returns the comma-separated values of the result columns. */
+  String renderInsertion(Map<Column, String> values) {
+    return renderChange(false, true, values);
+  }
+
+  String renderUpdate(Map<Column, String> values) {
     Map<Column, String> allValues = new HashMap<>(values);
     table.schema().columns().forEach(c -> allValues.putIfAbsent(c, renderTargetColumn(c)));
-    return renderSelect(true, true, allValues);
+    return renderChange(true, true, allValues);
   }
 
-  String renderDeleteSelect() {
-    return renderSelect(true, false, Map.of());
+  String renderDeletion() {
+    return renderChange(true, false, Map.of());
   }
 
-  private String renderSelect(boolean removesRow, boolean addsRow, Map<Column, String> values) {
-    StringJoiner select = new StringJoiner(", ", "SELECT ", "");
+  private String renderChange(boolean removesRow, boolean addsRow, Map<Column, String> values) {
+    StringJoiner select = new StringJoiner(", ");
     select.add(String.valueOf(removesRow)).add(String.valueOf(addsRow));
     for (Column column : table.getIdentityColumns()) {
       select.add(renderCast(removesRow ? renderTargetColumn(column) : null, column));

@@ -86,8 +86,8 @@ public final class DmlExecutor {
         predicate.isPresent()
             ? Optional.empty()
             : findRowCondition(update.target(), update.from(), update.where(), session);
-    String select = query.renderUpdateSelect(query.bindAssignments(update.assignments()));
-    String changes = session.bindSelect(addTables(query, select, update.from(), update.where()));
+    String change = query.renderUpdate(query.bindAssignments(update.assignments()));
+    String changes = session.bindSelect(addTables(query, change, update.from(), update.where()));
     List<TableScan> scans = session.getScans();
     // A scan's filter is only a necessary condition, so prefer the exact predicate.
     if (predicate.isPresent() && scans.size() == 1) {
@@ -130,7 +130,7 @@ public final class DmlExecutor {
                   : findRowCondition(delete.target(), delete.using(), delete.where(), session);
           String changes =
               session.bindSelect(
-                  addTables(query, query.renderDeleteSelect(), delete.using(), delete.where()));
+                  addTables(query, query.renderDeletion(), delete.using(), delete.where()));
           if (predicate.isEmpty()) {
             session.recordScans(rowCondition);
             return new ChangeApplier(workspace, session, changes).applyDeletions();
@@ -188,11 +188,11 @@ public final class DmlExecutor {
 
   private static String addTables(
       ChangeQuery query,
-      String select,
+      String change,
       @Nullable SqlFragment otherTables,
       @Nullable SqlFragment where) {
     return query.addWithClause(
-        select
+        ("SELECT " + change)
             + (" FROM " + query.renderTarget())
             + (otherTables == null ? "" : ", " + otherTables)
             + (where == null ? "" : " WHERE (" + where + ")"));

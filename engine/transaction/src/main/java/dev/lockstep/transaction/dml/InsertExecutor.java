@@ -23,6 +23,7 @@ import dev.lockstep.transaction.sql.DmlStatement.UpdateRow;
 import dev.lockstep.transaction.sql.DmlStatement.ValuesSource;
 import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.sql.SqlText;
+import dev.lockstep.transaction.sql.WithClause;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.Collections;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Executes one INSERT, with or without ON CONFLICT. */
 final class InsertExecutor {
@@ -56,27 +58,33 @@ final class InsertExecutor {
   }
 
   long execute(Insert insert) {
-    Input input = bindInput(insert);
     OnConflict onConflict = insert.onConflict();
+    WithClause with =
+        SharedCtes.storeShared(
+            session,
+            query.findWithClause(),
+            insert.source().listFragments(),
+            onConflict == null ? List.of() : onConflict.action().listFragments(onConflict.where()));
+    Input input = bindInput(insert, with);
     String changes =
         onConflict == null
-            ? "(%s FROM %s)"
+            ? "(SELECT %s FROM %s)"
                 .formatted(
-                    query.renderInsertSelect(Maps.toMap(schema.columns(), Column::getPhysicalName)),
+                    query.renderInsertion(Maps.toMap(schema.columns(), Column::getPhysicalName)),
                     input.relation())
-            : bindUpsert(input, onConflict);
+            : bindUpsert(input, onConflict, with);
     workspace.getReads().recordScans(session.getScans());
     return new ChangeApplier(workspace, session, changes).applyChanges();
   }
 
-  private Input bindInput(Insert insert) {
+  private Input bindInput(Insert insert, @Nullable WithClause with) {
     List<Column> listedColumns = query.resolveColumns(insert.columns());
     String sql =
         switch (insert.source()) {
           case ValuesSource(var rows) -> renderValues(rows, listedColumns);
           case QuerySource source -> source.query().toString();
         };
-    String relation = session.bindSelect(query.addWithClause(sql));
+    String relation = session.bindSelect(ChangeQuery.addWithClause(with, sql));
     List<ResultColumn> sourceColumns = session.describe(relation);
     List<String> sourceNames = Lists.transform(sourceColumns, ResultColumn::name);
     List<Column> columns =
@@ -130,7 +138,7 @@ final class InsertExecutor {
         .collect(joining(", ", "VALUES ", ""));
   }
 
-  private String bindUpsert(Input input, OnConflict onConflict) {
+  private String bindUpsert(Input input, OnConflict onConflict, @Nullable WithClause with) {
     checkConflictTarget(onConflict);
     List<Column> keyColumns = schema.getKeyColumns();
     session.createTypedTable(
@@ -157,10 +165,9 @@ final class InsertExecutor {
                         column -> query.renderTargetColumn(column) + " = " + renderExcluded(column))
                     .collect(joining(" AND ")));
     String sql =
-        "%s FROM %s ANTI %s"
+        "SELECT %s FROM %s ANTI %s"
             .formatted(
-                query.renderInsertSelect(
-                    Maps.toMap(schema.columns(), InsertExecutor::renderExcluded)),
+                query.renderInsertion(Maps.toMap(schema.columns(), InsertExecutor::renderExcluded)),
                 source,
                 join);
     if (!(onConflict.action() instanceof DoNothing)) {
@@ -169,14 +176,14 @@ final class InsertExecutor {
               ? query.bindAssignments(assignments)
               : Maps.toMap(input.listedColumns(), InsertExecutor::renderExcluded);
       sql +=
-          " UNION ALL %s FROM %s %s WHERE (%s)"
+          " UNION ALL SELECT %s FROM %s %s WHERE (%s)"
               .formatted(
-                  query.renderUpdateSelect(values),
+                  query.renderUpdate(values),
                   source,
                   join,
                   onConflict.where() == null ? "TRUE" : onConflict.where());
     }
-    return session.bindSelect(query.addWithClause(sql));
+    return session.bindSelect(ChangeQuery.addWithClause(with, sql));
   }
 
   /** Of several input rows with one key, DO NOTHING keeps the first and OR REPLACE the last. */

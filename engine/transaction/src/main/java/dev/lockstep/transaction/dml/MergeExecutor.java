@@ -4,6 +4,8 @@ import static dev.lockstep.format.schema.Identifiers.quote;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
@@ -16,16 +18,31 @@ import dev.lockstep.transaction.sql.DmlStatement.MatchKind;
 import dev.lockstep.transaction.sql.DmlStatement.Merge;
 import dev.lockstep.transaction.sql.DmlStatement.UpdateRow;
 import dev.lockstep.transaction.sql.DmlStatement.WhenClause;
+import dev.lockstep.transaction.sql.SqlFragment;
+import dev.lockstep.transaction.sql.WithClause;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Executes one MERGE as a union of one join for each WHEN clause. */
+/** Executes one MERGE as a union of joins, one for each WHEN clause or for each kind of match. */
 final class MergeExecutor {
   private static final String SOURCE = "lockstep_source";
+
+  /** A WHEN clause. {@code change} is empty for DO NOTHING. */
+  private record Branch(@Nullable SqlFragment condition, Optional<String> change) {
+    boolean mayBeVolatile() {
+      return condition != null && (condition.hasRandomCall() || condition.mayHaveSubquery());
+    }
+
+    String renderCase(String result) {
+      return " WHEN (%s) THEN %s".formatted(condition == null ? "TRUE" : condition, result);
+    }
+  }
 
   private final Workspace workspace;
   private final TableSession session;
@@ -38,35 +55,57 @@ final class MergeExecutor {
   }
 
   long execute(Merge merge) {
+    WithClause with =
+        SharedCtes.storeShared(
+            session, query.findWithClause(), List.of(merge.source()), listClauseFragments(merge));
     // Every clause must see the same source rows, even if the source is volatile.
     session.createTemporaryTable(
-        SOURCE, session.bindSelect(query.addWithClause("SELECT * FROM " + merge.source())));
+        SOURCE,
+        session.bindSelect(ChangeQuery.addWithClause(with, "SELECT * FROM " + merge.source())));
     List<ResultColumn> sourceColumns = session.describe(SOURCE);
     String source = session.exposeRelation(SOURCE) + " AS " + quote(merge.sourceAlias());
     String target =
         session.exposeTable(computeTargetFilter(merge, sourceColumns)) + " AS " + query.getAlias();
     List<String> selects = new ArrayList<>();
-    for (int i = 0; i < merge.clauses().size(); i++) {
-      WhenClause clause = merge.clauses().get(i);
+    for (MatchKind kind : MatchKind.values()) {
       String tables =
-          switch (clause.matchKind()) {
+          switch (kind) {
             case MATCHED -> target + " JOIN " + source;
             case NOT_MATCHED_BY_TARGET -> source + " ANTI JOIN " + target;
             case NOT_MATCHED_BY_SOURCE -> target + " ANTI JOIN " + source;
           };
-      String condition = renderCondition(clause, merge.clauses().subList(0, i));
-      renderSelect(clause, merge.sourceAlias(), sourceColumns)
-          .map(
-              select ->
-                  "%s FROM %s %s WHERE %s".formatted(select, tables, renderJoin(merge), condition))
-          .ifPresent(selects::add);
+      List<Branch> branches =
+          merge.clauses().stream()
+              .filter(clause -> clause.matchKind() == kind)
+              .map(
+                  clause ->
+                      new Branch(
+                          clause.condition(),
+                          renderChange(clause, merge.sourceAlias(), sourceColumns)))
+              .toList();
+      selects.addAll(renderSelects(branches, tables + " " + renderJoin(merge)));
     }
     if (selects.isEmpty()) {
       return 0;
     }
-    String changes = session.bindSelect(query.addWithClause(String.join(" UNION ALL ", selects)));
+    if (selects.size() > 1 && merge.condition() != null && merge.condition().hasRandomCall()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "table %s: the ON condition of a MERGE with several clauses cannot call a random function; call it in the source or in a WHEN condition"
+              .formatted(query.table().name()));
+    }
+    String changes =
+        session.bindSelect(ChangeQuery.addWithClause(with, String.join(" UNION ALL ", selects)));
     workspace.getReads().recordScans(session.getScans());
     return new ChangeApplier(workspace, session, changes).applyChanges();
+  }
+
+  private static List<SqlFragment> listClauseFragments(Merge merge) {
+    return Stream.concat(
+            Stream.ofNullable(merge.condition()),
+            merge.clauses().stream()
+                .flatMap(clause -> clause.action().listFragments(clause.condition()).stream()))
+        .toList();
   }
 
   /** Returns a filter that every target row that affects the result satisfies. */
@@ -100,30 +139,46 @@ final class MergeExecutor {
             .collect(joining(", ", "USING (", ")"));
   }
 
-  /** A row belongs to the first clause of its kind whose condition is true. */
-  private static String renderCondition(WhenClause clause, List<WhenClause> earlierClauses) {
-    StringBuilder cases = new StringBuilder("CASE");
-    earlierClauses.stream()
-        .filter(earlier -> earlier.matchKind() == clause.matchKind())
-        .forEach(earlier -> cases.append(renderCase(earlier, false)));
-    return cases.append(renderCase(clause, true)).append(" END").toString();
+  /** A row of {@code join} belongs to the first of {@code branches} whose condition is true. */
+  private static List<String> renderSelects(List<Branch> branches, String join) {
+    if (branches.stream().allMatch(branch -> branch.change.isEmpty())) {
+      return List.of();
+    }
+    if (branches.stream().limit(branches.size() - 1).anyMatch(Branch::mayBeVolatile)) {
+      // One CASE evaluates each condition once. It runs the subqueries of every value on all rows.
+      String cases =
+          branches.stream()
+              .map(
+                  branch ->
+                      branch.renderCase(branch.change.map("row(%s)"::formatted).orElse("NULL")))
+              .collect(joining());
+      return List.of(
+          "SELECT unnest(COLUMNS(*)) FROM (SELECT CASE%s END FROM %s) AS changes(change) WHERE change[1] OR change[2]"
+              .formatted(cases, join));
+    }
+    List<String> selects = new ArrayList<>();
+    StringBuilder earlierCases = new StringBuilder();
+    for (Branch branch : branches) {
+      branch.change.ifPresent(
+          change ->
+              selects.add(
+                  "SELECT %s FROM %s WHERE CASE%s%s END"
+                      .formatted(change, join, earlierCases, branch.renderCase("true"))));
+      earlierCases.append(branch.renderCase("false"));
+    }
+    return selects;
   }
 
-  private static String renderCase(WhenClause clause, boolean result) {
-    return " WHEN (%s) THEN %s"
-        .formatted(clause.condition() == null ? "TRUE" : clause.condition(), result);
-  }
-
-  private Optional<String> renderSelect(
+  private Optional<String> renderChange(
       WhenClause clause, String sourceAlias, List<ResultColumn> sourceColumns) {
     return switch (clause.action()) {
       case DoNothing _ -> Optional.empty();
-      case DeleteRow _ -> Optional.of(query.renderDeleteSelect());
+      case DeleteRow _ -> Optional.of(query.renderDeletion());
       case UpdateRow(var assignments) ->
-          Optional.of(query.renderUpdateSelect(query.bindAssignments(assignments)));
+          Optional.of(query.renderUpdate(query.bindAssignments(assignments)));
       case InsertRow(var columns, var values) ->
           Optional.of(
-              query.renderInsertSelect(query.bindValues(query.resolveColumns(columns), values)));
+              query.renderInsertion(query.bindValues(query.resolveColumns(columns), values)));
       case CopySourceRow(boolean byName) -> {
         List<Column> columns =
             query.resolveColumns(
@@ -141,8 +196,8 @@ final class MergeExecutor {
                 });
         yield Optional.of(
             clause.matchKind() == MatchKind.MATCHED
-                ? query.renderUpdateSelect(values)
-                : query.renderInsertSelect(values));
+                ? query.renderUpdate(values)
+                : query.renderInsertion(values));
       }
     };
   }

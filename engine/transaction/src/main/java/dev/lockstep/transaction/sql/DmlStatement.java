@@ -2,6 +2,7 @@ package dev.lockstep.transaction.sql;
 
 import dev.lockstep.format.schema.TableName;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that changes rows. An empty column list stands for all columns of the table. */
@@ -53,7 +54,14 @@ public sealed interface DmlStatement extends Statement {
       implements DmlStatement {}
 
   /** The rows of an INSERT. */
-  sealed interface InsertSource {}
+  sealed interface InsertSource {
+    default List<SqlFragment> listFragments() {
+      return switch (this) {
+        case ValuesSource(var rows) -> rows.stream().flatMap(List::stream).toList();
+        case QuerySource source -> List.of(source.query());
+      };
+    }
+  }
 
   record ValuesSource(List<List<SqlFragment>> rows) implements InsertSource {}
 
@@ -77,7 +85,18 @@ public sealed interface DmlStatement extends Statement {
   }
 
   /** The effect of a WHEN or ON CONFLICT clause on one row. */
-  sealed interface Action {}
+  sealed interface Action {
+    /** Returns the {@code condition} of the clause, if any, and the values of this action. */
+    default List<SqlFragment> listFragments(@Nullable SqlFragment condition) {
+      Stream<SqlFragment> values =
+          switch (this) {
+            case UpdateRow(var assignments) -> assignments.stream().map(Assignment::value);
+            case InsertRow row -> row.values().stream();
+            case CopySourceRow _, DeleteRow _, DoNothing _ -> Stream.empty();
+          };
+      return Stream.concat(Stream.ofNullable(condition), values).toList();
+    }
+  }
 
   record UpdateRow(List<Assignment> assignments) implements Action {}
 

@@ -1,9 +1,12 @@
 package dev.lockstep.transaction.sql;
 
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.sql.Functions;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * An unparsed expression, FROM list or SELECT. Its brackets are balanced and it has no comments or
@@ -25,6 +28,27 @@ public record SqlFragment(List<Token> tokens) {
   /** Returns whether the whole fragment is the single keyword or symbol {@code expected}. */
   public boolean matches(String expected) {
     return tokens.size() == 1 && tokens.getFirst().matches(expected);
+  }
+
+  /** Returns false only if the fragment contains no query. */
+  public boolean mayHaveSubquery() {
+    return IntStream.range(0, tokens.size())
+        .anyMatch(
+            i ->
+                tokens.get(i).matches("SELECT")
+                    || tokens.get(i).matches("TABLE")
+                    || (tokens.get(i).matches("FROM")
+                        && (i == 0 || !tokens.get(i - 1).matches("DISTINCT"))));
+  }
+
+  /** Returns whether the fragment calls a function that has another value at each call. */
+  public boolean hasRandomCall() {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(
+            i ->
+                tokens.get(i).matches("(")
+                    && Functions.isRandom(
+                        Identifiers.normalize(tokens.get(i - 1).getUnquotedText())));
   }
 
   /** Returns the operands of a top-level AND, or nothing if the fragment may not be one. */

@@ -63,7 +63,8 @@ class TpchClientTest extends JavaClientTestBase {
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", settings);
         Statement oracle = connection.createStatement()) {
       // As on the nodes. These passes change how an average is rounded.
-      oracle.execute("SET disabled_optimizers = 'statistics_propagation,aggregate_function_rewriter'");
+      oracle.execute(
+          "SET disabled_optimizers = 'statistics_propagation,aggregate_function_rewriter'");
       List<String> definitions = listDefinitions();
       executeOnBoth("define", definitions, oracle);
       client.runTransaction(
