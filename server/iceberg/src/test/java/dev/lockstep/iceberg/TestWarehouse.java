@@ -1,5 +1,6 @@
 package dev.lockstep.iceberg;
 
+import dev.lockstep.server.NodeServices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -77,6 +78,10 @@ final class TestWarehouse implements AutoCloseable {
         List.of(IMPORT_PREFIX),
         new NodeConfig.Resources(256 << 20, 512 << 20, 2),
         NodeConfig.Tuning.EMBEDDED);
+  }
+
+  NodeServices getServices() {
+    return nodes.getFirst().getServices();
   }
 
   Catalog openCatalog(String warehouse) {

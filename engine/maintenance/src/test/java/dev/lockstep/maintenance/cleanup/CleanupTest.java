@@ -217,11 +217,11 @@ class CleanupTest {
   @Test
   void orphanScanDeletesExportsOfExpiredVersionsOnly() {
     warehouse.context.retention().createTag("audit", oldVersion);
-    String expiredExport = new ExportPrefix(oldVersion + 1, 7).getMetadataKey();
+    String expiredExport = new ExportPrefix(oldVersion + 1, 7).getMetadataKey("s3://bucket/");
     List<String> keptKeys =
         List.of(
-            new ExportPrefix(oldVersion, 7).getMetadataKey(),
-            new ExportPrefix(1_000_000, 7).getMetadataKey(),
+            new ExportPrefix(oldVersion, 7).getMetadataKey("s3://bucket/"),
+            new ExportPrefix(1_000_000, 7).getMetadataKey("s3://bucket/"),
             "exports/notes.txt");
     Stream.concat(Stream.of(expiredExport), keptKeys.stream())
         .forEach(key -> warehouse.objects.putIfAbsent(key, new byte[1]));

@@ -66,7 +66,7 @@ public final class TableExporter {
   }
 
   private TableExport readOrWriteExport(ExportPrefix prefix, Snapshot snapshot, Table table) {
-    String key = prefix.getMetadataKey();
+    String key = prefix.getMetadataKey(store.getLocation().toString());
     byte[] metadata;
     try {
       metadata = store.getObject(key);
