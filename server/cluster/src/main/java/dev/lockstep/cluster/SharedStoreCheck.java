@@ -68,11 +68,20 @@ public final class SharedStoreCheck {
     }
   }
 
-  /** Returns a transport that sends nothing to a sequencer with another store. */
+  /** Returns a transport that sends no request to a sequencer with another store. */
   public SequencerTransport guardTransport(SequencerTransport transport) {
-    return (address, request) -> {
-      checkPeer(address);
-      return transport.sendRequest(address, request);
+    return new SequencerTransport() {
+      @Override
+      public byte[] sendRequest(String address, byte[] request) {
+        checkPeer(address);
+        return transport.sendRequest(address, request);
+      }
+
+      // A failed probe would make the node with the wrong store take over.
+      @Override
+      public byte[] sendProbe(String address, byte[] request) {
+        return transport.sendProbe(address, request);
+      }
     };
   }
 
