@@ -123,7 +123,7 @@ final class Dispatcher {
         MemoryBudget.Lease memory = admission.getMemoryBudget().openLease()) {
       Principal principal = requiresToken ? authenticate(request) : null;
       Exchange exchange =
-          new Exchange(request, body, response, match.pathParameters(), principal, memory);
+          new Exchange(request, body, response, match.pathParameters(), principal, tokens, memory);
       try {
         match.route().handler().handleRequest(exchange);
       } catch (IOException | RuntimeException e) {

@@ -1,5 +1,6 @@
 package dev.lockstep.server.http;
 
+import dev.lockstep.server.auth.TokenStore;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -41,6 +42,7 @@ public final class Exchange {
   private final ServerResponse response;
   private final Map<String, String> pathParameters;
   private final @Nullable Principal principal;
+  private final TokenStore tokens;
   private final MemoryBudget.Lease memory;
   private boolean isStreaming;
 
@@ -50,12 +52,15 @@ public final class Exchange {
       ServerResponse response,
       Map<String, String> pathParameters,
       @Nullable Principal principal,
+      TokenStore tokens,
       MemoryBudget.Lease memory) {
+
     this.request = request;
     this.requestBody = requestBody;
     this.response = response;
     this.pathParameters = pathParameters;
     this.principal = principal;
+    this.tokens = tokens;
     this.memory = memory;
   }
 
@@ -95,7 +100,9 @@ public final class Exchange {
 
   /** Parses the body as one JSON document. */
   public <T> T parseBody(JsonReader.ValueParser<T> valueParser) {
-    return parseJson(openBody(Limits.MAX_JSON_BODY_BYTES), valueParser);
+    T value = parseJson(openBody(Limits.MAX_JSON_BODY_BYTES), valueParser);
+    checkNotRevoked();
+    return value;
   }
 
   /** Parses a JSON part of the body. Its bytes count toward the node's memory budget. */
@@ -112,7 +119,14 @@ public final class Exchange {
 
   /** Ends the reading of the body, and returns the connection, whose closing it then detects. */
   public ClientConnection monitorConnection() {
+    requestBody.discardRest();
+    checkNotRevoked();
     return requestBody.startMonitor();
+  }
+
+  /** The client decides how long after the headers its body ends. */
+  private void checkNotRevoked() {
+    tokens.checkNotRevoked(getPrincipal());
   }
 
   public void setHeader(HeaderName name, String value) {

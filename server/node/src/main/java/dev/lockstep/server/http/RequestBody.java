@@ -67,9 +67,8 @@ final class RequestBody {
     }
   }
 
-  /** Drops the rest of the body, and watches the connection until {@link #stopMonitor}. */
+  /** Watches the connection until {@link #stopMonitor}. The body must have been read. */
   ClientConnection startMonitor() {
-    discardRest();
     monitor = new DisconnectMonitor(CurrentConnection.getContext().dataReader());
     return monitor;
   }
