@@ -17,7 +17,7 @@ final class LoadEstimator {
   private static final double MIN_LOAD = 1e-6;
   static final Duration JOIN_TIMEOUT = Duration.ofMinutes(5);
 
-  /** Keeps the view within one catalog transaction. */
+  /** Bounds the work of encoding a view. */
   private static final int MAX_JOIN_COUNT = 2048;
 
   private final MonotonicClock clock;

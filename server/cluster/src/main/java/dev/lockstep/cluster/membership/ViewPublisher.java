@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.membership;
 
+import java.util.stream.Collectors;
+import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.lockstep.catalog.Catalog;
@@ -37,6 +39,9 @@ final class ViewPublisher implements AutoCloseable {
 
   /** A new coordinator keeps the routes that it found until its load estimate has converged. */
   private static final Duration WARM_UP_DURATION = Duration.ofSeconds(10);
+
+  /** Leaves room for the path and the framing of the transaction. */
+  private static final int MAX_VIEW_BYTES = Catalog.MAX_TRANSACTION_BYTES - 1024;
 
   private final Catalog catalog;
   private final String address;
@@ -89,9 +94,7 @@ final class ViewPublisher implements AutoCloseable {
     if (!clock.hasElapsed(startNanos, WARM_UP_DURATION)) {
       previous.getJoins().forEach(loads::addJoin);
     }
-    ByteString value =
-        new ClusterView(members, standbyMembers, planRoutes(previous), loads.getJoins(), address)
-            .toBytes();
+    ByteString value = encodeView(planRoutes(previous), loads.getJoins());
     // A rejected or lost write is repaired by the next rebalance.
     if (entry.isEmpty()) {
       catalog.transact(new Operation.Create(Membership.VIEW_PATH, value));
@@ -103,6 +106,23 @@ final class ViewPublisher implements AutoCloseable {
   @Override
   public void close() {
     subscription.close();
+  }
+
+  /** Joins and routes only save time, so they give way to the members: the least used first. */
+  private ByteString encodeView(Map<String, List<Member>> routes, List<DatasetJoin> joins) {
+    ByteString value = new ClusterView(members, standbyMembers, routes, joins, address).toBytes();
+    if (value.size() <= MAX_VIEW_BYTES || (routes.isEmpty() && joins.isEmpty())) {
+      return value;
+    }
+    Map<String, Double> currentLoads = loads.getLoads();
+    Map<String, List<Member>> busiestRoutes =
+        routes.entrySet().stream()
+            .sorted(Comparator.comparingDouble(route -> -currentLoads.getOrDefault(route.getKey(), 0.0)))
+            .limit(routes.size() / 2)
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    return joins.isEmpty()
+        ? encodeView(busiestRoutes, joins)
+        : encodeView(routes, joins.subList(0, joins.size() / 2));
   }
 
   private Map<String, List<Member>> planRoutes(ClusterView previous) {

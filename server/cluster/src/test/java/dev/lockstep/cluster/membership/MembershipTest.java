@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.membership;
 
+import java.math.BigInteger;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.catalog.InMemoryCatalog;
@@ -89,6 +91,27 @@ class MembershipTest {
     runTicks(2, LoadEstimator.JOIN_TIMEOUT);
     assertThat(nodes.getLast().getView().getFollowers("products"))
         .containsExactlyElementsOf(view.getOwners("products"));
+  }
+
+  @Test
+  void publishesMembersWhenJoinsAndRoutesExceedTheCatalogsLimit() {
+    addNodes(20);
+    Random random = new Random(1);
+    LoadEstimator loads = new LoadEstimator(nowNanos::get);
+    nodes.forEach(node -> node.runTick(false));
+
+    try (ViewPublisher publisher = new ViewPublisher(catalog, "coordinator", loads, nowNanos::get)) {
+      nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+      for (int index = 0; index < 4_000; index++) {
+        String dataset = new BigInteger(1_200, random).toString(Character.MAX_RADIX);
+        loads.addJoin(new DatasetJoin("sales", dataset));
+        loads.addBusyTime(dataset, Duration.ofMillis(10));
+      }
+      publisher.publishIfDue();
+    }
+
+    assertThat(ClusterView.parse(catalog.read(Membership.VIEW_PATH).orElseThrow().value()).getMembers())
+        .hasSize(20);
   }
 
   @Test

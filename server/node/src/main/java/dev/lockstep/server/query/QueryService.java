@@ -87,8 +87,9 @@ public final class QueryService {
 
   /** Starts {@code request}, whose statements all read one version. */
   public Page openPage(Caller caller, QueryRequest request) {
+    // The names reach the routes of the whole cluster.
     List<String> datasets =
-        request.source() instanceof ReadSource.Uncommitted ? List.of() : request.guessDatasets();
+        request.source() instanceof ReadSource.Uncommitted ? List.of() : request.guessDatasets().stream().filter(caller.principal().grants()::canRead).toList();
     RunningStatement statement =
         registry.addStatement(caller, request.listSqlTexts(), request.timeout());
     try {
