@@ -78,7 +78,7 @@ public final class MemoryBudget {
             ? newLargeBytes <= heapBytes / 4
                 || largeBytesByOwner.getOrDefault(owner, 0L) == largeBytes
             : newBytes <= MAX_FREE_BYTES || newUsedBytes - newLargeBytes <= heapBytes / 4;
-    if (!fits) {
+    if (!fits && newBytes > oldBytes) {
       return false;
     }
     if (largeIncrease != 0) {
@@ -113,18 +113,35 @@ public final class MemoryBudget {
      * memory, and {@code LIMIT_EXCEEDED} if this one could never fit.
      */
     public synchronized void reserveBytes(long byteCount) {
-      boolean fitsAlone = reservedBytes + byteCount <= maxBytes;
+      long newBytes = reservedBytes + byteCount;
       if (!tryReserveBytes(byteCount)) {
-        throw fitsAlone
-            ? new LockstepException(
-                ErrorCode.OVERLOADED,
-                "concurrent requests need more than %d bytes of heap on this node; retry later"
-                    .formatted(heapBytes / 4))
-            : new LockstepException(
-                ErrorCode.LIMIT_EXCEEDED,
-                "the request needs more than %d bytes of heap; send rows as multipart file parts, or request results as Arrow"
-                    .formatted(maxBytes));
+        throw createRefusal(newBytes);
       }
+    }
+
+    /** Like {@link #reserveBytes}, for memory that stays in use after a refusal. */
+    public synchronized void retainBytes(long byteCount) {
+      long newBytes = reservedBytes + byteCount;
+      if (newBytes > maxBytes || !tryResize(newBytes)) {
+        throw createRefusal(newBytes);
+      }
+    }
+
+    /** Returns bytes of {@link #retainBytes}. */
+    public synchronized void releaseBytes(long byteCount) {
+      var _ = tryResize(reservedBytes - byteCount);
+    }
+
+    private LockstepException createRefusal(long newBytes) {
+      return newBytes <= maxBytes
+          ? new LockstepException(
+              ErrorCode.OVERLOADED,
+              "concurrent requests need more than %d bytes of heap on this node; retry later"
+                  .formatted(heapBytes / 4))
+          : new LockstepException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the request needs more than %d bytes of heap; send rows as multipart file parts, or request results as Arrow"
+                  .formatted(maxBytes));
     }
 
     /** A failure empties the lease at once, so that the competing requests can finish. */

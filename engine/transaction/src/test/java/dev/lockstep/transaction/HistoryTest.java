@@ -82,7 +82,7 @@ class HistoryTest extends WarehouseTestBase {
                 0),
             new RelationDiff(TableName.parse("fleet.v"), Kind.CREATED, true, null, List.of(), 0, 0),
             new RelationDiff(VEHICLES_NAME, Kind.CHANGED, false, null, List.of(), 1, 2));
-    RowDiff rows = comparator.compareRows(VEHICLES_NAME, 1);
+    RowDiff rows = comparator.compareRows(VEHICLES_NAME, 1, _ -> {});
     assertThat(rows.addedRows()).containsExactly(List.of(1L, "North", 11));
     assertThat(rows.removedRows()).containsExactly(List.of(1L, "North", 10));
     assertThat(rows.truncated()).isTrue();

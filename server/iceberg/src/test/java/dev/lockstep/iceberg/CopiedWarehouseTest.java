@@ -28,12 +28,15 @@ class CopiedWarehouseTest {
           };
 
       assertThat(exportTable(warehouse, warehouse.store)).contains(original);
-      assertThat(exportTable(warehouse, copy)).contains("s3://backup/copy").doesNotContain(original);
+      assertThat(exportTable(warehouse, copy))
+          .contains("s3://backup/copy")
+          .doesNotContain(original);
     }
   }
 
   private static String exportTable(TestWarehouse warehouse, ObjectStore store) {
-    try (var lease = warehouse.getServices().resolver().openSnapshot(new VersionSelector.Latest())) {
+    try (var lease =
+        warehouse.getServices().resolver().openSnapshot(new VersionSelector.Latest())) {
       Snapshot snapshot = lease.getSnapshot();
       return new TableExporter(store, warehouse.getServices().engine(), _ -> {})
           .exportTable(snapshot, snapshot.getTable(new TableName("d", "t")))

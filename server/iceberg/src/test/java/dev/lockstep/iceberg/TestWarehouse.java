@@ -1,6 +1,5 @@
 package dev.lockstep.iceberg;
 
-import dev.lockstep.server.NodeServices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +10,7 @@ import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.server.Backends;
 import dev.lockstep.server.Node;
 import dev.lockstep.server.NodeConfig;
+import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.json.Json;

@@ -23,7 +23,8 @@ class RevokedTokenTest extends SingleNodeTest {
           /v1/tokens  | {"name": "successor", "admin": true}
           """)
   void refusesTheRequest(String path, String bodyTemplate) throws IOException {
-    JsonNode token = client.send("POST", "/v1/tokens", "{\"name\": \"old\", \"admin\": true}").expectOk();
+    JsonNode token =
+        client.send("POST", "/v1/tokens", "{\"name\": \"old\", \"admin\": true}").expectOk();
     byte[] body = bodyTemplate.replace("EVENTS", events).getBytes(UTF_8);
     String headers =
         "POST %s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
@@ -32,8 +33,11 @@ class RevokedTokenTest extends SingleNodeTest {
     try (Socket socket = new Socket(client.url().getHost(), client.url().getPort())) {
       socket.getOutputStream().write(headers.getBytes(UTF_8));
       // The node asks for the body only after it has authenticated the request.
-      assertThat(socket.getInputStream().readNBytes(CONTINUE.length())).asString().isEqualTo(CONTINUE);
-      assertThat(client.send("DELETE", "/v1/tokens/" + token.path("id").asText(), "").getStatus()).isEqualTo(204);
+      assertThat(socket.getInputStream().readNBytes(CONTINUE.length()))
+          .asString()
+          .isEqualTo(CONTINUE);
+      assertThat(client.send("DELETE", "/v1/tokens/" + token.path("id").asText(), "").getStatus())
+          .isEqualTo(204);
       socket.getOutputStream().write(body);
 
       assertThat(RawHttpTest.readStatus(socket)).isEqualTo("HTTP/1.1 401");

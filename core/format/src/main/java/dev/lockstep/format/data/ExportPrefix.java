@@ -1,9 +1,9 @@
 package dev.lockstep.format.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.hash.Hashing;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -38,9 +38,12 @@ public record ExportPrefix(long version, long tableId) {
     return getDirectory() + "/" + fileName;
   }
 
-  /** Returns the key of the table metadata, which is written last and so completes the export. Its paths
-   * are absolute, so a copy of the warehouse at another {@code location} needs its own. */
+  /**
+   * Returns the key of the table metadata, which is written last and so completes the export. Its
+   * paths are absolute, so a copy of the warehouse at another {@code location} needs its own.
+   */
   public String getMetadataKey(String location) {
-    return getKey(Hashing.farmHashFingerprint64().hashString(location, UTF_8) + "/v1.metadata.json");
+    return getKey(
+        Hashing.farmHashFingerprint64().hashString(location, UTF_8) + "/v1.metadata.json");
   }
 }

@@ -46,6 +46,8 @@ public final class PlanCache {
   /** Longer statements hold data, such as long lists, and rarely repeat. */
   private static final int MAX_STATEMENT_LENGTH = 100_000;
 
+  static final int MAX_EXPANDED_LENGTH = 2 * MAX_STATEMENT_LENGTH;
+
   /** A shape is planned no more once this many sets of its inline values have failed in a row. */
   private static final int MAX_FAILURE_COUNT = 8;
 
@@ -173,7 +175,7 @@ public final class PlanCache {
     try {
       String sql = binder.bind(parsed, parameters).renderer().render(BoundScan::renderEmpty);
       checkSupported(!binder.hasShadowedKeywords(), "column named like a session keyword");
-      checkSupported(sql.length() <= 2 * MAX_STATEMENT_LENGTH, "long statement");
+      checkSupported(sql.length() <= MAX_EXPANDED_LENGTH, "long statement");
       return binder.hasNarrowedParameters()
           ? Optional.empty()
           : Optional.of(execution.describeColumns(sql));

@@ -51,6 +51,7 @@ final class ResolvedStatement {
   private final Function<String, StatementParser.Parsed> parser;
   private final Query root;
   private int relationCount;
+  private long viewLength;
   private boolean hasAliasedSeries;
 
   ResolvedStatement(
@@ -105,6 +106,8 @@ final class ResolvedStatement {
         shapeKey.add(table.getSchema().columns());
         query.views.add(null);
       } else if (context.snapshot().findRelation(name).orElse(null) instanceof Relation.View view) {
+        viewLength += view.sql().length();
+        checkSupported(viewLength <= PlanCache.MAX_EXPANDED_LENGTH, "long statement");
         query.views.add(
             resolveQuery(parser.apply(view.sql()), List.of(), name.dataset(), depth + 1));
       } else {

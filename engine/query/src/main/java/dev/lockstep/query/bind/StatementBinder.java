@@ -36,12 +36,19 @@ public final class StatementBinder {
   static final int MAX_VIEW_DEPTH = 32;
   static final int MAX_RELATION_COUNT = 2_000;
 
+  /** The characters that views and repeated parameters may add to a statement. */
+  private static final long MAX_EXPANSION_LENGTH = 16 << 20;
+
+  /** The text is rendered in a growing buffer, copied, and encoded for DuckDB. */
+  private static final long HEAP_BYTES_PER_CHARACTER = 8;
+
   private final Compiler compiler;
   private final Execution execution;
   private final QueryContext context;
   private final Instant now;
   private final FilterBinder filters;
   private final Set<String> exposedRelations = new HashSet<>();
+  private long reservedLength;
   private boolean hasShadowedKeywords;
   private boolean hasNarrowedParameters;
 
@@ -53,6 +60,7 @@ public final class StatementBinder {
     boolean deterministic = true;
     boolean hasRandomFilter;
     int relationCount;
+    long expansionLength;
 
     Findings(Deque<TableName> openViews) {
       this.openViews = openViews;
@@ -182,6 +190,7 @@ public final class StatementBinder {
       Findings findings) {
     String defaultDataset = arguments.defaultDataset();
     findings.deterministic &= template.deterministic();
+    reserveExpansion(template.body().countRepeatedCharacters(arguments), findings);
     findings.hasRandomFilter |= template.hasRandomFilter();
     prefetchTables(template, defaultDataset, context);
     List<BoundStatement.Renderer> relations = new ArrayList<>();
@@ -200,6 +209,21 @@ public final class StatementBinder {
     }
     Fragment body = template.body();
     return subqueries -> body.render(arguments, index -> relations.get(index).render(subqueries));
+  }
+
+  private void reserveExpansion(long length, Findings findings) {
+    findings.expansionLength += length;
+    if (findings.expansionLength > MAX_EXPANSION_LENGTH) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "views and repeated parameters add more than MAX_EXPANSION_LENGTH=%d characters to the statement; name each once, in a CTE"
+              .formatted(MAX_EXPANSION_LENGTH));
+    }
+    // Statements are rendered one at a time, so the longest one counts.
+    if (findings.expansionLength > reservedLength) {
+      execution.reserveHeap(HEAP_BYTES_PER_CHARACTER * (findings.expansionLength - reservedLength));
+      reservedLength = findings.expansionLength;
+    }
   }
 
   /** Returns the session keywords of {@code template} that are also the name of a column. */
@@ -303,6 +327,7 @@ public final class StatementBinder {
           "view %s refers to itself, or is nested more than %d deep"
               .formatted(name, MAX_VIEW_DEPTH));
     }
+    reserveExpansion(view.sql().length(), findings);
     findings.openViews.push(name);
     try {
       BoundStatement.Renderer query =

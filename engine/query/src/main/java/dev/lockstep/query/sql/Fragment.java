@@ -1,6 +1,8 @@
 package dev.lockstep.query.sql;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
@@ -10,6 +12,18 @@ public record Fragment(List<Part> parts) {
   @FunctionalInterface
   interface Part {
     String render(Arguments arguments, IntFunction<String> relations);
+  }
+
+  /** Returns the characters that the second and later occurrences of each variable add. */
+  public long countRepeatedCharacters(Arguments arguments) {
+    Set<Variable> seen = new HashSet<>();
+    long length = 0;
+    for (Part part : parts) {
+      if (part instanceof Variable variable && !seen.add(variable)) {
+        length += variable.render(arguments).length();
+      }
+    }
+    return length;
   }
 
   /** Renders a fragment that reads no table. */

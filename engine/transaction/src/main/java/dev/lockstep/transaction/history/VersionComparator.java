@@ -12,6 +12,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.QueryResult;
 import dev.lockstep.transaction.history.RelationDiff.Kind;
 import dev.lockstep.transaction.sql.TrustedQueries;
 import dev.lockstep.transaction.workspace.DatasetRights;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +59,11 @@ public record VersionComparator(
 
   /**
    * Returns up to {@code limit} added and {@code limit} removed rows of a table, in value order.
+   *
+   * @param rowListener gets each row before it is kept, and throws if the result is too large
    */
-  public RowDiff compareRows(TableName name, int limit) {
+  public RowDiff compareRows(
+      TableName name, int limit, Consumer<List<@Nullable Object>> rowListener) {
     DatasetRights.ofReader(policy).checkReadable(name.dataset());
     if (limit < 1 || limit > MAX_ROW_LIMIT) {
       throw new LockstepException(
@@ -77,14 +82,26 @@ public record VersionComparator(
     try (InternalSession session = openSession()) {
       TablePair.Difference difference = pair.bindDifference(session);
       String query = "SELECT * FROM %s ORDER BY ALL LIMIT " + (limit + 1);
-      var added = session.query(query.formatted(difference.addedRows())).readAllRows();
-      var removed = session.query(query.formatted(difference.removedRows())).readAllRows();
+      var added = readRows(session, query.formatted(difference.addedRows()), rowListener);
+      var removed = readRows(session, query.formatted(difference.removedRows()), rowListener);
       return new RowDiff(
           pair.getSchema().columns(),
           added.stream().limit(limit).toList(),
           removed.stream().limit(limit).toList(),
           Math.max(added.size(), removed.size()) > limit);
     }
+  }
+
+  private static List<List<@Nullable Object>> readRows(
+      InternalSession session, String query, Consumer<List<@Nullable Object>> rowListener) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    try (QueryResult result = session.query(query)) {
+      for (var row = result.readRow(); row != null; row = result.readRow()) {
+        rowListener.accept(row);
+        rows.add(row);
+      }
+    }
+    return rows;
   }
 
   /** Equal references are equal subtrees, so unchanged datasets and tables are never read. */

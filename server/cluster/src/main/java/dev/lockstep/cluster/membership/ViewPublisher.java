@@ -1,7 +1,5 @@
 package dev.lockstep.cluster.membership;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.lockstep.catalog.Catalog;
@@ -11,12 +9,14 @@ import dev.lockstep.cluster.proto.MemberMessage;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 
 /**
  * The coordinator's job: condenses the member entries and the load reports into the view.
@@ -117,7 +117,9 @@ final class ViewPublisher implements AutoCloseable {
     Map<String, Double> currentLoads = loads.getLoads();
     Map<String, List<Member>> busiestRoutes =
         routes.entrySet().stream()
-            .sorted(Comparator.comparingDouble(route -> -currentLoads.getOrDefault(route.getKey(), 0.0)))
+            .sorted(
+                Comparator.comparingDouble(
+                    route -> -currentLoads.getOrDefault(route.getKey(), 0.0)))
             .limit(routes.size() / 2)
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     return joins.isEmpty()

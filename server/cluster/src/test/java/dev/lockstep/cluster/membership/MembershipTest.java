@@ -1,7 +1,5 @@
 package dev.lockstep.cluster.membership;
 
-import java.math.BigInteger;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.catalog.InMemoryCatalog;
@@ -9,12 +7,14 @@ import dev.lockstep.catalog.Operation;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.cluster.rpc.RpcServer;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -100,7 +100,8 @@ class MembershipTest {
     LoadEstimator loads = new LoadEstimator(nowNanos::get);
     nodes.forEach(node -> node.runTick(false));
 
-    try (ViewPublisher publisher = new ViewPublisher(catalog, "coordinator", loads, nowNanos::get)) {
+    try (ViewPublisher publisher =
+        new ViewPublisher(catalog, "coordinator", loads, nowNanos::get)) {
       nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
       for (int index = 0; index < 4_000; index++) {
         String dataset = new BigInteger(1_200, random).toString(Character.MAX_RADIX);
@@ -110,7 +111,9 @@ class MembershipTest {
       publisher.publishIfDue();
     }
 
-    assertThat(ClusterView.parse(catalog.read(Membership.VIEW_PATH).orElseThrow().value()).getMembers())
+    assertThat(
+            ClusterView.parse(catalog.read(Membership.VIEW_PATH).orElseThrow().value())
+                .getMembers())
         .hasSize(20);
   }
 

@@ -3,6 +3,7 @@ package dev.lockstep.server.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lockstep.commit.retention.SnapshotResolver;
@@ -20,6 +21,7 @@ import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonValues;
+import dev.lockstep.server.service.Limits;
 import dev.lockstep.transaction.history.CommitLog;
 import dev.lockstep.transaction.history.RelationDiff;
 import dev.lockstep.transaction.history.RowDiff;
@@ -27,10 +29,16 @@ import dev.lockstep.transaction.history.VersionComparator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Table descriptions, the log and differences between versions. */
 final class HistoryApi {
   private static final long DEFAULT_LIMIT = 100;
+
+  /** A row of a diff is held as values, as text in a growing buffer, and as response bytes. */
+  private static final long ROW_COPY_COUNT = 5;
+
+  private static final long HEAP_BYTES_PER_VALUE = 48;
 
   private final NodeServices services;
 
@@ -92,7 +100,20 @@ final class HistoryApi {
     List<RelationDiff> diffs = comparator.compareRelations(table.orElse(null));
     body.putArray("tables").addAll(Lists.transform(diffs, HistoryApi::formatDiff));
     if (table.isPresent() && diffs.stream().anyMatch(diff -> !diff.view())) {
-      body.set("rows", formatRows(comparator.compareRows(table.get(), getLimit(exchange))));
+      AtomicLong resultBytes = new AtomicLong();
+      RowDiff rows =
+          comparator.compareRows(
+              table.get(),
+              getLimit(exchange),
+              row -> {
+                long rowBytes =
+                    Utf8.encodedLength(JsonValues.encodeValue(row).rawValue().toString());
+                Limits.MAX_JSON_RESULT_BYTES.checkValue(resultBytes.addAndGet(rowBytes));
+                exchange
+                    .getMemory()
+                    .reserveBytes(ROW_COPY_COUNT * rowBytes + HEAP_BYTES_PER_VALUE * row.size());
+              });
+      body.set("rows", formatRows(rows));
     }
     exchange.sendJson(body);
   }

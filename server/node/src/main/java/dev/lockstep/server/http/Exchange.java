@@ -1,6 +1,5 @@
 package dev.lockstep.server.http;
 
-import dev.lockstep.server.auth.TokenStore;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +11,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.service.Limits;

@@ -89,7 +89,11 @@ public final class QueryService {
   public Page openPage(Caller caller, QueryRequest request) {
     // The names reach the routes of the whole cluster.
     List<String> datasets =
-        request.source() instanceof ReadSource.Uncommitted ? List.of() : request.guessDatasets().stream().filter(caller.principal().grants()::canRead).toList();
+        request.source() instanceof ReadSource.Uncommitted
+            ? List.of()
+            : request.guessDatasets().stream()
+                .filter(caller.principal().grants()::canRead)
+                .toList();
     RunningStatement statement =
         registry.addStatement(caller, request.listSqlTexts(), request.timeout());
     try {

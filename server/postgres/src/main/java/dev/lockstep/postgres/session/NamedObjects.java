@@ -15,14 +15,16 @@ final class NamedObjects {
   static final int MAX_STATEMENTS = 10_000;
   static final int MAX_PORTALS = 64;
 
-  private record Entry<T>(T value, MemoryBudget.Lease memory) {}
+  private record Entry<T>(T value, int sizeBytes) {}
 
   private final Map<String, Entry<ParsedStatement>> statements = new HashMap<>();
   private final Map<String, Entry<Portal>> portals = new HashMap<>();
-  private final MemoryBudget budget;
+
+  /** One for all entries, because the budget never refuses a small lease. */
+  private final MemoryBudget.Lease memory;
 
   NamedObjects(MemoryBudget budget) {
-    this.budget = budget;
+    memory = budget.openLease();
   }
 
   /** Adds a statement. Only the unnamed one is replaced implicitly. */
@@ -52,7 +54,7 @@ final class NamedObjects {
   void removeStatement(String name) {
     Entry<ParsedStatement> entry = statements.remove(name);
     if (entry != null) {
-      entry.memory().close();
+      memory.releaseBytes(entry.sizeBytes());
     }
   }
 
@@ -84,7 +86,7 @@ final class NamedObjects {
   void removePortal(String name) {
     Entry<Portal> entry = portals.remove(name);
     if (entry != null) {
-      entry.memory().close();
+      memory.releaseBytes(entry.sizeBytes());
       entry.value().close();
     }
   }
@@ -100,8 +102,7 @@ final class NamedObjects {
   }
 
   private <T> Entry<T> createEntry(T value, int sizeBytes) {
-    MemoryBudget.Lease memory = budget.openLease();
-    memory.reserveBytes(sizeBytes);
-    return new Entry<>(value, memory);
+    memory.retainBytes(sizeBytes);
+    return new Entry<>(value, sizeBytes);
   }
 }

@@ -1,0 +1,32 @@
+package dev.lockstep.postgres.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.MemoryBudget;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NamedObjectsTest {
+  private static final long HEAP_BYTES = 64 << 20;
+
+  @Test
+  void refusesManySmallStatementsBeforeTheyFillTheHeap() {
+    MemoryBudget budget = new MemoryBudget(HEAP_BYTES);
+    NamedObjects objects = new NamedObjects(budget);
+
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, 2_000)
+                    .forEach(index -> objects.addStatement("s" + index, null, 60_000)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+
+    long usedBytes = budget.getUsedBytes();
+    assertThat(usedBytes).isBetween(HEAP_BYTES / 16, HEAP_BYTES / 2);
+    objects.removeStatement("s0");
+    assertThat(budget.getUsedBytes()).isEqualTo(usedBytes - 60_000);
+    objects.removeAllStatements();
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+}
