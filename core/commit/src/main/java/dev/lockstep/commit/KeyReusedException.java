@@ -11,10 +11,7 @@ public final class KeyReusedException extends LockstepException {
   private final KeyOutcome recorded;
 
   public KeyReusedException(String key, KeyOutcome recorded) {
-    super(
-        ErrorCode.IDEMPOTENCY_KEY_REUSED,
-        "idempotency key '%s' belongs to a different request, which was %s; use a new key"
-            .formatted(key, describeOutcome(recorded.outcome())));
+    super(ErrorCode.IDEMPOTENCY_KEY_REUSED, formatMessage(key, recorded.outcome()));
     this.recorded = recorded;
   }
 
@@ -26,10 +23,15 @@ public final class KeyReusedException extends LockstepException {
     return recorded.fingerprint();
   }
 
-  private static String describeOutcome(Outcome outcome) {
+  /** A retry that differs by a clock value looks the same, and a new key would apply it twice. */
+  private static String formatMessage(String key, Outcome outcome) {
     return switch (outcome) {
-      case Outcome.Committed(long version) -> "committed as version " + version;
-      case Outcome.Refused refused -> "refused with " + refused.code();
+      case Outcome.Committed(long version) ->
+          "idempotency key '%s' has already committed as version %d, with a different request, and this one applied nothing; if this is a retry, its first attempt succeeded and must not be repeated"
+              .formatted(key, version);
+      case Outcome.Refused refused ->
+          "idempotency key '%s' belongs to a different request, which was refused with %s; use a new key"
+              .formatted(key, refused.code());
     };
   }
 }

@@ -71,7 +71,7 @@ record Dependencies(
         .allMatch(rights.writePolicy())) {
       throw new LockstepException(
           ErrorCode.IDEMPOTENCY_KEY_REUSED,
-          "idempotency key '%s' was committed as version %d, to tables that this token may not write; use a new key"
+          "idempotency key '%s' was committed as version %d, to tables that this token may not write; this request applied nothing"
               .formatted(key, version));
     }
   }

@@ -19,8 +19,6 @@ public final class RequestFingerprints {
 
   private final Hasher hasher = Hashing.sha256().newHasher();
 
-  RequestFingerprints() {}
-
   /** Returns a fingerprint that ignores the base version, the reads and the message. */
   public static Fingerprint computeForWrites(List<Operation> operations) {
     RequestFingerprints digest = new RequestFingerprints();
@@ -37,12 +35,12 @@ public final class RequestFingerprints {
     return fingerprint.value() >>> TAG_SHIFT == WRITES_TAG;
   }
 
-  Fingerprint finishWrites() {
+  public Fingerprint finishWrites() {
     return new Fingerprint(
         (WRITES_TAG << TAG_SHIFT) | (hasher.hash().asLong() >>> (Long.SIZE - TAG_SHIFT)));
   }
 
-  static Fingerprint compute(CommitRequest request) {
+  public static Fingerprint compute(CommitRequest request) {
     Fingerprint writes = request.writesFingerprint();
     return writes != null
         ? writes
@@ -73,7 +71,7 @@ public final class RequestFingerprints {
     }
   }
 
-  void putOperation(Operation operation) {
+  public void putOperation(Operation operation) {
     switch (operation) {
       case Operation.Append append -> putFields("append", append.table());
       case Operation.Upsert upsert -> putFields("upsert", upsert.table());
@@ -95,7 +93,7 @@ public final class RequestFingerprints {
     }
   }
 
-  void putRollback(int operationCount) {
+  public void putRollback(int operationCount) {
     putFields("rollback", operationCount);
   }
 

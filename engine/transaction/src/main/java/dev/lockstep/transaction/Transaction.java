@@ -1,5 +1,7 @@
 package dev.lockstep.transaction;
 
+import java.time.Instant;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.commit.Attempt;
@@ -41,8 +43,6 @@ public final class Transaction implements AutoCloseable {
   private final boolean canCommit;
   private String key;
   private boolean hasCallerKey;
-  private final RequestFingerprints writes = new RequestFingerprints();
-  private @Nullable KeyOutcome earlierCommit;
   private final Workspace workspace;
   private final OperationExecutor executor;
   private @Nullable Attempt attempt;
@@ -74,45 +74,43 @@ public final class Transaction implements AutoCloseable {
   /**
    * Replaces the generated idempotency key. Call it before the first operation.
    *
-   * <p>If the key has committed, the transaction is a replay: its operations are not executed, and
-   * {@link #commit} succeeds only if they equal the committed ones. A conflict leaves the key
-   * unused.
+   * <p>If the key has committed, or if this throws, the transaction keeps its generated key. A
+   * conflict leaves a claimed key unused.
    *
-   * @return the version that the key has committed, if any
+   * @return the commit that the key already has, if any
    * @throws AlreadyCommittedException if that commit has no fingerprint
    */
-  public OptionalLong claimKey(String callerKey) {
+  public Optional<KeyOutcome> claimKey(String callerKey) {
     checkState(!ended && attempt == null, "transaction %s has ended or staged files", key);
-    key = callerKey;
-    hasCallerKey = true;
-    if (dependencies.committer().openInteractiveAttempt(key)
+    if (dependencies.committer().openInteractiveAttempt(callerKey)
         instanceof OpenResult.Opened(Attempt opened)) {
+      key = callerKey;
+      hasCallerKey = true;
       attempt = opened;
-      return OptionalLong.empty();
+      return Optional.empty();
     }
     KeyOutcome recorded =
         dependencies
             .committer()
-            .findRecordedOutcome(key)
+            .findRecordedOutcome(callerKey)
             .orElseThrow(
                 () ->
                     new LockstepException(
                         ErrorCode.UNAVAILABLE,
-                        "the outcome of idempotency key '%s' has just expired".formatted(key)));
+                        "the outcome of idempotency key '%s' has just expired".formatted(callerKey)));
     if (!(recorded.outcome() instanceof Outcome.Committed(long version))) {
-      throw new KeyReusedException(key, recorded);
+      throw new KeyReusedException(callerKey, recorded);
     }
     if (recorded.fingerprint().equals(NO_FINGERPRINT)) {
-      dependencies.checkReplayRights(key, version, workspace.getRights());
-      throw new AlreadyCommittedException(key, version);
+      dependencies.checkReplayRights(callerKey, version, workspace.getRights());
+      throw new AlreadyCommittedException(callerKey, version);
     }
-    earlierCommit = recorded;
-    return OptionalLong.of(version);
+    return Optional.of(recorded);
   }
 
-  /** Returns whether operations are only compared with those of the key's earlier commit. */
-  public boolean isReplay() {
-    return earlierCommit != null;
+  /** Sets the {@code now()} of all statements. Call it before the first one. */
+  public void setNow(Instant now) {
+    workspace.setNow(now);
   }
 
   /** Returns the idempotency key, which resolves an {@code OUTCOME_UNKNOWN} commit. */
@@ -133,14 +131,7 @@ public final class Transaction implements AutoCloseable {
   public OptionalLong apply(Operation operation) {
     checkState(!ended, "transaction %s has ended", key);
     operationCount++;
-    OptionalLong rowCount =
-        isReplay()
-            ? OptionalLong.empty()
-            : workspace.runAtomically(() -> executor.execute(operation));
-    if (hasCallerKey) {
-      writes.putOperation(operation);
-    }
-    return rowCount;
+    return workspace.runAtomically(() -> executor.execute(operation));
   }
 
   /** Like {@link #apply(Operation)}, but fails once {@code cancellation} is set. */
@@ -164,7 +155,6 @@ public final class Transaction implements AutoCloseable {
   public void rollBackTo(Savepoint savepoint) {
     if (operationCount > savepoint.operationCount()) {
       operationCount = savepoint.operationCount();
-      writes.putRollback(operationCount);
       workspace.discardChanges(savepoint.changeCount());
       workspace.getReads().widenReads(workspace.getSnapshot());
     }
@@ -186,24 +176,30 @@ public final class Transaction implements AutoCloseable {
     workspace.getReads().recordQuery(scans);
   }
 
+  /** Makes the commit depend on all rows that a query without a result may have read. */
+  public void recordFailedQuery() {
+    workspace.getReads().widenReads(workspace.getSnapshot());
+  }
+
+  public boolean hasReads() {
+    return !workspace.getReads().isEmpty();
+  }
+
   /**
-   * Commits and ends the transaction.
+   * Commits and ends a transaction without a claimed key.
    *
-   * @return the new version, or the base version if a transaction without a claimed key changed
-   *     nothing
-   * @throws KeyReusedException if the key has committed other operations
+   * @return the new version, or the base version if nothing has changed
    * @throws LockstepException with {@code CONFLICT} if a later commit changed what it read
    */
   public long commit(String message) {
+    checkState(!hasCallerKey, "the commit of idempotency key %s needs a fingerprint", key);
+    return commit(message, NO_FINGERPRINT);
+  }
+
+  /** Like {@link #commit(String)}, and records {@code fingerprint} for the claimed key. */
+  public long commit(String message, Fingerprint fingerprint) {
     checkState(!ended && canCommit, "transaction %s has ended or is a preview", key);
     try {
-      if (earlierCommit != null) {
-        if (earlierCommit.fingerprint().equals(writes.finishWrites())
-            && earlierCommit.outcome() instanceof Outcome.Committed(long version)) {
-          return version;
-        }
-        throw new KeyReusedException(key, earlierCommit);
-      }
       // A claimed key needs an outcome even without changes, or its retry could change rows.
       if (!hasCallerKey && !workspace.hasChanges()) {
         return baseVersion;
@@ -211,7 +207,7 @@ public final class Transaction implements AutoCloseable {
       RequestValidator.checkMessage(message);
       dependencies.resolver().pinHistory(baseVersion);
       if (hasCallerKey) {
-        attempt = dependencies.committer().assignFingerprint(getAttempt(), writes.finishWrites());
+        attempt = dependencies.committer().assignFingerprint(getAttempt(), fingerprint);
       }
       ConflictRecording recording = hasCallerKey ? ConflictRecording.NONE : ConflictRecording.ALL;
       return switch (dependencies.submit(getAttempt(), workspace, message, recording)) {

@@ -191,7 +191,7 @@ class ForwardingTest extends SingleNodeTest {
             ResultFormat.JSON,
             null,
             TIMEOUT,
-            ExpectedSchemas.NONE);
+            ExpectedSchemas.NONE, /* now= */ null);
     try (Page page = queries.openPage(caller, request)) {
       return page.getNodeName();
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres;
 
+import dev.lockstep.postgres.wire.InputShutdown;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.session.Session;
 import dev.lockstep.postgres.wire.ConnectionFailure;
@@ -42,6 +43,7 @@ final class ClientConnection {
   private final SessionRegistry sessions;
   private final RandomGenerator random;
   private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
+  private final InputShutdown inputShutdown = new InputShutdown(this::shutDownInput);
 
   private volatile boolean isDraining;
 
@@ -149,6 +151,7 @@ final class ClientConnection {
             request.settings(),
             reader,
             writer,
+            inputShutdown,
             input::setReadTimeout)) {
       sessions.addSession(key, session);
       try {
@@ -160,8 +163,12 @@ final class ClientConnection {
     }
   }
 
-  /** Makes the session end at its next read. A running statement can still send its response. */
+  /** Makes the session end after its running statement, which can still send its response. */
   void stopReading() {
+    inputShutdown.requestShutdown();
+  }
+
+  private void shutDownInput() {
     isDraining = true;
     try {
       socket.shutdownInput();

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres;
 
+import java.io.StringReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -56,6 +57,22 @@ class CopyFormatTest extends EndpointTestBase {
         state,
         () ->
             getCopyManager().copyIn("COPY t FROM STDIN BINARY", new ByteArrayInputStream(content)));
+    assertThat(query("TABLE t")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22P04, a|b^c|", "22P04, a^b|c|", "22P04, a^|b^c^|", "22021, a0b|"})
+  void loadsNothingFromTextWithStrayControlCharacter(String state, String pattern)
+      throws SQLException {
+    execute("CREATE TABLE t (s text)");
+    String content = pattern.replace('|', '\n').replace('^', '\r').replace('0', '\0');
+    for (String format : new String[] {"text", "csv"}) {
+      assertSqlState(
+          state,
+          () ->
+              getCopyManager()
+                  .copyIn("COPY t FROM STDIN (FORMAT " + format + ")", new StringReader(content)));
+    }
     assertThat(query("TABLE t")).isEmpty();
   }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.lockstep.postgres.RawClient.encodeFields;
 import static dev.lockstep.postgres.RawClient.encodeMessage;
 import static dev.lockstep.postgres.RawClient.encodePacket;
@@ -169,5 +171,66 @@ class ProtocolTest extends EndpointTestBase {
 
       assertThat(anonymous.readUntilClosed()).containsExactly("v", "R", "E:08P01");
     }
+  }
+
+  @Test
+  void hidesLaterWritesFromABoundPortal() throws Exception {
+    execute("INSERT INTO t VALUES (1), (2)");
+    exchange(encodeMessage('Q', "BEGIN"));
+    exchange(encodeParse("TABLE t"), encodeMessage('B', "rows", "", NONE, NONE, NONE), SYNC);
+    exchange(encodeMessage('Q', "DELETE FROM t"));
+
+    assertThat(exchange(encodeMessage('E', "rows", 0), SYNC)).isEqualTo("D D C:SELECT 2 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsALoneCopyDespiteAConcurrentChangeOfItsKey(boolean isExtended) throws Exception {
+    execute("CREATE TABLE k (id int PRIMARY KEY, n int)");
+    String sql = "COPY k FROM STDIN (UPSERT)";
+    if (isExtended) {
+      client.send(encodeParse(sql), BIND, encodeExecute(0), SYNC);
+    } else {
+      client.send(encodeMessage('Q', sql));
+    }
+    client.readUntil('G');
+    execute("INSERT INTO k VALUES (1, 1)");
+
+    assertThat(
+            exchange(
+                encodeMessage('d', "1\t2\n".getBytes(UTF_8)),
+                encodeMessage('c'),
+                isExtended ? SYNC : new byte[0]))
+        .isEqualTo("C:COPY 1 S Z:I");
+    assertThat(query("TABLE k")).containsExactly("1|2");
+  }
+
+  @Test
+  void rollsBackACopyWithItsPipeline() throws Exception {
+    client.send(encodeParse("COPY t FROM STDIN"), BIND, encodeExecute(0));
+    client.readUntil('G');
+    client.send(encodeMessage('d', "7\n".getBytes(UTF_8)), encodeMessage('c'));
+
+    assertThat(exchange(encodeParse("TABLE missing"), BIND, encodeExecute(0), SYNC))
+        .isEqualTo("C:COPY 1 1 2 E:42P01 Z:I");
+    assertThat(query("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void finishesACopyWhileTheServerCloses() throws Exception {
+    TestNodes.Endpoint closing = nodes.startNode();
+    try (RawClient loader = new RawClient(closing).logIn(dataset);
+        RawClient idle = new RawClient(closing).logIn(dataset)) {
+      loader.send(encodeMessage('Q', "COPY t FROM STDIN"));
+      loader.readUntil('G');
+      Thread closer = Thread.ofVirtual().start(closing.server()::close);
+      idle.readUntilClosed();
+      TestNodes.waitUntil(() -> closer.getState() != Thread.State.RUNNABLE);
+
+      loader.send(encodeMessage('d', "7\n".getBytes(UTF_8)), encodeMessage('c'));
+      assertThat(loader.readUntilClosed()).startsWith("C:COPY 1");
+      closer.join();
+    }
+    assertThat(query("TABLE t")).containsExactly("7");
   }
 }

@@ -153,4 +153,12 @@ class RoutedStatementTest extends EndpointTestBase {
   private String formatComment() {
     return " /* lockstep version=" + firstVersion + " */ ";
   }
+
+  @Test
+  void forwardsTheClockValueOfATransaction() throws SQLException {
+    connection.setAutoCommit(false);
+    String sql = "SELECT now() FROM events LIMIT 1";
+
+    assertThat(query(sql)).isEqualTo(query(sql));
+  }
 }

@@ -39,7 +39,7 @@ class SavepointTest extends EndpointTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"23505, INSERT INTO t VALUES (0)", "22012, SELECT 1 / id FROM t"})
+  @CsvSource({"23505, INSERT INTO t VALUES (0)", "22012, SELECT 1 / id FROM t", "22012, SELECT pg_backend_pid() / id FROM t"})
   void validatesReadThatAnErrorRevealed(String state, String sql) throws SQLException {
     execute("BEGIN; SAVEPOINT a");
     assertSqlState(state, () -> execute(sql));
@@ -72,5 +72,24 @@ class SavepointTest extends EndpointTestBase {
   void commitsAfterReadOfUndoneDefinition(String sql) throws SQLException {
     execute("BEGIN; SAVEPOINT a; " + sql + "; ROLLBACK TO a; INSERT INTO t VALUES (1); COMMIT");
     assertThat(query("SELECT * FROM t ORDER BY 1")).containsExactly("0", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD n int; UPDATE t SET n = 1 WHERE n IS NULL",
+        "ALTER TABLE t RENAME TO u; DELETE FROM u WHERE id + id = 0",
+        "ALTER TABLE t RENAME id TO n; ALTER TABLE t RENAME TO u; TABLE u"
+      })
+  void conflictsOnlyWithOthersAfterUndoneDdl(String sql) throws SQLException {
+    String script = "BEGIN; SAVEPOINT a; " + sql + "; ROLLBACK TO a; INSERT INTO log VALUES (1)";
+    execute(script + "; COMMIT");
+
+    execute(script);
+    try (Connection other = connect("")) {
+      execute(other, "DELETE FROM t");
+    }
+    assertSqlState("40001", () -> execute("COMMIT"));
+    assertThat(query("TABLE log")).containsExactly("1");
   }
 }

@@ -1,5 +1,11 @@
 package dev.lockstep.postgres;
 
+import java.lang.reflect.InvocationTargetException;
+import com.google.common.reflect.Reflection;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.commit.retention.Retention;
+import dev.lockstep.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -48,6 +54,9 @@ final class TestNodes implements AutoCloseable {
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Path directory;
 
+  /** Makes the catalog refuse reads of the retention record. */
+  volatile boolean isRetentionUnavailable;
+
   TestNodes(Path directory) {
     this.directory = directory;
   }
@@ -88,10 +97,28 @@ final class TestNodes implements AutoCloseable {
             NodeConfig.Tuning.EMBEDDED);
     PostgresServer server = PostgresServer.bind(network, maxSessions);
     Node node =
-        Node.start(config, new Backends(catalog.openSession(), store, List.of(), "us-east-1"));
+        Node.start(config, new Backends(openCatalogSession(), store, List.of(), "us-east-1"));
     server.serve(node.getServices());
     endpoints.add(new Endpoint(node, server));
     return endpoints.getLast();
+  }
+
+  private Catalog openCatalogSession() {
+    Catalog session = catalog.openSession();
+    return Reflection.newProxy(
+        Catalog.class,
+        (_, method, arguments) -> {
+          if (isRetentionUnavailable
+              && method.getName().equals("read")
+              && arguments[0].equals(Retention.PATH)) {
+            throw new LockstepException(ErrorCode.UNAVAILABLE, "injected catalog failure");
+          }
+          try {
+            return method.invoke(session, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import dev.lockstep.sql.SqlLiterals;
+import java.util.EnumSet;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.primitives.Ints;
 import dev.lockstep.sql.postgres.function.JsonRules;
@@ -29,6 +31,7 @@ public final class Context {
   private List<String> defaultQualifier = List.of();
   private final NumericUsage numericUsage;
   private final Set<String> constrainedCasts = new HashSet<>();
+  private final Set<SessionInput> sessionInputs = EnumSet.noneOf(SessionInput.class);
   private int recursiveTableCount;
   private boolean isInView;
 
@@ -44,7 +47,27 @@ public final class Context {
   }
 
   public ZoneId getTimeZone() {
+    sessionInputs.add(SessionInput.TIME_ZONE);
     return environment.getTimeZone();
+  }
+
+  /** Returns {@code statement_timestamp()}. The engine's {@code now()} is the transaction's. */
+  public Expression getStatementTime() {
+    if (isInView) {
+      throw DialectException.createUnsupported("statement_timestamp in a view", "use now()");
+    }
+    return Expression.of(
+        environment.findStatementTime().map(SqlLiterals::render).orElse("now()"),
+        SqlType.TIMESTAMPTZ);
+  }
+
+  private List<String> getSearchPath() {
+    sessionInputs.add(SessionInput.SEARCH_PATH);
+    return environment.getSearchPath();
+  }
+
+  Set<SessionInput> getSessionInputs() {
+    return Set.copyOf(sessionInputs);
   }
 
   /** Returns whether the session's zone is UTC, in which DuckDB evaluates every TIMESTAMPTZ. */
@@ -166,6 +189,9 @@ public final class Context {
   }
 
   Expression parseLiteral(String text, SqlType type) {
+    if (TimeZones.needsSessionZone(text, type)) {
+      sessionInputs.add(SessionInput.TIME_ZONE);
+    }
     if (type.isDecimal()) {
       return cast(castToNumeric(Expression.ofString(text)), type);
     }
@@ -215,10 +241,10 @@ public final class Context {
 
   /** Qualifies the name of an existing relation, unless the engine resolves it alike. */
   List<String> resolveName(List<String> name) {
-    if (name.size() > 1 || (environment.getSearchPath().size() < 2 && !isInView)) {
+    if (name.size() > 1 || (getSearchPath().size() < 2 && !isInView)) {
       return name;
     }
-    return environment.getSearchPath().stream()
+    return getSearchPath().stream()
         .map(dataset -> List.of(dataset, name.getFirst()))
         .filter(environment::hasObject)
         .findFirst()
@@ -234,7 +260,7 @@ public final class Context {
 
   /** Returns the first existing dataset of a search path that has several. */
   public Optional<String> findCurrentDataset() {
-    List<String> path = environment.getSearchPath();
+    List<String> path = getSearchPath();
     return path.stream()
         .filter(dataset -> path.size() > 1 && environment.hasObject(List.of(dataset)))
         .findFirst();
@@ -266,9 +292,10 @@ public final class Context {
     return numericUsage.requestKey();
   }
 
-  /** Records DuckDB syntax through which types are not tracked. */
+  /** Records DuckDB syntax through which types and table names are not tracked. */
   void markOpaqueSyntax() {
     numericUsage.markOpaqueSyntax();
+    sessionInputs.add(SessionInput.SEARCH_PATH);
   }
 
   void addGroupKey(Expression key) {

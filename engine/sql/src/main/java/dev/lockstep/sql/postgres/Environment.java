@@ -1,5 +1,6 @@
 package dev.lockstep.sql.postgres;
 
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
@@ -7,6 +8,9 @@ import java.util.Optional;
 /** What a translation needs from the session and the engine. */
 public interface Environment {
   ZoneId getTimeZone();
+
+  /** Returns the start of the statement, if it is later than that of its transaction. */
+  Optional<Instant> findStatementTime();
 
   List<String> getSearchPath();
 

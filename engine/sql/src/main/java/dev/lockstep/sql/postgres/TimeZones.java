@@ -30,8 +30,17 @@ public final class TimeZones {
       Maps.uniqueIndex(ZoneId.getAvailableZoneIds(), Ascii::toLowerCase);
   private static final Pattern POSIX_ZONE =
       Pattern.compile("(?:[a-z]{3,}|<[-+:\\w]+>)?([+-]?)(0?\\d|1[0-7])(?::([0-5]\\d))?");
+  private static final Pattern FINAL_OFFSET =
+      Pattern.compile("\\d:\\d\\d(?::\\d\\d(?:\\.\\d++)?)? ?(?:Z|[+-]\\d\\d(?::?\\d\\d)?)$");
 
   private TimeZones() {}
+
+  /** Returns whether the value of {@code text} as a {@code type} may depend on the session's zone. */
+  public static boolean needsSessionZone(String text, SqlType type) {
+    return type.equals(SqlType.TIMESTAMPTZ)
+        ? !FINAL_OFFSET.matcher(text).find()
+        : type.getElementType().equals(SqlType.TIMESTAMPTZ);
+  }
 
   /** Resolves the zone in a timestamp or in AT TIME ZONE, where CET has no daylight saving time. */
   public static Optional<ZoneId> findZone(String name) {

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.postgres;
 
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 
@@ -9,9 +10,10 @@ import java.util.Map;
  * @param parameterTypes the types that the context gives to unbound parameters, by number
  * @param outputs the result columns of a query, as expressions that have only a type; empty if the
  *     statement has none or only DuckDB can list them
+ * @param sessionInputs the settings with whose other values the translation could differ
  */
 public record Translation(
-    String sql, Map<Integer, SqlType> parameterTypes, List<Expression> outputs) {
+    String sql, Map<Integer, SqlType> parameterTypes, List<Expression> outputs, Set<SessionInput> sessionInputs) {
   /** Computes the type of each output, and returns a copy that does not refer to the session. */
   public Translation resolveOutputs() {
     return new Translation(
@@ -19,6 +21,6 @@ public record Translation(
         Map.copyOf(parameterTypes),
         outputs.stream()
             .map(output -> Expression.NULL.withType(output.getType()).withLabel(output.getLabel()))
-            .toList());
+            .toList(), sessionInputs);
   }
 }

@@ -61,6 +61,6 @@ public final class Translator {
     if (!cursor.isAtEnd()) {
       throw cursor.createSyntaxError();
     }
-    return new Translation(output.toString().strip(), context.getParameterTypes(), outputs);
+    return new Translation(output.toString().strip(), context.getParameterTypes(), outputs, context.getSessionInputs());
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.postgres;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.ZoneId;
@@ -48,6 +49,11 @@ class TranslatorTest {
 
     @Override
     public Optional<String> findDependentView(List<String> name, Optional<String> column) {
+      return Optional.empty();
+    }
+
+    @Override
+    public Optional<Instant> findStatementTime() {
       return Optional.empty();
     }
 

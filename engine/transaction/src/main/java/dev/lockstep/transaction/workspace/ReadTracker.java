@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  */
 public final class ReadTracker {
   private static final class Reads {
-    final TableTarget target;
+    TableTarget target;
     final Set<RowPredicate> predicates = new LinkedHashSet<>();
     boolean coversWrittenKeys;
 
@@ -113,12 +113,29 @@ public final class ReadTracker {
     }
   }
 
-  /** Forgets the reads of the tables that {@code undoneChanges} created. */
-  void discardCreatedTables(List<Change> undoneChanges) {
-    for (Change change : undoneChanges) {
-      if (change instanceof Change.CreateTable creation) {
-        readsByTableId.remove(creation.tableId());
+  /** Moves the reads to the tables, names and schemas that precede {@code undoneChanges}. */
+  void undoDefinitions(List<Change> undoneChanges) {
+    for (Change change : undoneChanges.reversed()) {
+      switch (change) {
+        case Change.CreateTable creation -> readsByTableId.remove(creation.tableId());
+        case Change.AlterTable alteration -> restoreTarget(alteration.target());
+        case Change.RenameTable(var target, var newName) -> {
+          restoreTarget(target);
+          if (definitions.contains(new Definition.Schema(newName))) {
+            recordSchema(target.name());
+          }
+        }
+        default -> {}
       }
+    }
+  }
+
+  private void restoreTarget(TableTarget target) {
+    Reads reads = readsByTableId.get(target.tableId());
+    if (reads != null) {
+      reads.target = target;
+      // A predicate may name a column or a type that no longer exists.
+      reads.predicates.add(RowPredicate.ALL_ROWS);
     }
   }
 

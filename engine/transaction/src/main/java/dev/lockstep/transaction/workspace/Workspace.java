@@ -254,7 +254,7 @@ public final class Workspace {
 
   /** Undoes all changes after the first {@code changeCount}. */
   public void discardChanges(int changeCount) {
-    reads.discardCreatedTables(changes.subList(changeCount, changes.size()));
+    reads.undoDefinitions(changes.subList(changeCount, changes.size()));
     changes.subList(changeCount, changes.size()).clear();
     resolvedTables.clear();
     overlay.reset();

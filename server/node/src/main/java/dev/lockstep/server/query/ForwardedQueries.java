@@ -49,6 +49,9 @@ final class ForwardedQueries {
     if (request.timeout() != null) {
       query.setTimeoutMillis(request.timeout().toMillis());
     }
+    if (request.now() != null) {
+      query.setNow(request.now().toString());
+    }
     return switch (request.source()) {
       case ReadSource.Selected(VersionSelector selector) -> encodeSelector(selector, query).build();
       case ReadSource.Leased(long version, NodeRef root, _) ->
@@ -82,7 +85,7 @@ final class ForwardedQueries {
                 .collect(
                     toMap(
                         schema -> new TableName(schema.getDataset(), schema.getName()),
-                        ExpectedSchema::getFingerprint))));
+                        ExpectedSchema::getFingerprint))), query.hasNow() ? Instant.parse(query.getNow()) : null);
   }
 
   private static ForwardedQuery.Builder encodeSelector(

@@ -174,6 +174,7 @@ public final class LocalExecutor {
           baseContext
               .withDefaultDataset(request.defaultDataset())
               .withTimeout(request.timeout())
+              .withNow(request.now() != null ? request.now() : baseContext.now())
               .withCancellation(caller.cancellation())
               .withYieldPoint(slot::yieldIfDue);
       try {

@@ -1,5 +1,6 @@
 package dev.lockstep.server.query;
 
+import java.time.Instant;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.cluster.routing.DatasetNames;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param defaultDataset resolves unqualified table names
  * @param timeout per statement; null for the node's default
+ * @param now the value of {@code now()}; null for the time at which each statement starts
  */
 public record QueryRequest(
     List<SqlStatement> statements,
@@ -23,7 +25,7 @@ public record QueryRequest(
     ResultFormat format,
     @Nullable String defaultDataset,
     @Nullable Duration timeout,
-    ExpectedSchemas expectedSchemas) {
+    ExpectedSchemas expectedSchemas, @Nullable Instant now) {
   public QueryRequest {
     statements = List.copyOf(statements);
     Limits.MAX_STATEMENTS.checkValue(statements.size());

@@ -149,7 +149,7 @@ public final class ReplicaWarmer {
             ResultFormat.JSON,
             original.defaultDataset(),
             TIMEOUT,
-            original.expectedSchemas());
+            original.expectedSchemas(), /* now= */ null);
     Caller caller =
         new Caller(ForwardedQueries.decodePrincipal(query), CONNECTION, new Cancellation());
     try (PageSource page = executor.openPage(caller, request, request.guessDatasets())) {

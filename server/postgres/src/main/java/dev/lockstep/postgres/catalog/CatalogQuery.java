@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.catalog;
 
+import java.util.stream.Stream;
+import dev.lockstep.sql.lexer.Lexer;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.query.InternalSession;
@@ -21,6 +23,17 @@ public record CatalogQuery(
     Map<Integer, String> oidParameterTypes) {
   public CatalogQuery {
     objectNames = Set.copyOf(objectNames);
+  }
+
+  /** Returns whether the query calls {@code set_config}, and reads nothing of any version. */
+  public boolean onlyAssignsSettings() {
+    return objectNames.equals(Set.of(Definitions.MACRO_PREFIX + "set_config"))
+        && Lexer.tokenize(sql).stream()
+            .skip(1)
+            .noneMatch(
+                token ->
+                    Stream.of("select", "from", "table", "lockstep_version")
+                        .anyMatch(token::matches));
   }
 
   /** Creates the objects that the query needs in {@code session}, and exposes their names. */

@@ -32,6 +32,11 @@ final class CopyRecords {
   private int fieldLength;
   private int recordLength;
 
+  /** The last byte of the last record's terminator, or "" at the end of the input. */
+  private String lineEnd = "";
+
+  private @Nullable String firstLineEnd;
+
   /** Whether the field has quotes (CSV) or backslashes (text). */
   private boolean isEscaped;
 
@@ -65,7 +70,19 @@ final class CopyRecords {
       }
       fields.add(decodeField());
     }
+    checkLineEnd();
     return fields;
+  }
+
+  /** As in PostgreSQL, the first line sets the terminator. Another one splits a value. */
+  private void checkLineEnd() {
+    if (firstLineEnd == null) {
+      firstLineEnd = lineEnd;
+    } else if (!lineEnd.isEmpty() && !lineEnd.equals(firstLineEnd)) {
+      throw new InvalidInputException(
+          "the line ends with %s, but the first line with %s; %s a line break in a value"
+              .formatted(lineEnd, firstLineEnd, options.isCsv() ? "quote" : "escape"));
+    }
   }
 
   /** Reads one field and its terminator. Returns whether that was the delimiter. */
@@ -77,8 +94,10 @@ final class CopyRecords {
       if (current == options.delimiter()) {
         return true;
       } else if (current == '\n' || current == END_OF_INPUT) {
+        lineEnd = current == '\n' ? "LF" : "";
         return false;
       } else if (current == '\r') {
+        lineEnd = peekByte() == '\n' ? "LF" : "CR";
         position += peekByte() == '\n' ? 1 : 0;
         return false;
       } else if (options.isCsv() && current == options.quote()) {

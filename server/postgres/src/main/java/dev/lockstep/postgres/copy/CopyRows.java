@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.copy;
 
+import dev.lockstep.sql.postgres.TimeZones;
+import dev.lockstep.postgres.type.ScalarType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -37,6 +39,7 @@ public final class CopyRows implements RowSource {
   private final boolean isBinary;
   private final ZoneId zone;
   private long rowCount;
+  private boolean needsSessionZone;
 
   public CopyRows(
       Path file, List<String> columnNames, CopyOptions options, boolean isBinary, ZoneId zone) {
@@ -50,6 +53,11 @@ public final class CopyRows implements RowSource {
   /** Returns the number of rows that the last reader has returned. */
   public long getRowCount() {
     return rowCount;
+  }
+
+  /** Returns whether a value that has been read may depend on the session's time zone. */
+  public boolean needsSessionZone() {
+    return needsSessionZone;
   }
 
   @Override
@@ -141,6 +149,11 @@ public final class CopyRows implements RowSource {
     private Object parseValue(Object field, int columnIndex) {
       Column column = columns.get(columnIndex);
       PostgresType type = types.get(columnIndex);
+      if (!needsSessionZone
+          && type.scalar() == ScalarType.TIMESTAMPTZ
+          && field instanceof String text) {
+        needsSessionZone = TimeZones.needsSessionZone(text, SqlType.TIMESTAMPTZ);
+      }
       try {
         Object value =
             field instanceof byte[] bytes

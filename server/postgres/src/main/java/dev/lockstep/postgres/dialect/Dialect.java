@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.dialect;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
@@ -43,13 +45,18 @@ public final class Dialect {
   /** Approximates the objects of a cached query, and of each of its columns, in characters. */
   private static final int OBJECT_WEIGHT = 200;
 
-  /** A statement in PostgreSQL's dialect, with the session state that determines its meaning. */
+  /**
+   * A statement in PostgreSQL's dialect, with the session state that determines its meaning.
+   *
+   * @param startTime the value of {@code statement_timestamp()}; null for that of {@code now()}
+   */
   public record Statement(
       String sql,
       List<Expression> parameters,
       ZoneId zone,
       List<String> searchPath,
-      Principal principal) {
+      Principal principal,
+      @Nullable Instant startTime) {
     TableName qualifyName(List<String> path) {
       if (path.size() > 3 || (path.size() == 3 && !path.getFirst().equals("lockstep"))) {
         throw new LockstepException(
@@ -70,7 +77,7 @@ public final class Dialect {
 
   /** Everything but schemas that determines a translation which reads no snapshot. */
   private record QueryKey(
-      String sql, List<String> parameters, ZoneId zone, List<String> searchPath, Grants grants) {
+      String sql, List<String> parameters, ZoneId zone, List<String> searchPath, Grants grants, @Nullable Instant startTime) {
     static QueryKey of(Statement statement) {
       return new QueryKey(
           statement.sql(),
@@ -84,7 +91,7 @@ public final class Dialect {
               .toList(),
           statement.zone(),
           statement.searchPath(),
-          statement.principal().grants());
+          statement.principal().grants(), statement.startTime());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.dialect;
 
+import java.time.Instant;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
@@ -36,6 +37,11 @@ record SessionEnvironment(
   @Override
   public ZoneId getTimeZone() {
     return statement.zone();
+  }
+
+  @Override
+  public Optional<Instant> findStatementTime() {
+    return Optional.ofNullable(statement.startTime());
   }
 
   @Override

@@ -30,51 +30,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the commands that return no rows. */
 final class CommandRunner {
-  private static final Pattern WITH_NO_DATA = Pattern.compile("(?i)\\bWITH\\s+NO\\s+DATA[\\s;]*$");
-
-  private final NodeServices services;
-  private final Principal principal;
   private final Settings settings;
   private final TransactionBlock block;
   private final QueryRunner queries;
   private final NamedObjects objects;
   private final MessageWriter writer;
-  private final CopyReceiver copyReceiver;
+  private final WriteRunner writes;
 
   CommandRunner(
-      NodeServices services,
-      Principal principal,
       Settings settings,
       TransactionBlock block,
       QueryRunner queries,
+      WriteRunner writes,
       NamedObjects objects,
-      MessageReader reader,
       MessageWriter writer) {
-    this.services = services;
-    this.principal = principal;
     this.settings = settings;
     this.block = block;
     this.queries = queries;
+    this.writes = writes;
     this.objects = objects;
     this.writer = writer;
-    this.copyReceiver = new CopyReceiver(services, principal, block, reader, writer);
   }
 
   /** Runs {@code statement} and returns its command tag. */
   String runCommand(
-      ParsedStatement statement, List<@Nullable Object> parameters, Cancellation cancellation) {
+      ParsedStatement statement, List<Parameter> parameters, Cancellation cancellation) {
     Command command = statement.getCommand();
     return switch (command) {
-      case Command.Write write -> runWrite(write, statement, parameters, cancellation);
-      case Command.Copy copy -> {
-        block.checkWritable();
-        block.openTransaction(statement.getSelector());
-        yield "COPY "
-            + runRegistered(
-                statement,
-                cancellation,
-                () -> copyReceiver.copyRows(copy, queries.openContext(cancellation), settings));
-      }
+      case Command.Write write -> writes.runWrite(write, statement, parameters, cancellation);
       case Command.CopyOut copy -> "COPY " + copyOut(copy, statement, parameters, cancellation);
       case Command.DeclareCursor declare ->
           declareCursor(declare, statement, parameters, cancellation);
@@ -85,15 +68,17 @@ final class CommandRunner {
                   .count();
       case Command.CreateIndex(String query) -> {
         block.checkWritable();
-        queries.describe(statement.parseNestedQuery(query), cancellation);
+        if (!block.skipsWrites()) {
+          queries.describe(statement.parseNestedQuery(query), cancellation);
+        }
         writer.sendNotice("no index is stored; use CLUSTER BY to speed up lookups");
         yield "CREATE INDEX";
       }
-      default -> runSessionCommand(command);
+      default -> runSessionCommand(command, statement.getSelector());
     };
   }
 
-  private String runSessionCommand(Command command) {
+  private String runSessionCommand(Command command, VersionSelector selector) {
     return switch (command) {
       case Command.Savepoint(String name) -> {
         block.addSavepoint(name);
@@ -109,7 +94,7 @@ final class CommandRunner {
       }
       case Command.CloseCursor close -> closeCursors(close.name());
       case Command.Unlisten _ -> "UNLISTEN";
-      case Command.Begin begin -> beginTransaction(begin.isReadOnly());
+      case Command.Begin begin -> beginTransaction(begin.isReadOnly(), selector);
       case Command.Commit _ -> endTransaction(block.getState() != TransactionBlock.State.FAILED);
       case Command.Rollback _ -> endTransaction(false);
       case Command.Assign assign -> {
@@ -118,14 +103,15 @@ final class CommandRunner {
               SqlState.NO_ACTIVE_SQL_TRANSACTION,
               "SET LOCAL can only be used in transaction blocks");
         }
-        assignSetting(Setting.fromName(assign.name()), assign.value(), assign.isLocal());
+        block.assignSetting(Setting.fromName(assign.name()), assign.value(), assign.isLocal());
         yield "SET";
       }
       case Command.Reset reset -> {
         if (reset.name() == null) {
-          resetAllSettings();
+          // Pools send this after a query in one string, so the version may already be in use.
+          settings.resetAllValues();
         } else {
-          assignSetting(Setting.fromName(reset.name()), null, /* isLocal= */ false);
+          block.assignSetting(Setting.fromName(reset.name()), null, /* isLocal= */ false);
         }
         yield "RESET";
       }
@@ -135,7 +121,7 @@ final class CommandRunner {
           throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
               "DISCARD ALL cannot run inside a transaction block");
         }
-        resetAllSettings();
+        settings.resetAllValues();
         objects.removeAllStatements();
         yield "DISCARD ALL";
       }
@@ -146,7 +132,7 @@ final class CommandRunner {
   private long copyOut(
       Command.CopyOut copy,
       ParsedStatement statement,
-      List<@Nullable Object> parameters,
+      List<Parameter> parameters,
       Cancellation cancellation) {
     Portal portal =
         new Portal(
@@ -166,7 +152,7 @@ final class CommandRunner {
   private String declareCursor(
       Command.DeclareCursor declare,
       ParsedStatement statement,
-      List<@Nullable Object> parameters,
+      List<Parameter> parameters,
       Cancellation cancellation) {
     if (block.getState() == TransactionBlock.State.IDLE) {
       throw SqlState.NO_ACTIVE_SQL_TRANSACTION.createError(
@@ -195,129 +181,15 @@ final class CommandRunner {
     return "CLOSE CURSOR";
   }
 
-  private String runWrite(
-      Command.Write write,
-      ParsedStatement statement,
-      List<@Nullable Object> parameters,
-      Cancellation cancellation) {
-    block.checkWritable();
-    if (block.hasSnapshotReads()) {
-      block.beginImplicit();
-    }
-    Operation operation =
-        new Operation.Sql(
-            write.sql(),
-            new ArrayList<>(parameters),
-            new Operation.SqlOptions(
-                settings.getDefaultDataset(),
-                true,
-                queries.createTranslator(statement, parameters)));
-    OptionalLong rowCount =
-        runRegistered(
-            statement,
-            cancellation,
-            () -> applyOperation(operation, statement.getSelector(), cancellation));
-    return switch (write.kind()) {
-      case INSERT -> "INSERT 0 " + rowCount.orElse(0);
-      case UPDATE, DELETE, MERGE -> write.kind().getKeywords() + " " + rowCount.orElse(0);
-      case TRUNCATE -> "TRUNCATE TABLE";
-      case CREATE_TABLE ->
-          WITH_NO_DATA.matcher(statement.getSql()).find()
-              ? "CREATE TABLE AS"
-              : rowCount.isPresent() ? "SELECT " + rowCount.getAsLong() : "CREATE TABLE";
-      default -> write.kind().getKeywords();
-    };
-  }
-
-  private <T> T runRegistered(
-      ParsedStatement statement, Cancellation cancellation, Supplier<T> write) {
-    return services
-        .statements()
-        .runWrite(
-            queries.createCaller(cancellation),
-            List.of(statement.getSql()),
-            settings.getStatementTimeout(),
-            write);
-  }
-
-  private OptionalLong applyOperation(
-      Operation operation, VersionSelector selector, Cancellation cancellation) {
-    try (var _ = services.scheduler().admitCommit(cancellation)) {
-      if (block.getState() == TransactionBlock.State.IDLE) {
-        return commitOperation(operation, settings.mergeSelector(selector), cancellation);
-      }
-      block.openTransaction(selector);
-      return block.applyOperation(operation, cancellation);
-    }
-  }
-
-  /** The client has seen no result of a lone statement, so a conflict simply executes it again. */
-  private OptionalLong commitOperation(
-      Operation operation, VersionSelector selector, Cancellation cancellation) {
-    String key =
-        settings.findValue(Setting.IDEMPOTENCY_KEY).orElse("statement-" + UUID.randomUUID());
-    CommitResult result =
-        selector instanceof VersionSelector.Latest || selector instanceof VersionSelector.AtLeast
-            ? commitRequest(
-                createRequest(key, BaseVersion.LATEST, List.of(operation)), cancellation)
-            : commitOnVersion(key, operation, selector, cancellation);
-    settings.recordVersion(Setting.COMMITTED_VERSION, result.version());
-    if (result.replayed()) {
-      writer.sendNotice(
-          "the statement has already committed as version %d with idempotency key '%s'"
-              .formatted(result.version(), key));
-      return OptionalLong.empty();
-    }
-    return result.rowCounts().getFirst();
-  }
-
-  /** Compares only the writes of a retry, because a tag can be deleted or moved in between. */
-  private CommitResult commitOnVersion(
-      String key, Operation operation, VersionSelector selector, Cancellation cancellation) {
-    Fingerprint fingerprint = RequestFingerprints.computeForWrites(List.of(operation));
-    CommitRequest request;
-    try {
-      BaseVersion base = BaseVersion.of(services.snapshots().resolveVersion(selector));
-      request = createRequest(key, base, List.of(operation));
-    } catch (LockstepException e) {
-      if (e.getCode().isRetryable()
-          || !(services.commits().getCommitter().findOutcome(key) instanceof KeyState.Finished)) {
-        throw e;
-      }
-      // A request without operations can only replay.
-      request = createRequest(key, BaseVersion.LATEST, List.of());
-    }
-    try {
-      return commitRequest(request.withWritesFingerprint(fingerprint), cancellation);
-    } catch (KeyReusedException _) {
-      // An outcome of format 1 has the fingerprint of the whole request.
-      return commitRequest(request, cancellation);
-    }
-  }
-
-  private CommitRequest createRequest(String key, BaseVersion base, List<Operation> operations) {
-    return new CommitRequest(
-        key,
-        base,
-        settings.getValue(Setting.COMMIT_MESSAGE),
-        operations,
-        List.of(),
-        principal.getDatasetRights(),
-        null);
-  }
-
-  private CommitResult commitRequest(CommitRequest request, Cancellation cancellation) {
-    return services.transactions().commit(request, ClientConnection.ALWAYS_OPEN, cancellation);
-  }
-
-  private String beginTransaction(@Nullable Boolean isReadOnly) {
+  private String beginTransaction(@Nullable Boolean isReadOnly, VersionSelector selector) {
     if (block.isExplicit()) {
       writer.sendWarning(
           SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
     }
     block.beginExplicit();
+    block.recordSelector(selector);
     if (isReadOnly != null) {
-      settings.assignValue(Setting.READ_ONLY, isReadOnly.toString(), /* isLocal= */ true);
+      block.assignSetting(Setting.READ_ONLY, isReadOnly.toString(), /* isLocal= */ true);
     }
     return "BEGIN";
   }
@@ -332,20 +204,6 @@ final class CommandRunner {
     }
     block.rollBack();
     return "ROLLBACK";
-  }
-
-  /**
-   * Pools send this after a query in one string, so the transaction may already have its version.
-   */
-  private void resetAllSettings() {
-    settings
-        .listAssignedSettings()
-        .forEach(setting -> settings.assignValue(setting, null, /* isLocal= */ false));
-  }
-
-  private void assignSetting(Setting setting, @Nullable String value, boolean isLocal) {
-    block.checkAssignable(setting);
-    settings.assignValue(setting, value, isLocal);
   }
 
   private String deallocateStatements(@Nullable String name) {

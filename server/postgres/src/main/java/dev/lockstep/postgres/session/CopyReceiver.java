@@ -1,5 +1,15 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.postgres.wire.InputShutdown;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.EnumSet;
+import java.time.ZoneId;
+import dev.lockstep.transaction.Transaction;
+import dev.lockstep.sql.postgres.SessionInput;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.commit.retention.VersionSelector;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -32,28 +42,56 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Runs COPY FROM STDIN: spools the data to a file, then loads it as one operation. */
-final class CopyReceiver {
-  private final NodeServices services;
-  private final Principal principal;
-  private final TransactionBlock block;
-  private final MessageReader reader;
-  private final MessageWriter writer;
-
-  CopyReceiver(
-      NodeServices services,
-      Principal principal,
-      TransactionBlock block,
-      MessageReader reader,
-      MessageWriter writer) {
-    this.services = services;
-    this.principal = principal;
-    this.block = block;
-    this.reader = reader;
-    this.writer = writer;
+record CopyReceiver(
+    NodeServices services,
+    Principal principal,
+    Settings settings,
+    TransactionBlock block,
+    QueryRunner queries,
+    MessageReader reader,
+    MessageWriter writer,
+    InputShutdown inputShutdown) {
+  /**
+   * Returns the number of rows loaded.
+   *
+   * @param dataListener runs after the last data, and can still begin a transaction
+   */
+  long copyRows(
+      Command.Copy copy, VersionSelector selector, Runnable dataListener, Cancellation cancellation) {
+    boolean isLone = block.getState() == TransactionBlock.State.IDLE;
+    block.prepareWrite(selector);
+    Target target = resolveTarget(copy, queries.openContext(cancellation));
+    if (isLone) {
+      // It commits on the version that follows the transfer, so fewer commits can conflict.
+      block.rollBack();
+    }
+    try {
+      Path file = Files.createTempFile(services.uploadDirectory(), "copy-", null);
+      try {
+        inputShutdown.runDeferring(
+            () -> {
+              writer.sendCopyResponse('G', copy.isBinary(), target.columnNames().size());
+              writer.flush();
+              receiveData(file, cancellation);
+              dataListener.run();
+            });
+        return block
+            .runWrite(
+                selector,
+                () -> block.applyWrite(createWrite(copy, target.columnNames(), file, cancellation)))
+            .orElse(0);
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  /** Returns the number of rows loaded. {@code context} is that of the session's transaction. */
-  long copyRows(Command.Copy copy, QueryContext context, Settings settings) {
+  /** {@code schema} is null if a replay lacks the table. */
+  private record Target(TableName name, @Nullable TableSchema schema, List<String> columnNames) {}
+
+  private Target resolveTarget(Command.Copy copy, QueryContext context) {
     String dataset =
         copy.dataset() != null
             ? copy.dataset()
@@ -73,33 +111,56 @@ final class CopyReceiver {
           "table %s does not exist; name a table as dataset.table", copy.table());
     }
     principal.getDatasetRights().checkWritable(dataset);
-    Table table = context.snapshot().getTable(new TableName(dataset, copy.table()));
+    TableName name = new TableName(dataset, copy.table());
+    if (block.skipsWrites() && context.snapshot().findTable(name).isEmpty()) {
+      return new Target(name, null, copy.columns());
+    }
+    Table table = context.snapshot().getTable(name);
     List<String> columnNames =
         copy.columns().isEmpty()
             ? Lists.transform(table.getSchema().columns(), Column::name)
             : copy.columns();
-    int columnCount = new ColumnMatcher(table.getSchema()).matchColumns(columnNames).length;
-    try {
-      Path file = Files.createTempFile(services.uploadDirectory(), "copy-", null);
-      try {
-        writer.sendCopyResponse('G', copy.isBinary(), columnCount);
-        writer.flush();
-        receiveData(file, context.cancellation());
-        return loadRows(
-            table,
-            new CopyRows(
-                file, columnNames, copy.options(), copy.isBinary(), settings.getTimeZone()),
-            copy.options(),
-            context);
-      } finally {
-        Files.delete(file);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (!block.skipsWrites()) {
+      var _ = new ColumnMatcher(table.getSchema()).matchColumns(columnNames);
     }
+    return new Target(table.getName(), table.getSchema(), columnNames);
   }
 
-  private void receiveData(Path file, Cancellation cancellation) throws IOException {
+  /** {@code columnNames} are those that the client was asked for. */
+  private Write createWrite(
+      Command.Copy copy, List<String> columnNames, Path file, Cancellation cancellation) {
+    QueryContext context = queries.openContext(cancellation);
+    Target target = resolveTarget(copy, context);
+    TableSchema schema = target.schema();
+    ZoneId zone = settings.getTimeZone();
+    CopyRows rows = new CopyRows(file, columnNames, copy.options(), copy.isBinary(), zone);
+    Operation.WithRows operation =
+        schema != null && schema.hasPrimaryKey()
+            ? new Operation.Upsert(target.name(), RowInput.of(rows))
+            : new Operation.Append(target.name(), RowInput.of(rows));
+    Set<SessionInput> inputs = EnumSet.noneOf(SessionInput.class);
+    if (copy.dataset() == null) {
+      inputs.add(SessionInput.SEARCH_PATH);
+    }
+    return new Write(
+        operation,
+        hasher -> {
+          String header = "COPY %s.%s %s".formatted(copy.dataset(), copy.table(), copy.isBinary());
+          hasher.putInt(header.length()).putUnencodedChars(header);
+          new CopyRows(file, copy.columns(), copy.options(), copy.isBinary(), zone)
+              .updateFingerprint(hasher);
+        },
+        inputs,
+        transaction -> {
+          loadRows(transaction, operation, rows, copy.options(), context);
+          if (rows.needsSessionZone()) {
+            inputs.add(SessionInput.TIME_ZONE);
+          }
+          return OptionalLong.of(rows.getRowCount());
+        });
+  }
+
+  private void receiveData(Path file, Cancellation cancellation) {
     try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file), 1 << 18)) {
       long byteCount = 0;
       for (Message message = reader.readMessage();
@@ -125,29 +186,32 @@ final class CopyReceiver {
                       "unexpected message type %d during COPY", (int) message.getType()));
         }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  private long loadRows(Table table, CopyRows rows, CopyOptions options, QueryContext context) {
-    TableName name = table.getName();
-    if (!table.getSchema().hasPrimaryKey()) {
-      block.applyOperation(new Operation.Append(name, RowInput.of(rows)), context.cancellation());
-      return rows.getRowCount();
+  private void loadRows(
+      Transaction transaction,
+      Operation.WithRows operation,
+      CopyRows rows,
+      CopyOptions options,
+      QueryContext context) {
+    TableName name = operation.table();
+    if (operation instanceof Operation.Append || options.isUpsert()) {
+      transaction.apply(operation, context.cancellation());
+      return;
     }
     // An upsert that adds one row for each input row has replaced none. The counts are not recorded
     // as reads, because the upsert already conflicts with concurrent changes to its keys.
-    long previousRowCount = options.isUpsert() ? 0 : countRows(name, context);
-    block.applyOperation(new Operation.Upsert(name, RowInput.of(rows)), context.cancellation());
-    long duplicateCount =
-        options.isUpsert() || block.openTransaction().isReplay()
-            ? 0
-            : previousRowCount + rows.getRowCount() - countRows(name, context);
+    long previousRowCount = countRows(name, context);
+    transaction.apply(operation, context.cancellation());
+    long duplicateCount = previousRowCount + rows.getRowCount() - countRows(name, context);
     if (duplicateCount > 0) {
       throw SqlState.UNIQUE_VIOLATION.createError(
           "table %s: %d rows have a duplicate key; to replace existing rows, add the COPY option UPSERT",
           name, duplicateCount);
     }
-    return rows.getRowCount();
   }
 
   private long countRows(TableName name, QueryContext statementContext) {

@@ -19,7 +19,7 @@ final class InsertBatch {
   private static final int MAX_BYTES = 4 << 20;
 
   /** One execution, and the action that sends the responses that precede its completion. */
-  private record Row(List<@Nullable Object> parameters, Runnable acknowledgment) {}
+  private record Row(List<Parameter> parameters, Runnable acknowledgment) {}
 
   private final Portal firstPortal;
   private final ParsedStatement statement;
@@ -74,7 +74,7 @@ final class InsertBatch {
 
   /** A failed statement changes nothing, so bisection finds the first row that fails. */
   private void insertRows(CommandRunner commands, List<Row> part) {
-    List<@Nullable Object> parameters = new ArrayList<>();
+    List<Parameter> parameters = new ArrayList<>();
     part.forEach(row -> parameters.addAll(row.parameters()));
     try {
       commands.runCommand(

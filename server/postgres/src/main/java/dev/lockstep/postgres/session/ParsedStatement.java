@@ -1,5 +1,12 @@
 package dev.lockstep.postgres.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.time.ZoneOffset;
+import java.util.Objects;
+import dev.lockstep.postgres.type.TextEncoder;
+import dev.lockstep.sql.postgres.TimeZones;
+import dev.lockstep.sql.SqlLiterals;
+import com.google.common.hash.Hasher;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -34,6 +41,7 @@ final class ParsedStatement {
 
   private final String sql;
   private final VersionSelector selector;
+  private final int[] declaredOids;
   private final int[] parameterOids;
   private Command command;
   private @Nullable RowShape describedShape;
@@ -59,6 +67,7 @@ final class ParsedStatement {
                 .orElse(0)
             : 0;
     parameterOids = Arrays.copyOf(declaredOids, Math.max(parameterCount, declaredOids.length));
+    this.declaredOids = parameterOids.clone();
     command = parseWithCasts();
   }
 
@@ -92,7 +101,7 @@ final class ParsedStatement {
     return number;
   }
 
-  /** The casts make the types of string-valued parameters part of a write's fingerprint. */
+  /** The casts are part of a write's fingerprint in the outcomes of earlier releases. */
   private Command parseWithCasts() {
     StringBuilder typedSql = new StringBuilder();
     int copiedLength = 0;
@@ -124,10 +133,55 @@ final class ParsedStatement {
   }
 
   /** Returns the constants that substitute for the parameters in a translation. */
-  List<Expression> bindParameters(List<@Nullable Object> values) {
+  List<Expression> bindParameters(List<Parameter> values) {
     return IntStream.range(0, values.size())
-        .mapToObj(index -> Constants.createConstant(values.get(index), getParameterType(index)))
+        .mapToObj(index -> Constants.createConstant(values.get(index).value(), getParameterType(index)))
         .toList();
+  }
+
+  /**
+   * Hashes what the client has sent. An inferred type is left out, since it depends on the schema,
+   * and on whether a driver has described the statement.
+   */
+  void hashContent(List<Parameter> parameters, Hasher hasher) {
+    hasher.putInt(sql.length()).putUnencodedChars(sql);
+    for (int index = 0; index < parameters.size(); index++) {
+      String text = formatParameter(index, parameters.get(index));
+      hasher.putInt(text.length()).putUnencodedChars(text);
+    }
+  }
+
+  private String formatParameter(int index, Parameter parameter) {
+    Object value = parameter.value();
+    if (value == null) {
+      return "null";
+    }
+    if (hasDeclaredType(index)) {
+      return declaredOids[index] + ":" + SqlLiterals.render(value);
+    }
+    return "text:"
+        + Objects.requireNonNullElseGet(
+            parameter.untypedText(),
+            () -> new String(TextEncoder.encode(getWireType(index), value, ZoneOffset.UTC), UTF_8));
+  }
+
+  /** Returns whether an inferred type has made a parameter's text depend on the session's zone. */
+  boolean needsSessionZone(List<Parameter> parameters) {
+    return IntStream.range(0, parameters.size())
+        .anyMatch(
+            index ->
+                parameters.get(index).untypedText() instanceof String text
+                    && TimeZones.needsSessionZone(text, getParameterType(index)));
+  }
+
+  private boolean hasDeclaredType(int index) {
+    return PostgresType.findByOid(declaredOids[index])
+        .filter(type -> !Constants.getParameterType(type).equals(SqlType.UNKNOWN))
+        .isPresent();
+  }
+
+  private PostgresType getWireType(int index) {
+    return PostgresType.findByOid(parameterOids[index]).orElse(PostgresType.TEXT);
   }
 
   /** Returns the parameters for a translation that only describes the statement. */
@@ -138,8 +192,7 @@ final class ParsedStatement {
   }
 
   private SqlType getParameterType(int index) {
-    return Constants.getParameterType(
-        PostgresType.findByOid(parameterOids[index]).orElse(PostgresType.TEXT));
+    return Constants.getParameterType(getWireType(index));
   }
 
   Command getCommand() {
@@ -173,19 +226,20 @@ final class ParsedStatement {
     command = parseWithCasts();
   }
 
-  Object decodeParameter(int index, byte[] bytes, boolean isBinary, ZoneId zone) {
-    Optional<PostgresType> type = PostgresType.findByOid(parameterOids[index]);
+  Parameter decodeParameter(int index, byte[] bytes, boolean isBinary, ZoneId zone) {
     if (!isBinary) {
-      return TextDecoder.decode(
-          type.orElse(PostgresType.TEXT), Message.decodeText(bytes, 0, bytes.length), zone);
+      String text = Message.decodeText(bytes, 0, bytes.length);
+      return new Parameter(
+          TextDecoder.decode(getWireType(index), text, zone), hasDeclaredType(index) ? null : text);
     }
-    return BinaryCodec.decode(
-        type.orElseThrow(
-            () ->
-                SqlState.FEATURE_NOT_SUPPORTED.createError(
-                    "parameter $%d has type OID %d, which needs the text format",
-                    index + 1, parameterOids[index])),
-        bytes);
+    PostgresType type =
+        PostgresType.findByOid(parameterOids[index])
+            .orElseThrow(
+                () ->
+                    SqlState.FEATURE_NOT_SUPPORTED.createError(
+                        "parameter $%d has type OID %d, which needs the text format",
+                        index + 1, parameterOids[index]));
+    return new Parameter(BinaryCodec.decode(type, bytes), null);
   }
 
   /** Returns the result types that the client last received, or null if it has received none. */

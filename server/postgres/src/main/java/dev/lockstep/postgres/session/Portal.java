@@ -14,17 +14,18 @@ import org.jspecify.annotations.Nullable;
 /** A statement with the values of its parameters, and its open result. Not thread-safe. */
 final class Portal {
   private final ParsedStatement statement;
-  private final List<@Nullable Object> parameters;
+  private final List<Parameter> parameters;
   private final Formats resultFormats;
   private final MessageWriter writer;
   private final Cancellation cancellation;
   private @Nullable Rows rows;
+  private @Nullable RuntimeException startFailure;
   private boolean hasRun;
   private boolean hasFailed;
 
   Portal(
       ParsedStatement statement,
-      List<@Nullable Object> parameters,
+      List<Parameter> parameters,
       Formats resultFormats,
       MessageWriter writer,
       Cancellation cancellation) {
@@ -39,7 +40,7 @@ final class Portal {
     return statement;
   }
 
-  List<@Nullable Object> getParameters() {
+  List<Parameter> getParameters() {
     return parameters;
   }
 
@@ -58,8 +59,22 @@ final class Portal {
             writer, openRows(command, queries).columns(), resultFormats, queries.getTimeZone()));
   }
 
+  /** Starts a query that has only been bound. Its first fetch reports a failure. */
+  void startQuery(QueryRunner queries) {
+    if (!hasRun
+        && getCommand() instanceof Command.WithRows command
+        && (command instanceof Command.Query || command instanceof Command.SystemQuery)) {
+      try {
+        var _ = openRows(command, queries);
+      } catch (RuntimeException e) {
+        startFailure = e;
+      }
+    }
+  }
+
   /** Runs a query outside any transaction, and sends its whole result. Returns the row count. */
   long runRouted(QueryRunner queries, boolean sendsDescription) {
+    hasRun = true;
     AtomicLong rowCount = new AtomicLong();
     queries.runRouted(
         bindStatement(queries),
@@ -122,6 +137,9 @@ final class Portal {
   private Rows openRows(Command.WithRows command, QueryRunner queries) {
     if (hasFailed) {
       throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.createError("the portal has failed");
+    }
+    if (startFailure != null) {
+      throw startFailure;
     }
     if (rows == null) {
       rows =

@@ -27,6 +27,7 @@ final class QueryProtocol {
   private final NamedObjects objects;
   private final QueryRunner queries;
   private final CommandRunner commands;
+  private final WriteRunner writes;
   private volatile @Nullable Cancellation activeCancellation;
   private volatile boolean isCancelRequested;
 
@@ -36,7 +37,9 @@ final class QueryProtocol {
       TransactionBlock block,
       NamedObjects objects,
       QueryRunner queries,
-      CommandRunner commands) {
+      CommandRunner commands,
+      WriteRunner writes) {
+    this.writes = writes;
     this.reader = reader;
     this.writer = writer;
     this.block = block;
@@ -83,7 +86,7 @@ final class QueryProtocol {
       Portal portal =
           new Portal(statements.get(index), List.of(), Formats.TEXT, writer, new Cancellation());
       objects.addPortal("", portal, 0);
-      Runnable completion = runPortal(portal, Long.MAX_VALUE, /* sendsDescription= */ true);
+      Runnable completion = runPortal(portal, Long.MAX_VALUE, /* sendsDescription= */ true, () -> {});
       objects.removePortal("");
       // A failed commit must take the place of the last completion.
       if (index == statements.size() - 1) {
@@ -124,12 +127,12 @@ final class QueryProtocol {
           parameterCount, statement.getParameterCount());
     }
     formats.checkValueCount(parameterCount);
-    List<@Nullable Object> parameters = new ArrayList<>();
+    List<Parameter> parameters = new ArrayList<>();
     for (int index = 0; index < parameterCount; index++) {
       int length = message.readInt();
       parameters.add(
           length == -1
-              ? null
+              ? Parameter.NULL
               : statement.decodeParameter(
                   index,
                   message.readBytes(length),
@@ -199,11 +202,8 @@ final class QueryProtocol {
     Portal portal = objects.getPortal(message.readString());
     int maxRowCount = message.readInt();
     message.expectEnd();
-    // A statement that Sync follows is a transaction by itself. Others share one until the Sync.
-    if (block.getState() == TransactionBlock.State.IDLE
-        && (portal.getCommand() instanceof Command.Copy
-            || reader.peekMessage().getType() != Message.SYNC)) {
-      block.beginImplicit();
+    if (!(portal.getCommand() instanceof Command.Copy)) {
+      beginImplicitUnlessSync();
     }
     Optional<InsertBatch> batch =
         portal.getCommand() instanceof Command.Write write
@@ -216,7 +216,15 @@ final class QueryProtocol {
       runBatch(portal, batch.get());
       return;
     }
-    runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, sendsDescription).run();
+    runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, sendsDescription, this::beginImplicitUnlessSync).run();
+  }
+
+  /** A statement that Sync follows is a transaction by itself. Others share one until the Sync. */
+  private void beginImplicitUnlessSync() {
+    if (block.getState() == TransactionBlock.State.IDLE
+        && reader.peekMessage().getType() != Message.SYNC) {
+      block.beginImplicit();
+    }
   }
 
   /** Adds the following executions of the same statement to {@code batch}, and runs it. */
@@ -247,6 +255,7 @@ final class QueryProtocol {
       reader.readMessage();
       batch.addRow(portal, bindBytes, acknowledgment);
     }
+    preparePortal(first);
     runCancellable(first.getCancellation(), () -> batch.insertRows(commands));
     unfinishedBind.run();
   }
@@ -300,9 +309,30 @@ final class QueryProtocol {
     return target == PORTAL_TARGET;
   }
 
-  /** Runs {@code portal} and sends its rows. Returns the action that sends its last message. */
-  private Runnable runPortal(Portal portal, long maxRowCount, boolean sendsDescription) {
-    block.checkAllowed(portal.getCommand());
+  private void preparePortal(Portal portal) {
+    Command command = portal.getCommand();
+    block.checkAllowed(command);
+    // A client can always leave its transaction, whatever comment a tool has added.
+    if (block.getState() != TransactionBlock.State.FAILED
+        && !(command instanceof Command.Rollback
+            || command instanceof Command.RollbackToSavepoint)) {
+      block.recordSelector(portal.getStatement().getSelector());
+    }
+    if (command instanceof Command.Write || command instanceof Command.Copy) {
+      // A query sees the writes before its Bind, and no later ones.
+      for (Portal bound : objects.listPortals()) {
+        runCancellable(bound.getCancellation(), () -> bound.startQuery(queries));
+      }
+    }
+  }
+
+  /**
+   * Runs {@code portal} and sends its rows. Returns the action that sends its last message.
+   *
+   * @param copyDataListener runs after the data of a COPY FROM
+   */
+  private Runnable runPortal(Portal portal, long maxRowCount, boolean sendsDescription, Runnable copyDataListener) {
+    preparePortal(portal);
     Command.Fetch fetch =
         switch (portal.getCommand()) {
           case Command.Fetch own -> own;
@@ -326,6 +356,8 @@ final class QueryProtocol {
                       ? "SHOW"
                       : (fetch == null ? "SELECT " : "FETCH ") + rowCount);
         }
+        case Command.Copy copy ->
+            createCompletion("COPY " + writes.runCopy(copy, portal, copyDataListener));
         default -> createCompletion(portal.runCommand(commands));
       };
     } catch (RuntimeException e) {

@@ -1,5 +1,13 @@
 package dev.lockstep.postgres.session;
 
+import java.util.regex.Pattern;
+import java.time.Instant;
+import dev.lockstep.transaction.Transaction;
+import java.util.Optional;
+import java.util.EnumSet;
+import dev.lockstep.postgres.wire.PostgresException;
+import dev.lockstep.sql.postgres.DialectException;
+import dev.lockstep.sql.postgres.SessionInput;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -39,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs and describes the commands that return rows, with a session's rights and settings. */
 final class QueryRunner {
+  private static final Pattern STATEMENT_TIMESTAMP = Pattern.compile("(?i)statement_timestamp");
+
   private final NodeServices services;
   private final Dialect dialect;
   private final Principal principal;
@@ -79,7 +89,7 @@ final class QueryRunner {
       VersionSelector selector,
       Cancellation cancellation,
       Consumer<Rows> consumer) {
-    try (LazyContext context = new LazyContext(selector, cancellation)) {
+    try (LazyContext context = new LazyContext(block.mergeSelector(selector), cancellation)) {
       dialect.runQuery(
           statement,
           context,
@@ -106,7 +116,8 @@ final class QueryRunner {
             ResultFormat.ROWS,
             settings.getDefaultDataset(),
             settings.getStatementTimeout(),
-            schemas);
+            schemas,
+            block.getStartTime());
     try {
       Page page = services.queries().openPage(createCaller(cancellation), request);
       block.adoptVersion(page);
@@ -124,16 +135,38 @@ final class QueryRunner {
 
   /** Returns {@code sql} with the session state that determines its meaning. */
   Dialect.Statement createStatement(String sql, List<Expression> parameters) {
+    // The time is part of the key of a cached translation, so only its users get one.
+    Instant startTime =
+        block.isExplicit() && STATEMENT_TIMESTAMP.matcher(sql).find()
+            ? services.engine().readClock()
+            : null;
     return new Dialect.Statement(
-        sql, parameters, settings.getTimeZone(), settings.getSearchPath(), principal);
+        sql, parameters, settings.getTimeZone(), settings.getSearchPath(), principal, startTime);
   }
 
-  /** Returns the function with which a transaction translates a write for its own snapshot. */
+  /**
+   * Returns the function with which a transaction translates a write for its own snapshot.
+   *
+   * @param sessionInputs receives the settings that a translation has used
+   */
   Function<QueryContext, String> createTranslator(
-      ParsedStatement statement, List<@Nullable Object> parameters) {
-    Dialect.Statement bound =
-        createStatement(statement.getSql(), statement.bindParameters(parameters));
-    return context -> dialect.translate(bound, context).sql();
+      Dialect.Statement statement, Set<SessionInput> sessionInputs) {
+    return context -> {
+      Translation translation = dialect.translate(statement, context);
+      sessionInputs.addAll(translation.sessionInputs());
+      return translation.sql();
+    };
+  }
+
+  /** Returns the settings that a lone write uses, or all of them if it cannot be translated. */
+  Set<SessionInput> listSessionInputs(
+      Dialect.Statement statement, VersionSelector selector, Cancellation cancellation) {
+    try (LazyContext context = new LazyContext(block.mergeSelector(selector), cancellation)) {
+      return dialect.translate(statement, context.get()).sessionInputs();
+    } catch (DialectException | PostgresException | LockstepException _) {
+      // Its execution reports the error, unless it is a replay.
+      return EnumSet.allOf(SessionInput.class);
+    }
   }
 
   /** Starts {@code command} in the session's transaction. */
@@ -145,30 +178,50 @@ final class QueryRunner {
     return switch (command) {
       case Command.Query _ -> {
         block.selectVersion(selector);
+        block.markQueried();
         yield openInTransaction(statement, cancellation);
       }
+      case Command.SystemQuery(CatalogQuery query) when query.onlyAssignsSettings() -> {
+        // Like SET, it leaves the version open, which its own settings may choose.
+        block.beginImplicit();
+        block.recordSelector(selector);
+        try (LazyContext context = new LazyContext(new VersionSelector.Latest(), cancellation)) {
+          yield openSystemRows(query, statement, context.get(), _ -> {});
+        }
+      }
       case Command.SystemQuery(CatalogQuery query) -> {
-        block.openTransaction(selector);
-        QueryContext context = openContext(cancellation);
-        InternalSession session = services.engine().openReadSession(context);
+        Transaction transaction = block.openTransaction(selector);
+        block.markQueried();
         try {
-          query.createObjects(session, createEnvironment(context));
-          yield calls.executeCalls(
+          yield openSystemRows(
               query,
-              runSystemQuery(
-                  query,
-                  statement.parameters(),
-                  context,
-                  session,
-                  result -> block.openTransaction().recordScans(result.getScans())));
+              statement,
+              openContext(cancellation),
+              result -> transaction.recordScans(result.getScans()));
         } catch (RuntimeException e) {
-          session.close();
+          block.recordFailedSystemQuery();
           throw e;
         }
       }
       case Command.Fetch fetch -> openCursorRows(fetch);
       case Command.Show show -> showSettings(show.name());
     };
+  }
+
+  private Rows openSystemRows(
+      CatalogQuery query,
+      Dialect.Statement statement,
+      QueryContext context,
+      Consumer<QueryResult> scanRecorder) {
+    InternalSession session = services.engine().openReadSession(context);
+    try {
+      query.createObjects(session, createEnvironment(context));
+      return calls.executeCalls(
+          query, runSystemQuery(query, statement.parameters(), context, session, scanRecorder));
+    } catch (RuntimeException e) {
+      session.close();
+      throw e;
+    }
   }
 
   Rows openCursorRows(Command.Fetch fetch) {
@@ -260,7 +313,7 @@ final class QueryRunner {
   private StatementDescription describeSystemQuery(
       ParsedStatement statement, CatalogQuery query, QueryContext context) {
     List<Expression> nulls =
-        statement.bindParameters(Arrays.asList(new Object[statement.getParameterCount()]));
+        statement.bindParameters(Collections.nCopies(statement.getParameterCount(), Parameter.NULL));
     try (InternalSession session = services.engine().openReadSession(context)) {
       query.createObjects(session, createEnvironment(context));
       List<String> parameterTypes = List.of();
@@ -320,7 +373,13 @@ final class QueryRunner {
     if (block.hasVersion()) {
       return describer.apply(openContext(cancellation));
     }
-    try (LazyContext context = new LazyContext(statement.getSelector(), cancellation)) {
+    // The commit that a retry repeats may have dropped or altered the statement's tables.
+    Optional<VersionSelector> replayVersion =
+        block.mayBeRetry() || statement.getCommand() instanceof Command.Write
+            ? block.findReplayVersion(statement.getSelector())
+            : Optional.empty();
+    VersionSelector selector = replayVersion.orElse(block.mergeSelector(statement.getSelector()));
+    try (LazyContext context = new LazyContext(selector, cancellation)) {
       return describer.apply(context.get());
     }
   }
@@ -334,6 +393,7 @@ final class QueryRunner {
     return context
         .withDefaultDataset(settings.getDefaultDataset())
         .withTimeout(settings.getStatementTimeout())
+        .withNow(block.getStartTime())
         .withCancellation(cancellation);
   }
 
@@ -355,8 +415,8 @@ final class QueryRunner {
     private @Nullable OpenSnapshot opened;
     private int pageCount;
 
-    LazyContext(VersionSelector commentSelector, Cancellation cancellation) {
-      this.selector = settings.mergeSelector(commentSelector);
+    LazyContext(VersionSelector selector, Cancellation cancellation) {
+      this.selector = selector;
       this.cancellation = cancellation;
     }
 

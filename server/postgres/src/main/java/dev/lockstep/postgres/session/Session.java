@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.postgres.wire.InputShutdown;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.ConnectionFailure;
@@ -53,6 +54,7 @@ public final class Session implements AutoCloseable {
       Map<String, String> startupSettings,
       MessageReader reader,
       MessageWriter writer,
+      InputShutdown inputShutdown,
       Consumer<Duration> readTimeoutSetter) {
     this.services = services;
     this.principal = principal;
@@ -61,7 +63,7 @@ public final class Session implements AutoCloseable {
     this.readTimeoutSetter = readTimeoutSetter;
     settings = new Settings(startupSettings);
     objects = new NamedObjects(services.admission().getMemoryBudget());
-    block = new TransactionBlock(services, principal, settings, objects);
+    block = new TransactionBlock(services, principal, settings, objects, writer);
     QueryRunner queries =
         new QueryRunner(
             services,
@@ -72,9 +74,17 @@ public final class Session implements AutoCloseable {
             reader.getConnection(),
             objects,
             processId);
-    CommandRunner commands =
-        new CommandRunner(services, principal, settings, block, queries, objects, reader, writer);
-    protocol = new QueryProtocol(reader, writer, block, objects, queries, commands);
+    WriteRunner writes =
+        new WriteRunner(
+            services,
+            principal,
+            settings,
+            block,
+            queries,
+            new CopyReceiver(services, principal, settings, block, queries, reader, writer, inputShutdown),
+            writer);
+    CommandRunner commands = new CommandRunner(settings, block, queries, writes, objects, writer);
+    protocol = new QueryProtocol(reader, writer, block, objects, queries, commands, writes);
   }
 
   /** Cancels the running statement, if any. May be called from any thread. */

@@ -75,8 +75,7 @@ record SessionCalls(
 
   private String assignSetting(Map<?, ?> call) {
     Setting setting = Setting.fromName(String.valueOf(call.get("lockstep_setting")));
-    block.checkAssignable(setting);
-    settings.assignValue(
+    block.assignSetting(
         setting,
         (String) call.get("new_value"),
         call.get("is_local") instanceof Boolean isLocal && isLocal);

@@ -34,6 +34,9 @@ final class Settings {
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private long maxCommittedVersion;
 
+  /** The session's idempotency key, if the session has seen its commit since it was assigned. */
+  private String finishedKey = "";
+
   Settings(Map<String, String> startupValues) {
     startupValues.forEach(
         (name, value) -> {
@@ -66,17 +69,35 @@ final class Settings {
   /** Sets a value, or the default if it is null. A local value ends with the transaction. */
   void assignValue(Setting setting, @Nullable String value, boolean isLocal) {
     String parsedValue = setting.parseValue(value == null ? getDefault(setting) : value);
+    if (setting == Setting.IDEMPOTENCY_KEY && !isLocal && parsedValue.equals(finishedKey)) {
+      finishedKey = "";
+    }
     localValues.remove(setting);
     (isLocal || setting == Setting.READ_ONLY ? localValues : uncommittedValues)
         .put(setting, parsedValue);
   }
 
-  /** Returns the settings that the session has assigned. */
-  List<Setting> listAssignedSettings() {
-    return Stream.of(sessionValues, uncommittedValues, localValues)
+  /** As in PostgreSQL, the read-only mode of the transaction stays. */
+  void resetAllValues() {
+    Stream.of(sessionValues, uncommittedValues, localValues)
         .flatMap(values -> values.keySet().stream())
+        .filter(setting -> setting != Setting.READ_ONLY)
         .distinct()
-        .toList();
+        .toList()
+        .forEach(setting -> assignValue(setting, null, /* isLocal= */ false));
+  }
+
+  /** Records that the session has seen the commit of its current idempotency key. */
+  void markKeyFinished() {
+    if (!localValues.containsKey(Setting.IDEMPOTENCY_KEY)) {
+      finishedKey = getValue(Setting.IDEMPOTENCY_KEY);
+    }
+  }
+
+  /** Returns whether the key is merely left over from an earlier transaction of the session. */
+  boolean isKeyFinished() {
+    return !localValues.containsKey(Setting.IDEMPOTENCY_KEY)
+        && finishedKey.equals(getValue(Setting.IDEMPOTENCY_KEY));
   }
 
   /** Returns an action that undoes the later assignments of this transaction. */

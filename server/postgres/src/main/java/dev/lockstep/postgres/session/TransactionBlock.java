@@ -1,5 +1,11 @@
 package dev.lockstep.postgres.session;
 
+import static java.util.Objects.requireNonNull;
+import java.time.Instant;
+import java.util.function.Supplier;
+import dev.lockstep.postgres.wire.MessageWriter;
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.KeyState;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -54,15 +60,16 @@ final class TransactionBlock {
   private static final int MAX_ROUTED_READ_LENGTH = 256 << 10;
 
   private record Savepoint(
-      String name, Transaction.Savepoint writes, Runnable settingsRestorer, Set<Portal> portals) {}
+      String name, Transaction.Savepoint writes, KeyedWrites.Savepoint keyedWrites, boolean hasWritten, Runnable settingsRestorer, Set<Portal> portals) {}
 
+  private static final int MAX_RETRY_COUNT = 100;
   private static final int MAX_SAVEPOINTS = 10_000;
   private static final int MAX_NAME_LENGTH = 63;
 
   private final NodeServices services;
   private final Principal principal;
   private final Settings settings;
-
+  private final MessageWriter writer;
   private final NamedObjects objects;
   private final List<Savepoint> savepoints = new ArrayList<>();
 
@@ -72,12 +79,27 @@ final class TransactionBlock {
   private final Set<RoutedRead> routedReads = new HashSet<>();
   private long routedReadLength;
   private State state = State.IDLE;
+  private @Nullable Instant startTime;
   private ReadSource.@Nullable Leased base;
   private @Nullable Transaction transaction;
+  private @Nullable KeyedWrites keyedWrites;
   private boolean hasWritten;
+  private boolean hasQueried;
+
+  /** Whether ROLLBACK TO has undone the key of the first write, and with it all writes. */
+  private boolean hasUndoneKey;
+
+  /** The selector in the comments of the statements that precede the choice of the version. */
+  private VersionSelector pendingSelector = new VersionSelector.Latest();
+
+  /** The key whose earlier commit has chosen the version. */
+  private @Nullable String replayedKey;
+
+  private boolean hasLookedUpKey;
 
   TransactionBlock(
-      NodeServices services, Principal principal, Settings settings, NamedObjects objects) {
+      NodeServices services, Principal principal, Settings settings, NamedObjects objects, MessageWriter writer) {
+    this.writer = writer;
     this.objects = objects;
     this.services = services;
     this.principal = principal;
@@ -88,6 +110,11 @@ final class TransactionBlock {
     return state;
   }
 
+  /** Returns the value of {@code now()}, or null outside a transaction. */
+  @Nullable Instant getStartTime() {
+    return startTime;
+  }
+
   boolean isExplicit() {
     return state == State.EXPLICIT || state == State.FAILED;
   }
@@ -95,10 +122,15 @@ final class TransactionBlock {
   void beginImplicit() {
     if (state == State.IDLE) {
       state = State.IMPLICIT;
+      startTime = services.engine().readClock();
+      // A later change of the default does not affect this transaction.
+      settings.assignValue(
+          Setting.READ_ONLY, settings.getValue(Setting.READ_ONLY), /* isLocal= */ true);
     }
   }
 
   void beginExplicit() {
+    beginImplicit();
     state = State.EXPLICIT;
   }
 
@@ -114,14 +146,28 @@ final class TransactionBlock {
     }
   }
 
-  /** Throws if the transaction has already used the value of {@code setting}. */
-  void checkAssignable(Setting setting) {
+  /** Like {@link Settings#assignValue}, but throws if the transaction has used the old value. */
+  void assignSetting(Setting setting, @Nullable String value, boolean isLocal) {
     boolean selectsVersion = setting.isVersionSelector();
     if ((selectsVersion && base != null) || (setting == Setting.IDEMPOTENCY_KEY && hasWritten)) {
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
           "%s must be set before the first %s of a transaction",
           setting.getName(), selectsVersion ? "statement" : "write");
     }
+    if (setting == Setting.IDEMPOTENCY_KEY && replayedKey != null && !replayedKey.equals(value)) {
+      settings.markKeyFinished();
+      throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
+          "this transaction is a retry of idempotency key '%s'; set another key before the first query",
+          replayedKey);
+    }
+    if (setting == Setting.READ_ONLY
+        && isReadOnly()
+        && (base != null || !savepoints.isEmpty())
+        && (value == null || setting.parseValue(value).equals("off"))) {
+      throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
+          "transaction read-write mode must be set before any query or savepoint");
+    }
+    settings.assignValue(setting, value, isLocal);
   }
 
   private boolean isReadOnly() {
@@ -135,6 +181,7 @@ final class TransactionBlock {
   /** Combined writes have another fingerprint, so a transaction with a key keeps them apart. */
   boolean canCombineWrites() {
     return (state == State.IMPLICIT || state == State.EXPLICIT)
+        && keyedWrites == null
         && settings.findValue(Setting.IDEMPOTENCY_KEY).isEmpty();
   }
 
@@ -162,9 +209,10 @@ final class TransactionBlock {
     selectVersion(selector);
     if (transaction == null) {
       Snapshot snapshot =
-          services.snapshots().openLeased(base == null ? openVersion(selector) : base);
+          services.snapshots().openLeased(base == null ? openVersion(mergeSelector(selector)) : base);
       transaction = services.transactions().begin(snapshot, principal.getDatasetRights(), null);
       cleanups.push(transaction::close);
+      transaction.setNow(requireNonNull(startTime));
     }
     return transaction;
   }
@@ -176,17 +224,80 @@ final class TransactionBlock {
    */
   void selectVersion(VersionSelector selector) {
     beginImplicit();
-    if (base != null) {
-      checkSelectsVersion(selector, base.version());
-    } else if (!savepoints.isEmpty()
-        || !(settings.mergeSelector(selector) instanceof VersionSelector.Latest)) {
+    recordSelector(selector);
+    if (base == null && mayBeRetry()) {
+      openReplayVersion();
+    }
+    if (base == null) {
+      VersionSelector merged = mergeSelector(selector);
       // After a savepoint, the transaction outlives a query that fails without naming its version.
-      var _ = openVersion(selector);
+      if (!savepoints.isEmpty() || !(merged instanceof VersionSelector.Latest)) {
+        var _ = openVersion(merged);
+      }
     }
   }
 
-  private ReadSource.Leased openVersion(VersionSelector commentSelector) {
-    VersionSelector selector = settings.mergeSelector(commentSelector);
+  /** Makes the open transaction, if any, obey {@code selector}, or throws. It opens no version. */
+  void recordSelector(VersionSelector selector) {
+    if (base != null) {
+      checkSelectsVersion(selector, base.version());
+    } else if (state != State.IDLE) {
+      pendingSelector = SelectorComments.mergeSelectors(pendingSelector, selector);
+    }
+  }
+
+  /** Combines the {@code selector} of a statement with those of its transaction and session. */
+  VersionSelector mergeSelector(VersionSelector selector) {
+    return settings.mergeSelector(SelectorComments.mergeSelectors(pendingSelector, selector));
+  }
+
+  /** Returns whether a query may be the start of a transaction that its client repeats. */
+  boolean mayBeRetry() {
+    return state == State.EXPLICIT && !isReadOnly() && !settings.isKeyFinished();
+  }
+
+  /**
+   * Returns the version before the commit of the session's key, if that is retained and satisfies
+   * {@code selector}. By serializability, the run that committed would have read the same there.
+   */
+  Optional<VersionSelector> findReplayVersion(VersionSelector selector) {
+    Optional<String> key = settings.findValue(Setting.IDEMPOTENCY_KEY);
+    if (key.isEmpty()
+        || !(services.commits().getCommitter().findOutcome(key.get())
+            instanceof KeyState.Finished(Outcome.Committed(long version)))) {
+      return Optional.empty();
+    }
+    VersionSelector previous = new VersionSelector.Exact(version - 1);
+    if (!SelectorComments.isImpliedBy(mergeSelector(selector), previous)) {
+      return Optional.empty();
+    }
+    try {
+      services.resolver().pinHistory(services.snapshots().resolveVersion(previous));
+      return Optional.of(previous);
+    } catch (LockstepException e) {
+      if (e.getCode().isRetryable()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private void openReplayVersion() {
+    if (hasLookedUpKey) {
+      return;
+    }
+    Optional<VersionSelector> previous = findReplayVersion(pendingSelector);
+    if (previous.isPresent()) {
+      long version = openVersion(previous.get()).version();
+      replayedKey = settings.getValue(Setting.IDEMPOTENCY_KEY);
+      writer.sendNotice(
+          "idempotency key '%s' has committed as version %d, so this transaction is a retry and reads version %d"
+              .formatted(replayedKey, version + 1, version));
+    }
+    hasLookedUpKey = true;
+  }
+
+  private ReadSource.Leased openVersion(VersionSelector selector) {
     SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, List.of());
     cleanups.push(opened::close);
     // Readers of one tag could otherwise keep all later versions from expiring, for ever.
@@ -251,26 +362,75 @@ final class TransactionBlock {
     routedReadLength = 0;
   }
 
-  /** Applies {@code operation} in the transaction, and returns its row count. */
-  OptionalLong applyOperation(Operation operation, Cancellation cancellation) {
-    Transaction current = openTransaction();
-    if (!hasWritten) {
-      bindRoutedReads();
-      hasWritten = true;
-      services.resolver().pinHistory(current.getBaseVersion());
-      holdHistory(current.getBaseVersion());
+  /** Records that the client gets a result, from which it may compute its writes. */
+  void markQueried() {
+    hasQueried = true;
+  }
+
+  /**
+   * Runs {@code statement} in the transaction. If none is open, it commits by itself, and runs
+   * again after a conflict, since the client has seen no result.
+   */
+  <T> T runWrite(VersionSelector selector, Supplier<T> statement) {
+    boolean isLone = state == State.IDLE;
+    for (int retryCount = 0; ; retryCount++) {
+      prepareWrite(selector);
+      T result = statement.get();
+      if (!isLone) {
+        return result;
+      }
+      VersionSelector merged = mergeSelector(selector);
       try {
-        settings
-            .findValue(Setting.IDEMPOTENCY_KEY)
-            .map(current::claimKey)
-            .orElse(OptionalLong.empty())
-            .ifPresent(version -> settings.recordVersion(Setting.COMMITTED_VERSION, version));
-      } catch (AlreadyCommittedException e) {
-        settings.recordVersion(Setting.COMMITTED_VERSION, e.getVersion());
-        throw e;
+        commit();
+        return result;
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.CONFLICT
+            || retryCount == MAX_RETRY_COUNT
+            || !(merged instanceof VersionSelector.Latest
+                || merged instanceof VersionSelector.AtLeast)) {
+          throw e;
+        }
       }
     }
-    return current.apply(operation, cancellation);
+  }
+
+  /** Opens the transaction, and claims its key. */
+  void prepareWrite(VersionSelector selector) {
+    beginImplicit();
+    recordSelector(selector);
+    if (base == null) {
+      openReplayVersion();
+    }
+    Transaction current = openTransaction();
+    Optional<String> key = settings.findValue(Setting.IDEMPOTENCY_KEY);
+    if (hasUndoneKey || (!hasWritten && replayedKey != null && !key.equals(Optional.of(replayedKey)))) {
+      throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
+          "lockstep.idempotency_key has changed since the transaction used it; roll back, and set it before the first savepoint");
+    }
+    if (!hasWritten) {
+      bindRoutedReads();
+      services.resolver().pinHistory(current.getBaseVersion());
+      holdHistory(current.getBaseVersion());
+      keyedWrites = key.map(name -> new KeyedWrites(name, current, settings)).orElse(null);
+      // A savepoint lets the client write again after any failure above, which must then repeat it.
+      hasWritten = true;
+    }
+  }
+
+  /** Applies {@code write} after {@link #prepareWrite}, and returns its row count. */
+  OptionalLong applyWrite(Write write) {
+    return keyedWrites == null
+        ? write.executor().apply(openTransaction())
+        : keyedWrites.applyWrite(write, !savepoints.isEmpty());
+  }
+
+  boolean isReplay() {
+    return keyedWrites != null && keyedWrites.isReplay();
+  }
+
+  /** Returns whether the transaction is a replay that lacks the effects of its own writes. */
+  boolean skipsWrites() {
+    return keyedWrites != null && !keyedWrites.executesWrites();
   }
 
   private void holdHistory(long baseVersion) {
@@ -279,24 +439,46 @@ final class TransactionBlock {
 
   /** Returns the error to report for {@code failure} of a statement. */
   RuntimeException translateFailure(RuntimeException failure) {
-    return base == null ? failure : services.resolver().translateFailure(base.version(), failure);
+    RuntimeException translated =
+        base == null ? failure : services.resolver().translateFailure(base.version(), failure);
+    return keyedWrites == null ? translated : keyedWrites.translateFailure(translated);
   }
 
   /** Commits. The transaction has ended afterwards, even if this throws. */
   void commit() {
     boolean isCommitted = false;
     try {
-      if (transaction != null && hasWritten) {
+      if (transaction != null && hasWritten && !hasUndoneKey) {
         if (hasSnapshotReads()) {
           transaction.discardSourceReads();
         }
+        String message = settings.getValue(Setting.COMMIT_MESSAGE);
         settings.recordVersion(
             Setting.COMMITTED_VERSION,
-            transaction.commit(settings.getValue(Setting.COMMIT_MESSAGE)));
+            keyedWrites == null
+                ? transaction.commit(message)
+                : keyedWrites.commit(message, hasQueried));
+      } else if (replayedKey != null) {
+        checkReadNothing(replayedKey);
       }
       isCommitted = true;
     } finally {
       endTransaction(isCommitted);
+    }
+  }
+
+  /** A transaction that was taken for a retry, and was none, has read an outdated version. */
+  private void checkReadNothing(String key) {
+    bindRoutedReads();
+    Transaction current = openTransaction();
+    if (current.hasReads()) {
+      long version = current.getBaseVersion() + 1;
+      settings.recordVersion(Setting.COMMITTED_VERSION, version);
+      settings.markKeyFinished();
+      throw KeyedWrites.createCommittedError(
+          key,
+          version,
+          "it has read the version before that commit, and repeated no write; to read the latest version, reset the key or use BEGIN READ ONLY");
     }
   }
 
@@ -329,6 +511,8 @@ final class TransactionBlock {
         new Savepoint(
             Ascii.truncate(name, MAX_NAME_LENGTH, ""),
             transaction == null ? Transaction.Savepoint.START : transaction.createSavepoint(),
+            keyedWrites == null ? KeyedWrites.Savepoint.START : keyedWrites.createSavepoint(),
+            hasWritten,
             settings.createRestorer(),
             objects.listPortals()));
   }
@@ -343,6 +527,12 @@ final class TransactionBlock {
     objects.removePortals(portal -> !savepoint.portals().contains(portal));
     Optional.ofNullable(transaction).ifPresent(current -> current.rollBackTo(savepoint.writes()));
     savepoint.settingsRestorer().run();
+    Optional<KeyedWrites> keyed = Optional.ofNullable(keyedWrites);
+    keyed.ifPresent(writes -> writes.rollBackTo(savepoint.keyedWrites()));
+    if (hasWritten && !savepoint.hasWritten()) {
+      hasUndoneKey =
+          !keyed.map(KeyedWrites::getKey).equals(settings.findValue(Setting.IDEMPOTENCY_KEY));
+    }
     state = State.EXPLICIT;
   }
 
@@ -383,11 +573,25 @@ final class TransactionBlock {
     }
   }
 
+  /** Like {@link #recordFailedRead}, for a query that has run in the transaction's own context. */
+  void recordFailedSystemQuery() {
+    if (transaction != null && !savepoints.isEmpty()) {
+      transaction.recordFailedQuery();
+    }
+  }
+
   private void endTransaction(boolean isCommitted) {
     state = State.IDLE;
+    startTime = null;
     base = null;
     transaction = null;
+    keyedWrites = null;
     hasWritten = false;
+    hasQueried = false;
+    hasUndoneKey = false;
+    pendingSelector = new VersionSelector.Latest();
+    replayedKey = null;
+    hasLookedUpKey = false;
     clearRoutedReads();
     settings.endTransaction(isCommitted);
     savepoints.clear();

@@ -31,13 +31,18 @@ public final class Message {
     this.body = body;
   }
 
-  /** Decodes text from a client. Malformed UTF-8 is refused, never replaced. */
+  /** Decodes text from a client. Malformed UTF-8 or a NUL is refused, never replaced. */
   public static String decodeText(byte[] bytes, int offset, int length) {
     if (!Utf8.isWellFormed(bytes, offset, length)) {
       throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
           "invalid byte sequence for encoding UTF8");
     }
-    return new String(bytes, offset, length, UTF_8);
+    String text = new String(bytes, offset, length, UTF_8);
+    if (text.indexOf('\0') >= 0) {
+      throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
+          "invalid byte sequence for encoding UTF8: 0x00");
+    }
+    return text;
   }
 
   public char getType() {

@@ -28,6 +28,8 @@ public enum SqlState {
   CHARACTER_NOT_IN_REPERTOIRE("22021"),
   INVALID_PARAMETER_VALUE("22023"),
   INVALID_ESCAPE_SEQUENCE("22025"),
+  /** Not a state of PostgreSQL. */
+  KEY_ALREADY_COMMITTED("22L01"),
   INVALID_TEXT_REPRESENTATION("22P02"),
   INVALID_BINARY_REPRESENTATION("22P03"),
   BAD_COPY_FILE_FORMAT("22P04"),
@@ -89,6 +91,11 @@ public enum SqlState {
 
   public String getCode() {
     return code;
+  }
+
+  /** Returns whether the cause is the SQL or its data, so that a repetition fails alike. */
+  public boolean isStatementError() {
+    return Stream.of("0A", "21", "22", "23", "3F", "42").anyMatch(code::startsWith);
   }
 
   /** Returns an error with this state and a formatted message. */

@@ -151,6 +151,7 @@ final class PostgresClient implements AutoCloseable {
     return switch (state) {
       case "08001", "08003", "08006" -> Call.NO_RESPONSE;
       case "08007" -> "OUTCOME_UNKNOWN";
+      case "22L01" -> "IDEMPOTENCY_KEY_REUSED";
       case "22023" ->
           String.valueOf(error.getMessage()).contains("idempotency key")
               ? "IDEMPOTENCY_KEY_REUSED"

@@ -44,12 +44,13 @@ final class DateTimeRules {
 
   static void addRules(RuleTable rules) {
     rules.addRule(
-        "now transaction_timestamp statement_timestamp current_timestamp",
+        "now transaction_timestamp current_timestamp",
         call -> getCurrentTime(call, TIMESTAMPTZ));
+    rules.addRule("statement_timestamp", call -> call.context().getStatementTime());
     rules.addRule("current_date", call -> getCurrentTime(call, DATE));
     rules.addRule("localtimestamp", call -> getCurrentTime(call, TIMESTAMP));
     rules.addRule("localtime", call -> getCurrentTime(call, TIME));
-    rules.addRefusal("clock_timestamp timeofday", "use now()");
+    rules.addRefusal("clock_timestamp timeofday", "use statement_timestamp()");
     rules.addRule("justify_days justify_hours justify_interval", DateTimeRules::translateJustify);
     rules.addRule("to_number", NumberFormats::parseNumber);
     rules.addRule(

@@ -1,0 +1,294 @@
+package dev.lockstep.postgres;
+
+import org.postgresql.PGStatement;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.lockstep.postgres.RawClient.encodeMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.commit.KeyState;
+import dev.lockstep.commit.retention.RetentionPolicy;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.server.NodeServices;
+import dev.lockstep.transaction.BaseVersion;
+import dev.lockstep.transaction.CommitRequest;
+import dev.lockstep.transaction.Operation;
+import dev.lockstep.transaction.RequestFingerprints;
+import dev.lockstep.transaction.workspace.DatasetRights;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** Repeats a job under its idempotency key, each time on a new connection. */
+class RetryTest extends EndpointTestBase {
+  private interface Job {
+    void runJob(Connection client) throws Exception;
+  }
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    execute(
+        """
+        CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100);
+        CREATE TABLE log (id int); CREATE TABLE times (ts timestamptz)""");
+  }
+
+  private Connection connectWithKey() throws SQLException {
+    return connect("options=-c%20lockstep.idempotency_key=" + dataset);
+  }
+
+  private static String getCommittedVersion(Connection client) throws SQLException {
+    return query(client, "SHOW lockstep.committed_version").getFirst();
+  }
+
+  /** Returns the committed version. */
+  private String runWithKey(Job job) throws Exception {
+    try (Connection client = connectWithKey()) {
+      job.runJob(client);
+      return getCommittedVersion(client);
+    }
+  }
+
+  /** Sends each statement by itself. The data of a COPY is the row 7. */
+  private static Job createJob(String script) {
+    return client -> {
+      for (String sql : script.split("; ", -1)) {
+        if (sql.startsWith("COPY")) {
+          client.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader("7\n"));
+        } else {
+          execute(client, sql);
+        }
+      }
+    };
+  }
+
+  private void assertReplays(Job job) throws Exception {
+    assertThat(runWithKey(job)).isNotEmpty().isEqualTo(runWithKey(job));
+  }
+
+  private static void withdrawAmount(Connection client, int amount) throws SQLException {
+    int balance = Integer.parseInt(query(client, "SELECT balance FROM accounts").getFirst());
+    execute(client, "UPDATE accounts SET balance = " + (balance - amount));
+  }
+
+  @Test
+  void replaysWritesThatAreComputedFromQueries() throws Exception {
+    assertReplays(
+        client -> {
+          execute(client, "BEGIN");
+          withdrawAmount(client, 10);
+          withdrawAmount(client, 5);
+          execute(client, "INSERT INTO times VALUES (now()); COMMIT");
+          assertThat(query(client, "SELECT balance FROM accounts")).containsExactly("85");
+        });
+  }
+
+  @Test
+  void replaysWithAKeyFromSetConfig() throws Exception {
+    for (int run = 0; run < 2; run++) {
+      execute("BEGIN");
+      query("SELECT set_config('lockstep.idempotency_key', ?, true)", dataset);
+      withdrawAmount(connection, 10);
+      execute("COMMIT");
+    }
+    assertThat(query("SELECT balance FROM accounts")).containsExactly("90");
+  }
+
+  @Test
+  void namesTheCommitIfQueriesPrecedeTheKey() throws Exception {
+    String rest =
+        "SET LOCAL lockstep.idempotency_key = '%s'; UPDATE accounts SET balance = %d; COMMIT";
+    execute("BEGIN; TABLE accounts; " + rest.formatted(dataset, 90));
+    String version = getCommittedVersion(connection);
+
+    assertThatThrownBy(() -> execute("BEGIN; TABLE accounts; " + rest.formatted(dataset, 80)))
+        .hasFieldOrPropertyWithValue("SQLState", "22L01")
+        .hasMessageContaining("has already committed as version " + version)
+        .hasMessageNotContaining("new key");
+    assertThat(query("SELECT balance FROM accounts")).containsExactly("90");
+  }
+
+  @Test
+  void advisesNoNewKeyForOtherWrites() throws Exception {
+    String version = runWithKey(createJob("INSERT INTO log VALUES (1)"));
+
+    assertThatThrownBy(() -> runWithKey(createJob("INSERT INTO log VALUES (2)")))
+        .hasFieldOrPropertyWithValue("SQLState", "22023")
+        .hasMessageContaining("has already committed as version " + version)
+        .hasMessageNotContaining("new key");
+  }
+
+  @Test
+  void readsTheLatestVersionUnlessTheTransactionCanBeARetry() throws Exception {
+    try (Connection client = connectWithKey()) {
+      execute(client, "INSERT INTO log VALUES (1); BEGIN; COMMIT; BEGIN");
+      assertThat(query(client, "TABLE log")).containsExactly("1");
+      execute(client, "COMMIT");
+    }
+    try (Connection client = connectWithKey()) {
+      assertThat(query(client, "TABLE log")).containsExactly("1");
+      execute(client, "BEGIN READ ONLY");
+      assertThat(query(client, "TABLE log")).containsExactly("1");
+      execute(client, "COMMIT; BEGIN; SELECT 1; COMMIT");
+
+      assertSqlState("22L01", () -> execute(client, "BEGIN; TABLE log; COMMIT"));
+      execute(client, "BEGIN");
+      assertThat(query(client, "TABLE log")).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE s (id int); COPY s FROM STDIN; INSERT INTO log TABLE s; DROP TABLE s",
+        "CREATE TABLE s (id int PRIMARY KEY); COPY s FROM STDIN; CREATE INDEX ON s (id); DROP TABLE log; ALTER TABLE s RENAME TO log",
+        "COPY log FROM STDIN; ALTER TABLE log ADD note text"
+      })
+  void replaysCopyWithDdl(String script) throws Exception {
+    Job job = createJob("BEGIN; " + script + "; COMMIT");
+    String version = runWithKey(job);
+
+    assertThat(runWithKey(job)).isEqualTo(version);
+    // The version before the commit is out of reach, as after its expiry.
+    assertThat(
+            runWithKey(
+                client -> {
+                  execute(client, "SET lockstep.min_version = " + version);
+                  job.runJob(client);
+                }))
+        .isEqualTo(version);
+    assertThat(query("SELECT id FROM log")).containsExactly("7");
+  }
+
+  @Test
+  void replaysLoneCopyAfterAddedColumn() throws Exception {
+    Job job = createJob("COPY log FROM STDIN");
+    String version = runWithKey(job);
+    execute("ALTER TABLE log ADD note text");
+
+    assertThat(runWithKey(job)).isEqualTo(version);
+    assertSqlState("22023", () -> runWithKey(createJob("COPY log FROM STDIN (NULL '7')")));
+  }
+
+  @Test
+  void replaysAJobThatHandlesAnError() throws Exception {
+    assertReplays(
+        client -> {
+          execute(client, "BEGIN; SAVEPOINT s");
+          assertSqlState("23505", () -> execute(client, "INSERT INTO accounts VALUES (1, 5)"));
+          execute(client, "ROLLBACK TO s");
+          execute(client, "UPDATE accounts SET balance = balance + 5; COMMIT");
+        });
+    assertThat(query("SELECT balance FROM accounts")).containsExactly("105");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void replaysWhetherOrNotTheDriverDescribes(boolean describesFirst, boolean isFirstLone)
+      throws Exception {
+    String version = runWithKey(createInsertJob(describesFirst, isFirstLone, 1));
+
+    for (boolean isLone : List.of(true, false)) {
+      assertThat(runWithKey(createInsertJob(!describesFirst, isLone, 1))).isEqualTo(version);
+      assertSqlState("22023", () -> runWithKey(createInsertJob(!describesFirst, isLone, 2)));
+    }
+    assertThat(query("TABLE times")).hasSize(1);
+  }
+
+  private static Job createInsertJob(boolean describes, boolean isLone, long epochMillis) {
+    return client -> {
+      execute(client, "SET lockstep.commit_message = '" + describes + "'");
+      client.setAutoCommit(isLone);
+      try (PreparedStatement insert = client.prepareStatement("INSERT INTO times VALUES (?)")) {
+        insert.unwrap(PGStatement.class).setPrepareThreshold(describes ? -1 : 0);
+        insert.setTimestamp(1, new Timestamp(epochMillis));
+        insert.executeUpdate();
+      }
+      client.setAutoCommit(true);
+    };
+  }
+
+  @Test
+  void describesAWriteWhoseTableTheCommitHasDropped() throws Exception {
+    assertReplays(
+        client -> {
+          execute(client, "BEGIN");
+          try (PreparedStatement insert = client.prepareStatement("INSERT INTO log VALUES (?)")) {
+            assertThat(insert.getParameterMetaData().getParameterTypeName(1)).isEqualTo("int4");
+          }
+          execute(client, "DROP TABLE log; COMMIT");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void comparesTheSettingsThatAWriteUses(String wrapper) throws Exception {
+    execute("CREATE SCHEMA %1$s_b; CREATE TABLE %1$s_b.times (ts timestamptz)".formatted(dataset));
+    String job = "SET TimeZone = '%s'; SET search_path = missing, %s; " + wrapper;
+    String insert = "INSERT INTO times VALUES ('2026-01-01 00:00')";
+    runWithKey(createJob(job.formatted("UTC", dataset, insert)));
+
+    assertSqlState("22023", () -> runWithKey(createJob(job.formatted("Japan", dataset, insert))));
+    assertSqlState(
+        "22023", () -> runWithKey(createJob(job.formatted("UTC", dataset + "_b", insert))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void ignoresTheSettingsThatNoWriteUses(String wrapper) throws Exception {
+    String job = "SET TimeZone = '%s'; SET search_path = %s; " + wrapper;
+    String insert = "INSERT INTO " + dataset + ".times VALUES ('2026-01-01 00:00+02'), (now())";
+
+    assertThat(runWithKey(createJob(job.formatted("UTC", "a", insert))))
+        .isEqualTo(runWithKey(createJob(job.formatted("Japan", "b", insert))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, %s", "true, %s", "true, BEGIN; %s; COMMIT"})
+  void replaysTheFingerprintsOfEarlierReleases(boolean coversOnlyWrites, String wrapper)
+      throws Exception {
+    String sql = "INSERT INTO log VALUES (1)";
+    List<Operation> operations =
+        List.of(new Operation.Sql(sql, List.of(), new Operation.SqlOptions(dataset, true, null)));
+    CommitRequest request =
+        new CommitRequest(
+            dataset, BaseVersion.LATEST, "", operations, List.of(), DatasetRights.ALL, null);
+    long version =
+        endpoint
+            .node()
+            .getServices()
+            .transactions()
+            .commit(
+                coversOnlyWrites
+                    ? request.withWritesFingerprint(RequestFingerprints.computeForWrites(operations))
+                    : request)
+            .version();
+
+    assertThat(runWithKey(createJob(wrapper.formatted(sql)))).isEqualTo(Long.toString(version));
+    assertSqlState("22023", () -> runWithKey(createJob(wrapper.formatted(sql + ", (2)"))));
+    assertThat(query("TABLE log")).containsExactly("1");
+  }
+
+  @Test
+  void refusesWritesAfterARollbackOfTheKey() throws SQLException {
+    execute("SET lockstep.idempotency_key = '" + dataset + "'");
+    execute("BEGIN; SAVEPOINT s; SET LOCAL lockstep.idempotency_key = 'undone'");
+    execute("INSERT INTO log VALUES (1); ROLLBACK TO s");
+
+    assertSqlState("25001", () -> execute("INSERT INTO log VALUES (1)"));
+  }
+}
