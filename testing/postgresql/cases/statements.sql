@@ -79,3 +79,9 @@ CREATE TABLE scratch (v varchar(3)) ;; COPY scratch FROM STDIN <<< abcd
 CREATE TABLE scratch (v varchar(3)) ;; ALTER TABLE scratch ALTER v TYPE varchar(4) ;; INSERT INTO scratch VALUES ('abcd')
 BEGIN ;; SAVEPOINT a ;; DELETE FROM events WHERE id > 2 ;; ROLLBACK TO a ;; SELECT count(*) FROM events
 BEGIN ;; DECLARE c CURSOR FOR SELECT id FROM events ORDER BY id ;; MOVE 2 c ;; FETCH 3 c ;; FETCH ALL c
+CREATE TABLE scratch AS WITH b AS (SELECT 0.0 AS x) SELECT * FROM b ;; UPDATE scratch SET x = 0.25 ;; TABLE scratch
+CREATE TABLE scratch AS SELECT * FROM (SELECT round(price) AS x FROM events) s ;; UPDATE scratch SET x = x * 1.04 ;; TABLE scratch
+CREATE TABLE scratch AS SELECT * FROM (VALUES (0.5)) v (x) ;; INSERT INTO scratch VALUES (0.04) ;; TABLE scratch
+CREATE TABLE scratch AS SELECT price::numeric FROM events ;; UPDATE scratch SET price = 0.125 ;; TABLE scratch
+CREATE TABLE scratch AS SELECT x FROM (SELECT price AS x FROM events) s ;; UPDATE scratch SET x = 0.125 ;; TABLE scratch
+CREATE TABLE scratch (s text) ;; COPY scratch FROM STDIN <<< a\000b ;; TABLE scratch

@@ -129,3 +129,12 @@ to_timestamp('2026-03-01 12:15', 'YYYY-MM-DD HH:MI')
 to_number('1,234.50', '9,999.99')
 to_timestamp(id / 0.7), to_timestamp(1772345730 + speed / 7) FROM events
 timestamp '2026-03-08' - interval '7000 years'
+date_trunc('month', ts) + interval '1 month -1 second', ts - interval '1 month 12 hours' FROM events
+ts + interval '1 month -1 day', ts - interval '1 month 1 day', ts + interval '-1 month 2 days -3 hours' FROM events
+ts + i, ts - i, i + ts FROM events, (VALUES (interval '1 month -7 hours'), ('-1 year 3 days'), ('1 hour'), ('0'), ('1 month 1 day')) v (i)
+timestamptz '2026-02-08 02:30' + interval '1 month 1 day', timestamptz '2026-02-08 02:30' + i FROM (SELECT interval '1 month 1 day' i) s
+(timestamptz '2026-03-01', interval '1 month -1 second') OVERLAPS (timestamptz '2026-03-30', interval '1 hour')
+ts - age(ts, '2025-01-31 12:00') FROM events
+g FROM generate_series(timestamptz '2026-03-01 06:00', '2025-12-15', '-1 month -12 hours') g
+(local_ts - timestamp '2020-01-01') / 60 / 60 / id FROM events
+extract(epoch FROM avg(local_ts - timestamp '2020-01-01') / 60 / 60), to_char(avg(ts - '2020-01-01') / 60, 'HH24:MI:SS') FROM events

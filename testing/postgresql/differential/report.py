@@ -17,6 +17,8 @@ FAULTS = {
 }
 REQUIRED_VERDICTS = {
     "dashboards.sql": Verdict.SAME,
+    "names.sql": Verdict.SAME,
+    "transactions.sql": Verdict.SAME,
     "quotients.sql": Verdict.SAME,
     "errors.sql": Verdict.SAME_ERROR,
 }

@@ -1,7 +1,5 @@
 package dev.lockstep.transaction;
 
-import java.time.Instant;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.commit.Attempt;
@@ -20,8 +18,10 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +97,8 @@ public final class Transaction implements AutoCloseable {
                 () ->
                     new LockstepException(
                         ErrorCode.UNAVAILABLE,
-                        "the outcome of idempotency key '%s' has just expired".formatted(callerKey)));
+                        "the outcome of idempotency key '%s' has just expired"
+                            .formatted(callerKey)));
     if (!(recorded.outcome() instanceof Outcome.Committed(long version))) {
       throw new KeyReusedException(callerKey, recorded);
     }

@@ -191,7 +191,8 @@ class ForwardingTest extends SingleNodeTest {
             ResultFormat.JSON,
             null,
             TIMEOUT,
-            ExpectedSchemas.NONE, /* now= */ null);
+            ExpectedSchemas.NONE,
+            /* now= */ null);
     try (Page page = queries.openPage(caller, request)) {
       return page.getNodeName();
     }

@@ -1,10 +1,10 @@
 package dev.lockstep.postgres;
 
-import dev.lockstep.postgres.wire.InputShutdown;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.session.Session;
 import dev.lockstep.postgres.wire.ConnectionFailure;
 import dev.lockstep.postgres.wire.Errors;
+import dev.lockstep.postgres.wire.InputShutdown;
 import dev.lockstep.postgres.wire.Message;
 import dev.lockstep.postgres.wire.MessageReader;
 import dev.lockstep.postgres.wire.MessageWriter;

@@ -76,7 +76,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   private void acceptConnections(NodeServices services) {
-    Dialect dialect = new Dialect(services.engine());
+    Dialect dialect = new Dialect(services.engine(), services.admission().getMemoryBudget());
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();

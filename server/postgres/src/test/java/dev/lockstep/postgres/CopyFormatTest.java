@@ -1,10 +1,10 @@
 package dev.lockstep.postgres;
 
-import java.io.StringReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.StringReader;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The behavior of the dialect that a comparison with a PostgreSQL server cannot show. */
 class DialectTest extends EndpointTestBase {
@@ -137,6 +138,57 @@ class DialectTest extends EndpointTestBase {
   void keepsQuotientOfViewNumeric() throws SQLException {
     execute("CREATE VIEW v AS SELECT 5 / 2.0 AS half");
     assertThat(query("SELECT half::int FROM v")).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ==> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          UTC ==> timestamptz '2026-03-01' + interval '1 month -1 second' ==> 2026-03-31 23:59:59+00
+          UTC ==> timestamptz '2026-03-01 06:00' - i FROM (SELECT interval '1 month 12 hours' i) s ==> 2026-01-31 18:00:00+00
+          UTC ==> min(g) FROM generate_series(timestamptz '2026-03-01 06:00', '2026-01-15', '-1 month -12 hours') g ==> 2026-01-31 18:00:00+00
+          Europe/Berlin ==> timestamptz '2026-01-29 02:30' + interval '2 months 1 day' ==> 2026-03-30 03:30:00+02
+          Europe/Berlin ==> timestamptz '2026-01-29 02:30' + i FROM (SELECT interval '2 months 1 day' i) s ==> 2026-03-30 03:30:00+02
+          """)
+  void addsTheMonthsOfAnIntervalFirst(String zone, String sql, String expected)
+      throws SQLException {
+    execute("SET TimeZone = '" + zone + "'");
+    assertThat(query("SELECT " + sql)).containsExactly(expected);
+  }
+
+  @Test
+  void dividesAnIntervalRepeatedly() throws SQLException {
+    execute("CREATE TABLE t AS SELECT timestamp '2026-03-01' AS a, timestamp '2026-03-02' AS b");
+    assertThat(query("SELECT to_char(avg(b - a) / 60 / 60 / 2, 'HH24:MI:SS') FROM t"))
+        .containsExactly("00:00:12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH c AS (SELECT 0.0 AS x) SELECT * FROM c",
+        "SELECT x FROM (SELECT round(x, 1) AS x FROM t) s",
+        "SELECT * FROM (VALUES (0.5)) v (x)",
+        "SELECT x::numeric FROM t",
+        "TABLE doubled"
+      })
+  void refusesToRoundAWriteToAComputedColumn(String source) throws SQLException {
+    execute("CREATE TABLE t AS SELECT 1.0::numeric(4,1) AS x");
+    execute("CREATE VIEW doubled AS SELECT (x * 2)::numeric AS x FROM t");
+    execute("CREATE TABLE u AS " + source);
+
+    assertSqlState("22003", () -> execute("UPDATE u SET x = 0.25"));
+  }
+
+  @Test
+  void keepsADeclaredPrecisionThroughSubqueries() throws SQLException {
+    execute("CREATE TABLE t AS SELECT * FROM (SELECT 1::numeric(4,1) AS x) s");
+    execute("CREATE TABLE u AS WITH c (y) AS (TABLE t) SELECT s.z FROM (SELECT y AS z FROM c) s");
+    execute("UPDATE u SET z = 0.25");
+
+    assertThat(query("TABLE u")).containsExactly("0.3");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.lockstep.postgres;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.lockstep.postgres.RawClient.encodeFields;
 import static dev.lockstep.postgres.RawClient.encodeMessage;
 import static dev.lockstep.postgres.RawClient.encodePacket;
@@ -13,6 +11,8 @@ import java.io.IOException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks message sequences against the "Message Flow" section of the PostgreSQL manual. */
 class ProtocolTest extends EndpointTestBase {

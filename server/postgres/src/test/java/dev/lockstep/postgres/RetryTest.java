@@ -1,37 +1,26 @@
 package dev.lockstep.postgres;
 
-import org.postgresql.PGStatement;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static dev.lockstep.postgres.RawClient.encodeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lockstep.commit.KeyState;
-import dev.lockstep.commit.retention.RetentionPolicy;
-import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.server.NodeServices;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RequestFingerprints;
 import dev.lockstep.transaction.workspace.DatasetRights;
-import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Timestamp;
-import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
+import org.postgresql.PGStatement;
 
 /** Repeats a job under its idempotency key, each time on a new connection. */
 class RetryTest extends EndpointTestBase {
@@ -274,7 +263,8 @@ class RetryTest extends EndpointTestBase {
             .transactions()
             .commit(
                 coversOnlyWrites
-                    ? request.withWritesFingerprint(RequestFingerprints.computeForWrites(operations))
+                    ? request.withWritesFingerprint(
+                        RequestFingerprints.computeForWrites(operations))
                     : request)
             .version();
 

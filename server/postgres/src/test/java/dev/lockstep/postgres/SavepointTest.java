@@ -39,7 +39,11 @@ class SavepointTest extends EndpointTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"23505, INSERT INTO t VALUES (0)", "22012, SELECT 1 / id FROM t", "22012, SELECT pg_backend_pid() / id FROM t"})
+  @CsvSource({
+    "23505, INSERT INTO t VALUES (0)",
+    "22012, SELECT 1 / id FROM t",
+    "22012, SELECT pg_backend_pid() / id FROM t"
+  })
   void validatesReadThatAnErrorRevealed(String state, String sql) throws SQLException {
     execute("BEGIN; SAVEPOINT a");
     assertSqlState(state, () -> execute(sql));

@@ -1,22 +1,22 @@
 package dev.lockstep.postgres;
 
-import java.lang.reflect.InvocationTargetException;
-import com.google.common.reflect.Reflection;
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.commit.retention.Retention;
-import dev.lockstep.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.commit.retention.Retention;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.server.Backends;
 import dev.lockstep.server.Node;
 import dev.lockstep.server.NodeConfig;
 import dev.lockstep.storage.InMemoryObjectStore;
+import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.commit.retention.Retention;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -105,6 +107,18 @@ class TransactionTest extends EndpointTestBase {
     execute("COMMIT");
 
     assertThat(query(READ_BOTH)).containsExactly("1|1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-rename-conflicts-with-other-datasets.md",
+      withExceptions = AssertionError.class)
+  void renamesDespiteANewTableInAnotherDataset() throws SQLException {
+    execute("CREATE SCHEMA unrelated");
+    execute("BEGIN; ALTER TABLE events RENAME TO history");
+    execute(other, "CREATE TABLE unrelated.t (id BIGINT)");
+
+    assertThatCode(() -> execute("COMMIT")).doesNotThrowAnyException();
   }
 
   @Test

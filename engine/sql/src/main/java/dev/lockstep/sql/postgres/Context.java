@@ -1,14 +1,14 @@
 package dev.lockstep.sql.postgres;
 
-import dev.lockstep.sql.SqlLiterals;
-import java.util.EnumSet;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.primitives.Ints;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.postgres.function.JsonRules;
 import dev.lockstep.sql.postgres.function.Templates;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,16 +30,22 @@ public final class Context {
   private final FloatArithmetic floatArithmetic = new FloatArithmetic();
   private List<String> defaultQualifier = List.of();
   private final NumericUsage numericUsage;
-  private final Set<String> constrainedCasts = new HashSet<>();
+  private final Map<Integer, Set<String>> qualifiedNames;
+  private final TextBudget textBudget;
   private final Set<SessionInput> sessionInputs = EnumSet.noneOf(SessionInput.class);
   private int recursiveTableCount;
   private boolean isInView;
+  private boolean isInNewTable;
 
   Context(
       Environment environment,
       Cache<String, SqlType> probedTypes,
       List<Expression> parameters,
-      NumericUsage numericUsage) {
+      NumericUsage numericUsage,
+      Map<Integer, Set<String>> qualifiedNames,
+      TextBudget textBudget) {
+    this.qualifiedNames = qualifiedNames;
+    this.textBudget = textBudget;
     this.numericUsage = numericUsage;
     this.parameters = parameters;
     this.environment = environment;
@@ -241,9 +247,13 @@ public final class Context {
 
   /** Qualifies the name of an existing relation, unless the engine resolves it alike. */
   List<String> resolveName(List<String> name) {
-    if (name.size() > 1 || (getSearchPath().size() < 2 && !isInView)) {
-      return name;
-    }
+    return name.size() > 1 || (getSearchPath().size() < 2 && !isInView) ? name : qualifyName(name);
+  }
+
+  /**
+   * Qualifies a bare {@code name} with the first dataset of the search path that has it, if any.
+   */
+  List<String> qualifyName(List<String> name) {
     return getSearchPath().stream()
         .map(dataset -> List.of(dataset, name.getFirst()))
         .filter(environment::hasObject)
@@ -270,7 +280,21 @@ public final class Context {
     List<String> path =
         name.size() > 1 ? name : Stream.concat(defaultQualifier.stream(), name.stream()).toList();
     return new Scope.Relation(
-        name.getLast(), () -> convertColumns(environment.describeRelation(path)));
+        name.getLast(),
+        () -> {
+          List<Expression> columns = convertColumns(environment.describeRelation(path));
+          // A view does not record which of its columns are computed.
+          return isInNewTable && environment.isTable(path)
+              ? columns.stream().map(Context::markDeclaredPrecision).toList()
+              : columns;
+        });
+  }
+
+  /** The engine gives the maximum precision to sums and products. */
+  private static Expression markDeclaredPrecision(Expression column) {
+    return column.getType().getPrecision() < SqlType.MAX_PRECISION
+        ? column.withDeclaredPrecision()
+        : column;
   }
 
   List<Column> describeTarget(List<String> name) {
@@ -306,13 +330,21 @@ public final class Context {
     return numericUsage.isGroupKey(value);
   }
 
-  /** Records that {@code cast} is to a type with a precision. */
-  void markConstrained(Expression cast) {
-    constrainedCasts.add(cast.getSql());
+  /** Returns the columns that the SELECT whose list starts at {@code position} must qualify. */
+  Set<String> getQualifiedNames(int position) {
+    return qualifiedNames.computeIfAbsent(position, _ -> new HashSet<>());
   }
 
-  boolean isConstrained(Expression value) {
-    return constrainedCasts.contains(value.getSql());
+  /** Counts the SQL of {@code value} against the limits of the statement. */
+  void chargeText(Expression value) {
+    if (value.findConstant().isEmpty()) {
+      textBudget.chargeCharacters(value.getBareSql().length());
+    }
+  }
+
+  /** Makes later tables tell which of their columns have a declared precision. */
+  void startNewTable() {
+    isInNewTable = true;
   }
 
   boolean isInView() {

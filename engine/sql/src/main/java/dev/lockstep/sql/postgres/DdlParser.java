@@ -44,6 +44,8 @@ final class DdlParser {
     List<String> name = context.resolveNewName(cursor.readQualifiedName());
     if (header.contains("view")) {
       context.startView(name);
+    } else {
+      context.startNewTable();
     }
     header += Cursor.quotePath(name);
     String columns =
@@ -81,10 +83,7 @@ final class DdlParser {
       return context.resolveUnknown(value, SqlType.TEXT);
     }
     // In PostgreSQL, a table column takes a precision only from a column or a cast.
-    boolean isUnconstrained =
-        !context.isInView()
-            && !context.isConstrained(source)
-            && (type.getPrecision() == SqlType.MAX_PRECISION || !source.getSql().startsWith("\""));
+    boolean isUnconstrained = !context.isInView() && !source.hasDeclaredPrecision();
     return context.cast(
         value,
         type.hasVariableScale() || isUnconstrained

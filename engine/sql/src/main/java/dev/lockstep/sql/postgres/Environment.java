@@ -17,6 +17,9 @@ public interface Environment {
   /** Returns whether the dataset, or the table or view, with the qualified {@code name} exists. */
   boolean hasObject(List<String> name);
 
+  /** Returns whether the existing relation {@code name} is a table, and not a view. */
+  boolean isTable(List<String> name);
+
   /** Returns the columns of the table or view with the qualified {@code name}, or throws. */
   List<Column> describeRelation(List<String> name);
 
@@ -33,4 +36,7 @@ public interface Environment {
 
   /** Returns a readable view whose query names the relation {@code name}, and {@code column}. */
   Optional<String> findDependentView(List<String> name, Optional<String> column);
+
+  /** Reserves heap until the translation ends, or throws. */
+  void reserveMemory(long byteCount);
 }

@@ -26,9 +26,19 @@ public final class Expression {
     NAMED_ARGUMENT
   }
 
-  /** The name of a result column. A default one, such as a type's name, yields to an outer cast. */
-  private record Label(String name, boolean isDefault) {
+  /**
+   * Describes a result column.
+   *
+   * @param isDefault whether the name, such as a type's, yields to an outer cast
+   * @param hasDeclaredPrecision whether the value comes unchanged from a table's column or from a
+   *     cast with a precision
+   */
+  private record Label(String name, boolean isDefault, boolean hasDeclaredPrecision) {
     static final Label NONE = new Label("?column?", true);
+
+    Label(String name, boolean isDefault) {
+      this(name, isDefault, false);
+    }
   }
 
   private final String sql;
@@ -238,6 +248,27 @@ public final class Expression {
     return new Expression(sql, type, constant, form, new Label(name, false), elements);
   }
 
+  /** Like {@link #withLabel}, for another name of the same column. */
+  Expression withAlias(String name) {
+    return new Expression(
+        sql, type, constant, form, new Label(name, false, label.hasDeclaredPrecision()), elements);
+  }
+
+  /** Makes this a reference to {@code column}. */
+  Expression withLabelOf(Expression column) {
+    return new Expression(sql, type, constant, form, column.label, elements)
+        .withAlias(column.getLabel());
+  }
+
+  Expression withDeclaredPrecision() {
+    return new Expression(
+        sql, type, constant, form, new Label(label.name(), label.isDefault(), true), elements);
+  }
+
+  boolean hasDeclaredPrecision() {
+    return label.hasDeclaredPrecision();
+  }
+
   /** Takes the label of {@code operand}, or {@code name} if that is only a default. */
   Expression withDefaultLabel(Expression operand, String name) {
     return new Expression(
@@ -245,7 +276,7 @@ public final class Expression {
         type,
         constant,
         form,
-        operand.label.isDefault() ? new Label(name, true) : operand.label,
+        operand.label.isDefault() ? new Label(name, true) : new Label(operand.getLabel(), false),
         elements);
   }
 

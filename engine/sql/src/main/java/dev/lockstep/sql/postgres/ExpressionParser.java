@@ -1,6 +1,7 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.sql.lexer.Token;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -70,7 +71,20 @@ final class ExpressionParser {
   }
 
   List<SortKey> readOptionalOrder() {
-    return cursor.accept("order", "by") ? cursor.readList(this::readSortKey) : List.of();
+    return readOptionalOrder(this::readKey);
+  }
+
+  List<SortKey> readOptionalOrder(Supplier<Expression> keyReader) {
+    return cursor.accept("order", "by")
+        ? cursor.readList(() -> readSortKey(keyReader.get()))
+        : List.of();
+  }
+
+  /** Returns whether the next token cannot continue a name to a longer expression. */
+  boolean isAtExpressionEnd() {
+    return peekLevel() == Level.NONE
+        && cursor.peekToken(0).kind() != Token.Kind.STRING
+        && !cursor.isAtAny(Set.of("(", "[", ".", "::", "and", "or"));
   }
 
   /** Reads a key of ORDER BY or GROUP BY, where a bare name prefers an alias to an outer column. */
@@ -82,8 +96,7 @@ final class ExpressionParser {
         : key;
   }
 
-  private SortKey readSortKey() {
-    Expression key = readKey();
+  private SortKey readSortKey(Expression key) {
     // A bare name can be an output column, which QueryParser checks.
     if (!key.getSql().startsWith("\"")
         || scope
@@ -132,6 +145,7 @@ final class ExpressionParser {
   /** Reads operands and the operators between them that bind tighter than {@code floor}. */
   private Expression readAbove(Level floor) {
     Expression left = cursor.readNested(this::readPrefixed);
+    context.chargeText(left);
     int length = 0;
     for (Level level = peekLevel(); level.compareTo(floor) > 0; level = peekLevel()) {
       if (++length > MAX_CHAIN_LENGTH) {
@@ -155,6 +169,7 @@ final class ExpressionParser {
                   : result.withoutLabel();
             }
           };
+      context.chargeText(left);
     }
     return left;
   }

@@ -167,6 +167,11 @@ final class FromParser {
       Optional<Scope.Relation> commonTable =
           path.size() == 1 ? scope.findCommonTable(path.getFirst()) : Optional.empty();
       List<String> resolved = commonTable.isPresent() ? path : context.resolveName(path);
+      if (commonTable.filter(table -> !table.name().equals(path.getFirst())).isPresent()) {
+        // PostgreSQL reads the table, and so does DuckDB if the name is qualified.
+        resolved = context.qualifyName(path);
+        commonTable = resolved.equals(path) ? commonTable : Optional.empty();
+      }
       return readAlias(
           resolved.equals(path) ? cursor.copyFrom(start).strip() : Cursor.quotePath(resolved),
           commonTable.orElse(context.createRelation(resolved)));

@@ -6,4 +6,9 @@ public record IntervalValue(int months, int days, long microseconds) {
   boolean hasFixedLength() {
     return months == 0 && days == 0;
   }
+
+  /** Returns whether the result of an addition depends on the order of the fields. */
+  boolean hasMonthsAndOtherField() {
+    return months != 0 && (days != 0 || microseconds != 0);
+  }
 }

@@ -90,7 +90,7 @@ record Query(
                             "",
                             () ->
                                 output.getKind() == Kind.UNKNOWN ? SqlType.TEXT : output.getType())
-                        .withLabel(output.getLabel()))
+                        .withLabelOf(output))
         .toList();
   }
 }

@@ -88,8 +88,7 @@ final class QueryParser {
                     readSetOperator(),
                     readIntersection(commonScope, new Scope(commonScope)));
           }
-          return query.addText(
-              prefix, readModifiers(new ExpressionParser(cursor, context, scope), query));
+          return query.addText(prefix, readModifiers(scope, query));
         });
   }
 
@@ -269,12 +268,15 @@ final class QueryParser {
         .collect(joining(", ", "VALUES ", ""));
   }
 
-  private String readModifiers(ExpressionParser expressions, Query query) {
+  private String readModifiers(Scope scope, Query query) {
+    ExpressionParser expressions = new ExpressionParser(cursor, context, scope);
     String order = "";
     if (cursor.isAt("order", "by", "all")) {
       order = cursor.copyItem() + cursor.copyUntil(CLAUSE_KEYWORDS);
     } else if (cursor.isAt("order", "by")) {
-      List<SortKey> keys = expressions.readOptionalOrder();
+      KeyParser keyParser = new KeyParser(cursor, scope, expressions);
+      List<SortKey> keys =
+          expressions.readOptionalOrder(() -> keyParser.readSortKey(query.outputs().get()));
       keys.forEach(
           key ->
               Query.findOutput(query.outputs().get(), key.expression())

@@ -4,19 +4,22 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relations that one query level can name. It serves only to find types: the output keeps every
- * name, and DuckDB resolves it.
+ * The relations that one query level can name. The output keeps a name only where DuckDB, which
+ * ignores letter case and prefers aliases in some clauses, resolves it as PostgreSQL does.
  */
 final class Scope {
   /** Substitutes for the columns of a construct that only DuckDB can expand, such as PIVOT. */
@@ -38,7 +41,7 @@ final class Scope {
                 index < Math.min(columnNames.size(), renamed.size())
                     && !renamed.get(index).equals(OPAQUE_COLUMNS);
                 index++) {
-              renamed.set(index, renamed.get(index).withLabel(columnNames.get(index)));
+              renamed.set(index, renamed.get(index).withAlias(columnNames.get(index)));
             }
             return renamed;
           });
@@ -59,7 +62,7 @@ final class Scope {
                                           + "."
                                           + Cursor.quoteName(column.getLabel()),
                                       column::getType)
-                                  .withLabel(column.getLabel()))
+                                  .withLabelOf(column))
                   .toList());
     }
   }
@@ -71,6 +74,12 @@ final class Scope {
   private final List<Expression> aliases = new ArrayList<>();
   private final List<Expression> functionValues = new ArrayList<>();
   private Supplier<List<Expression>> outputs = List::of;
+  private List<Expression> selectList = List.of();
+
+  /** The input columns, in lower case, that an alias hides from DuckDB in some clause. */
+  private Set<String> qualifiedNames = new HashSet<>();
+
+  private boolean isInHaving;
   private int expansionCount;
   private boolean hasMergedColumns;
 
@@ -192,6 +201,94 @@ final class Scope {
     return hasMergedColumns;
   }
 
+  /** {@code names} is shared with the next pass, which reads what this one adds to it. */
+  void setQualifiedNames(Set<String> names) {
+    qualifiedNames = names;
+  }
+
+  void setSelectList(List<Expression> items) {
+    selectList = items;
+  }
+
+  void setInHaving(boolean value) {
+    isInHaving = value;
+  }
+
+  /**
+   * Qualifies the input column {@code name} if another value of the select list has that name. It
+   * applies to all clauses, since grouped expressions are recognized by their text.
+   */
+  void requireQualifier(String name) {
+    List<Expression> inputs = listLocalColumns(name);
+    if (!inputs.isEmpty()
+        && selectList.stream()
+            .anyMatch(
+                item ->
+                    Ascii.equalsIgnoreCase(item.getLabel(), name)
+                        && !Ascii.equalsIgnoreCase(item.getSql(), Cursor.quoteName(name))
+                        && !item.getSql().equals(inputs.getFirst().getSql()))) {
+      qualifiedNames.add(Ascii.toLowerCase(name));
+    }
+  }
+
+  /** Returns the known columns of this level's relations that have {@code name} in any case. */
+  List<Expression> listLocalColumns(String name) {
+    return relations.stream()
+        .flatMap(relation -> relation.columns().get().stream())
+        .filter(column -> !column.equals(OPAQUE_COLUMNS))
+        .filter(column -> Ascii.equalsIgnoreCase(column.getLabel(), name))
+        .toList();
+  }
+
+  /** Returns the input column {@code name} with its relation, if an alias would hide it. */
+  private Optional<Expression> findHiddenColumn(String name) {
+    List<Expression> inputs = listLocalColumns(name);
+    if (inputs.isEmpty()) {
+      return parent == null ? Optional.empty() : parent.findHiddenColumn(name);
+    }
+    if (!hasExactColumn(inputs, name)) {
+      if (hasExactColumn(aliases, name)) {
+        return Optional.empty();
+      }
+      if (parent != null && parent.hasExactInput(name)) {
+        throw createAmbiguityError("column", name);
+      }
+    }
+    if (isInHaving) {
+      requireQualifier(name);
+    }
+    if (!qualifiedNames.contains(Ascii.toLowerCase(name))) {
+      return Optional.empty();
+    }
+    if (inputs.size() > 1 && !hasMergedColumns) {
+      throw new DialectException("42702", "column reference \"%s\" is ambiguous".formatted(name));
+    }
+    // The columns of USING are equal wherever they are not NULL.
+    return Optional.of(
+        (inputs.size() == 1
+                ? inputs.getFirst()
+                : Expression.of(
+                    "coalesce(" + Expression.joinSql(inputs) + ")",
+                    () -> Coercions.findCommonType(inputs)))
+            .withAlias(name));
+  }
+
+  private boolean hasExactInput(String name) {
+    return hasExactColumn(listLocalColumns(name), name)
+        || (parent != null && parent.hasExactInput(name));
+  }
+
+  private static boolean hasExactColumn(List<Expression> columns, String name) {
+    return columns.stream().anyMatch(column -> column.getLabel().equals(name));
+  }
+
+  static DialectException createAmbiguityError(String kind, String name) {
+    return new DialectException(
+        "42702",
+        "%s reference \"%s\" is ambiguous; names compare without letter case"
+            .formatted(kind, name));
+  }
+
   /** Returns a reference to a column. If there is none, only asking for its type fails. */
   Expression createReference(List<String> path, boolean isInView) {
     String name = path.getLast();
@@ -200,6 +297,10 @@ final class Scope {
       return functionValue.get();
     }
     if (path.size() == 1) {
+      Optional<Expression> hidden = findHiddenColumn(name);
+      if (hidden.isPresent()) {
+        return hidden.get();
+      }
       Optional<Expression> input = findInputColumn(name);
       if (input.filter(value -> value.getSql().startsWith("\"")).isPresent()
           && (hidesOuterColumn(name) || (isInView && isOuterColumn(name)))) {
@@ -225,7 +326,8 @@ final class Scope {
                                 "42703",
                                 "column \"%s\" does not exist".formatted(String.join(".", path))))
                     .getType())
-        .withLabel(name);
+        .withLabelOf(column.orElse(Expression.NULL))
+        .withAlias(name);
   }
 
   void addCommonTable(Relation relation) {
@@ -237,16 +339,27 @@ final class Scope {
     aliases.add(item);
   }
 
+  /** Returns the common table that DuckDB reads for {@code name}, whose case may differ. */
   Optional<Relation> findCommonTable(String name) {
-    return Optional.ofNullable(commonTables.get(Ascii.toLowerCase(name)))
-        .or(() -> parent == null ? Optional.empty() : parent.findCommonTable(name));
+    return findNamed(name, scope -> scope.commonTables.values());
   }
 
   Optional<Relation> findRelation(String name) {
-    return relations.stream()
-        .filter(relation -> Ascii.equalsIgnoreCase(relation.name(), name))
-        .findFirst()
-        .or(() -> parent == null ? Optional.empty() : parent.findRelation(name));
+    return findNamed(name, scope -> scope.relations);
+  }
+
+  /** Returns the innermost match, and refuses one that hides the exact {@code name}. */
+  private Optional<Relation> findNamed(String name, Function<Scope, Collection<Relation>> lister) {
+    List<Relation> matches = new ArrayList<>();
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      lister.apply(scope).stream()
+          .filter(relation -> Ascii.equalsIgnoreCase(relation.name(), name))
+          .forEach(matches::add);
+    }
+    if (Iterables.indexOf(matches, relation -> relation.name().equals(name)) > 0) {
+      throw createAmbiguityError("table", name);
+    }
+    return matches.stream().findFirst();
   }
 
   /** Returns the column of a FROM item that has {@code name}, at this level or an outer one. */
@@ -299,10 +412,7 @@ final class Scope {
     for (Expression column : columns) {
       if (Ascii.equalsIgnoreCase(column.getLabel(), name)) {
         if (match != null) {
-          throw new DialectException(
-              "42702",
-              "column reference \"%s\" is ambiguous; names compare without letter case"
-                  .formatted(name));
+          throw createAmbiguityError("column", name);
         }
         match = column;
       }

@@ -22,6 +22,7 @@ final class SelectParser {
   private final Context context;
   private final Scope scope;
   private final ExpressionParser expressions;
+  private final KeyParser keys;
   private List<Item> items = List.of();
   private Supplier<List<Expression>> inputColumns = () -> List.of(Scope.OPAQUE_COLUMNS);
 
@@ -30,6 +31,7 @@ final class SelectParser {
     this.context = context;
     this.scope = scope;
     this.expressions = new ExpressionParser(cursor, context, scope);
+    this.keys = new KeyParser(cursor, scope, expressions);
   }
 
   Query readSelect() {
@@ -45,11 +47,20 @@ final class SelectParser {
     from = from.isEmpty() ? readFrom() : from;
     int fromEnd = cursor.getPosition();
     cursor.setPosition(listStart);
-    String prefix = "SELECT" + readQuantifier() + " ";
+    scope.setQualifiedNames(context.getQualifiedNames(listStart));
+    if (cursor.accept("distinct", "on")) {
+      cursor.skipItem();
+    } else if (!cursor.accept("all")) {
+      cursor.accept("distinct");
+    }
     items = cursor.readList(this::readItem);
     if (cursor.getPosition() != listEnd) {
       throw cursor.createSyntaxError();
     }
+    scope.setSelectList(items.stream().map(Item::value).toList());
+    // DISTINCT ON can name the items that follow it.
+    cursor.setPosition(listStart);
+    String prefix = "SELECT" + readQuantifier() + " ";
     if (prefix.equals("SELECT DISTINCT ")) {
       listOutputs().forEach(Comparisons::checkGroupable);
     }
@@ -109,7 +120,7 @@ final class SelectParser {
   private String readQuantifier() {
     if (cursor.accept("distinct", "on", "(")) {
       return " DISTINCT ON ("
-          + Expression.joinSql(cursor.readListUntil(")", expressions::readKey))
+          + Expression.joinSql(cursor.readListUntil(")", () -> keys.readSortKey(listOutputs())))
           + ")";
     }
     return cursor.accept("all") ? "" : cursor.copyOptional("distinct");
@@ -122,7 +133,9 @@ final class SelectParser {
       distance += 2;
     }
     if (cursor.peekKeyword(distance).equals("*")) {
-      return readStar(distance);
+      Item star = readStar(distance);
+      context.chargeText(star.value());
+      return star;
     }
     String alias = null;
     if (cursor.isAtName() && cursor.peekKeyword(1).equals(":")) {
@@ -148,7 +161,7 @@ final class SelectParser {
           () -> List.of(Scope.OPAQUE_COLUMNS));
     }
     if (alias != null) {
-      value = value.withLabel(alias);
+      value = value.withAlias(alias);
       scope.addAlias(value);
     }
     return new Item(value, null);
@@ -247,7 +260,9 @@ final class SelectParser {
                   ? "ALL"
                   : String.join(", ", cursor.readList(this::readGroupingElement)));
     }
+    scope.setInHaving(true);
     sql.append(expressions.readOptionalCondition("having"));
+    scope.setInHaving(false);
     if (cursor.accept("window")) {
       sql.append(" WINDOW ").append(String.join(", ", cursor.readList(this::readWindowDefinition)));
     }
@@ -277,9 +292,30 @@ final class SelectParser {
               ", ", cursor.readListUntil(")", () -> cursor.readNested(this::readGroupingElement)))
           + ")";
     }
-    Expression key = expressions.readKey();
+    if (isAtKeyList()) {
+      cursor.expect("(");
+      List<String> elements =
+          cursor.readListUntil(")", () -> cursor.readNested(this::readGroupingElement));
+      return "(" + String.join(", ", elements) + ")";
+    }
+    Expression key = keys.readGroupKey(listOutputs());
     (key.isRow() ? key.getElements() : List.of(key)).forEach(this::recordGroupKey);
     return key.isRow() ? "(" + Expression.joinSql(key.getElements()) + ")" : key.getSql();
+  }
+
+  /** Returns whether {@code (key, key, ...)} is a whole grouping element. */
+  private boolean isAtKeyList() {
+    int start = cursor.getPosition();
+    boolean isList = false;
+    if (cursor.accept("(") && !new QueryParser(cursor, context).isAtQuery()) {
+      cursor.copyUntil(Set.of(","));
+      boolean hasComma = cursor.isAt(",");
+      cursor.setPosition(start);
+      cursor.skipItem();
+      isList = hasComma && expressions.isAtExpressionEnd();
+    }
+    cursor.setPosition(start);
+    return isList;
   }
 
   /** {@code key} can be the position or the name of an item. */

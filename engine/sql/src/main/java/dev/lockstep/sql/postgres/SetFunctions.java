@@ -144,12 +144,12 @@ final class SetFunctions {
         checkStep(context, context.resolveUnknown(call.getArgument(2), SqlType.INTERVAL));
     Optional<IntervalValue> interval = context.findInterval(step);
     if (type.kind() == Kind.TIMESTAMP
-        || context.isUtc()
+        || (context.isUtc() && interval.filter(IntervalValue::hasMonthsAndOtherField).isEmpty())
         || step.isUnboundParameter()
         || interval.filter(IntervalValue::hasFixedLength).isPresent()) {
       return new Series(call.render(call.name(), start, stop, step), UnaryOperator.identity());
     }
-    if (interval.filter(value -> value.microseconds() == 0).isEmpty()) {
+    if (!context.isUtc() && interval.filter(value -> value.microseconds() == 0).isEmpty()) {
       throw DialectException.createUnsupported(
           "generate_series outside UTC with a step that is computed, or has both days and hours,",
           "write a constant step such as '1 day' or '36 hours'");

@@ -2,6 +2,7 @@ package dev.lockstep.sql.postgres;
 
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.Templates;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,8 @@ import java.util.Optional;
 final class TimeArithmetic {
   /** Fewer than a million days keep a date with a four-digit year within PostgreSQL's range. */
   private static final int MAX_UNCHECKED_DAY_DIGITS = 6;
+
+  private static final String DIVIDE_INTERVAL = createDivisionTemplate();
 
   private TimeArithmetic() {}
 
@@ -66,8 +69,10 @@ final class TimeArithmetic {
                   "22008: date out of range", "%1$s"),
               date);
     }
-    if (kind == Kind.TIMESTAMPTZ && operand.getKind() == Kind.INTERVAL && !context.isUtc()) {
-      return addInZone(context, operator, value, operand);
+    if (kind == Kind.TIMESTAMPTZ && operand.getKind() == Kind.INTERVAL) {
+      return context.isUtc()
+          ? addInUtc(context, operator, value, operand)
+          : addInZone(context, operator, value, operand);
     }
     if (operator.equals("-") && kind == Kind.TIME && operand.getKind() == Kind.TIME) {
       return context.format(
@@ -94,31 +99,81 @@ final class TimeArithmetic {
     return Operators.renderOperator(context, operator, value, operand);
   }
 
-  /** Months and days are added to the local time, and the rest of the interval to the instant. */
+  /** For a TIMESTAMPTZ, but not for a TIMESTAMP, DuckDB may apply the months last. */
+  private static Expression addInUtc(
+      Context context, String operator, Expression instant, Expression interval) {
+    if (context
+        .findInterval(interval)
+        .filter(value -> !value.hasMonthsAndOtherField())
+        .isPresent()) {
+      return Operators.renderOperator(context, operator, instant, interval);
+    }
+    return addToLocalTime(context, operator, instant, interval);
+  }
+
+  private static Expression addToLocalTime(
+      Context context, String operator, Expression instant, Expression interval) {
+    ZoneId zone = context.getTimeZone();
+    return context.toInstant(
+        Operators.renderOperator(context, operator, context.toLocal(instant, zone), interval),
+        zone);
+  }
+
+  /** The months and then the days are added to the local time, and the rest to the instant. */
   private static Expression addInZone(
       Context context, String operator, Expression instant, Expression interval) {
     Optional<IntervalValue> constant = context.findInterval(interval);
-    if (constant.filter(IntervalValue::hasFixedLength).isPresent()) {
+    if (constant.isEmpty()) {
+      Expression months = context.format(SqlType.INTERVAL, "date_trunc('month', %s)", interval);
+      Expression days =
+          context.format(SqlType.INTERVAL, "to_days(CAST(day(%s) AS INTEGER))", interval);
+      return context.format(
+          SqlType.TIMESTAMPTZ,
+          "(%1$s " + operator + " (%2$s - date_trunc('day', %2$s)))",
+          addUnlessZero(context, operator, addUnlessZero(context, operator, instant, months), days),
+          interval);
+    }
+    IntervalValue value = constant.get();
+    if (value.hasFixedLength()) {
       return Operators.renderOperator(context, operator, instant, interval);
     }
-    boolean hasNoTime = constant.filter(value -> value.microseconds() == 0).isPresent();
-    Expression days =
-        hasNoTime ? interval : context.format(SqlType.INTERVAL, "date_trunc('day', %s)", interval);
+    Expression result = instant;
+    if (value.months() != 0) {
+      result =
+          addToLocalTime(
+              context, operator, result, createInterval(context, value.months(), "months"));
+    }
+    if (value.days() != 0) {
+      result =
+          addToLocalTime(context, operator, result, createInterval(context, value.days(), "days"));
+    }
+    return value.microseconds() == 0
+        ? result
+        : Operators.renderOperator(
+            context,
+            operator,
+            result,
+            createInterval(context, value.microseconds(), "microseconds"));
+  }
+
+  private static Expression createInterval(Context context, long count, String unit) {
+    return context.cast(Expression.ofString(count + " " + unit), SqlType.INTERVAL);
+  }
+
+  /** The round trip through local time would move an instant in the hour that a zone repeats. */
+  private static Expression addUnlessZero(
+      Context context, String operator, Expression instant, Expression interval) {
     Expression shifted =
-        context.toInstant(
-            Operators.renderOperator(
-                context, operator, context.toLocal(instant, context.getTimeZone()), days),
-            context.getTimeZone());
-    // The round trip would move an instant in the hour that a zone repeats.
-    return hasNoTime
-        ? shifted
-        : context.format(
-            SqlType.TIMESTAMPTZ,
-            "(CASE WHEN %1$s = to_days(0) THEN %2$s ELSE %3$s END " + operator + " (%4$s - %1$s))",
-            days,
-            instant,
-            shifted,
-            interval);
+        addToLocalTime(
+            context,
+            operator,
+            Expression.of("%1$s", SqlType.TIMESTAMPTZ),
+            Expression.of("%2$s", SqlType.INTERVAL));
+    return Templates.expandTemplate(
+        SqlType.TIMESTAMPTZ,
+        "CASE WHEN %2$s = to_days(0) THEN %1$s ELSE " + shifted + " END",
+        instant,
+        interval);
   }
 
   /** Fractions of months carry to days, and fractions of days to microseconds. */
@@ -131,27 +186,23 @@ final class TimeArithmetic {
           interval,
           number.getType().isInteger() ? number : context.cast(number, SqlType.DOUBLE));
     }
-    Expression divisor = context.cast(number, SqlType.DOUBLE);
-    Expression months =
-        context.format("((12 * year(%1$s) + month(%1$s)) // %2$s)", interval, divisor);
-    Expression days = context.format("(day(%s) // %s)", interval, divisor);
-    Expression carriedDays = context.format("round((%1$s - trunc(%1$s)) * 30, 6)", months);
-    Expression carriedSeconds =
-        context.format(
-            "round((%1$s - trunc(%1$s) + %2$s - trunc(%2$s)) * 86400, 6)", days, carriedDays);
-    return context.format(
-        SqlType.INTERVAL,
-        """
+    return Templates.expandTemplate(
+        SqlType.INTERVAL, DIVIDE_INTERVAL, interval, context.cast(number, SqlType.DOUBLE));
+  }
+
+  /** Returns one template, so that a long operand is bound once for all its uses. */
+  private static String createDivisionTemplate() {
+    String months = "((12 * year(%1$s) + month(%1$s)) // %2$s)";
+    String days = "(day(%1$s) // %2$s)";
+    String carriedDays = "round((%1$s - trunc(%1$s)) * 30, 6)".formatted(months);
+    String carriedSeconds =
+        "round((%1$s - trunc(%1$s) + %2$s - trunc(%2$s)) * 86400, 6)".formatted(days, carriedDays);
+    return """
         (to_months(CAST(trunc(%1$s) AS INTEGER)) \
         + to_days(CAST(trunc(%2$s) + trunc(%3$s) + trunc(%4$s / 86400) AS INTEGER)) \
-        + to_microseconds(CAST(epoch_us(%5$s - date_trunc('day', %5$s)) / %6$s \
-        + %4$s %% 86400 * 1e6 AS BIGINT)))""",
-        months,
-        days,
-        carriedDays,
-        carriedSeconds,
-        interval,
-        divisor);
+        + to_microseconds(CAST(epoch_us(%%1$s - date_trunc('day', %%1$s)) / %%2$s \
+        + %4$s %%%% 86400 * 1e6 AS BIGINT)))"""
+        .formatted(months, days, carriedDays, carriedSeconds);
   }
 
   /** Periods are half-open, except that one without a length contains its start. */

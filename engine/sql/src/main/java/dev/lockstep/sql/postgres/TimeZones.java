@@ -35,7 +35,9 @@ public final class TimeZones {
 
   private TimeZones() {}
 
-  /** Returns whether the value of {@code text} as a {@code type} may depend on the session's zone. */
+  /**
+   * Returns whether the value of {@code text} as a {@code type} may depend on the session's zone.
+   */
   public static boolean needsSessionZone(String text, SqlType type) {
     return type.equals(SqlType.TIMESTAMPTZ)
         ? !FINAL_OFFSET.matcher(text).find()

@@ -1,8 +1,8 @@
 package dev.lockstep.sql.postgres;
 
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A statement in DuckDB's dialect.
@@ -13,7 +13,10 @@ import java.util.Map;
  * @param sessionInputs the settings with whose other values the translation could differ
  */
 public record Translation(
-    String sql, Map<Integer, SqlType> parameterTypes, List<Expression> outputs, Set<SessionInput> sessionInputs) {
+    String sql,
+    Map<Integer, SqlType> parameterTypes,
+    List<Expression> outputs,
+    Set<SessionInput> sessionInputs) {
   /** Computes the type of each output, and returns a copy that does not refer to the session. */
   public Translation resolveOutputs() {
     return new Translation(
@@ -21,6 +24,7 @@ public record Translation(
         Map.copyOf(parameterTypes),
         outputs.stream()
             .map(output -> Expression.NULL.withType(output.getType()).withLabel(output.getLabel()))
-            .toList(), sessionInputs);
+            .toList(),
+        sessionInputs);
   }
 }

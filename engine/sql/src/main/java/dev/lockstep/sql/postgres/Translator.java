@@ -2,9 +2,11 @@ package dev.lockstep.sql.postgres;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Translates statements as it reads their tokens. Thread-safe.
@@ -27,13 +29,28 @@ public final class Translator {
    * @param parameters what substitutes for $1, $2 and so on: constants, or unbound parameters
    */
   public Translation translate(String sql, List<Expression> parameters, Environment environment) {
-    NumericUsage numericUsage = new NumericUsage();
-    Supplier<Translation> pass =
-        () ->
+    Map<Integer, Set<String>> qualifiedNames = new HashMap<>();
+    long sourceLength =
+        sql.length() + parameters.stream().mapToLong(value -> value.getBareSql().length()).sum();
+    Function<NumericUsage, Translation> pass =
+        usage ->
             readStatement(
-                new Cursor(sql), new Context(environment, probedTypes, parameters, numericUsage));
-    Translation translation = pass.get();
-    return numericUsage.needsSecondPass() ? pass.get() : translation;
+                new Cursor(sql),
+                new Context(
+                    environment,
+                    probedTypes,
+                    parameters,
+                    usage,
+                    qualifiedNames,
+                    new TextBudget(environment, sourceLength)));
+    NumericUsage numericUsage = new NumericUsage();
+    Translation translation = pass.apply(numericUsage);
+    if (!qualifiedNames.values().stream().allMatch(Set::isEmpty)) {
+      // A later clause has changed the text of the earlier ones, and so of the group keys.
+      numericUsage = new NumericUsage();
+      translation = pass.apply(numericUsage);
+    }
+    return numericUsage.needsSecondPass() ? pass.apply(numericUsage) : translation;
   }
 
   private static Translation readStatement(Cursor cursor, Context context) {
@@ -61,6 +78,10 @@ public final class Translator {
     if (!cursor.isAtEnd()) {
       throw cursor.createSyntaxError();
     }
-    return new Translation(output.toString().strip(), context.getParameterTypes(), outputs, context.getSessionInputs());
+    return new Translation(
+        output.toString().strip(),
+        context.getParameterTypes(),
+        outputs,
+        context.getSessionInputs());
   }
 }

@@ -196,10 +196,8 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
     if (result.findConstant().filter(result.getSql()::equals).isPresent()) {
       result = Casts.renderConstantCast(result, result.getType());
     }
-    if (!modifiers.isEmpty()) {
-      context.markConstrained(result);
-    }
-    return result.withDefaultLabel(value, name);
+    result = result.withDefaultLabel(value, name);
+    return modifiers.isEmpty() ? result : result.withDeclaredPrecision();
   }
 
   private Expression applyModifier(Context context, Expression value) {

@@ -1,8 +1,9 @@
 package dev.lockstep.sql.postgres;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,12 +41,29 @@ class TranslatorTest {
     assertThat(environment.queries).hasSize(1);
   }
 
+  @Test
+  void translatesDivisionsOfAnIntervalToLinearText() {
+    assertThat(translateCondition("(ts - ts) / n / n / n / n IS NULL").length()).isLessThan(20_000);
+  }
+
+  @Test
+  void boundsTheTextOfAllExpressions() {
+    String item = "hash(n" + " + n".repeat(900) + ")";
+    assertThat(translateCondition("n > 0")).isNotEmpty();
+    assertThat(environment.reservedBytes).isZero();
+
+    assertThatThrownBy(() -> translateCondition((item + " > 0 AND ").repeat(100) + "true"))
+        .hasMessageContaining("the expressions of the statement translate to more than");
+    assertThat(environment.reservedBytes).isGreaterThan(64 << 20);
+  }
+
   private String translateCondition(String condition) {
     return translator.translate("SELECT * FROM t WHERE " + condition, List.of(), environment).sql();
   }
 
   private static final class RecordingEnvironment implements Environment {
     final List<String> queries = new ArrayList<>();
+    long reservedBytes;
 
     @Override
     public Optional<String> findDependentView(List<String> name, Optional<String> column) {
@@ -65,6 +83,16 @@ class TranslatorTest {
     @Override
     public boolean hasObject(List<String> name) {
       return true;
+    }
+
+    @Override
+    public boolean isTable(List<String> name) {
+      return true;
+    }
+
+    @Override
+    public void reserveMemory(long byteCount) {
+      reservedBytes += byteCount;
     }
 
     @Override

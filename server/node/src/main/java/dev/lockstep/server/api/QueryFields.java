@@ -59,7 +59,8 @@ final class QueryFields {
   }
 
   QueryRequest toRequest(ReadSource source, ResultFormat format) {
-    return new QueryRequest(statements, source, format, dataset, timeout, ExpectedSchemas.NONE, /* now= */ null);
+    return new QueryRequest(
+        statements, source, format, dataset, timeout, ExpectedSchemas.NONE, /* now= */ null);
   }
 
   Optional<CommitFields> findPending() {

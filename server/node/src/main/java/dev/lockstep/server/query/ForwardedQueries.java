@@ -85,7 +85,8 @@ final class ForwardedQueries {
                 .collect(
                     toMap(
                         schema -> new TableName(schema.getDataset(), schema.getName()),
-                        ExpectedSchema::getFingerprint))), query.hasNow() ? Instant.parse(query.getNow()) : null);
+                        ExpectedSchema::getFingerprint))),
+        query.hasNow() ? Instant.parse(query.getNow()) : null);
   }
 
   private static ForwardedQuery.Builder encodeSelector(

@@ -1,6 +1,5 @@
 package dev.lockstep.server.query;
 
-import java.time.Instant;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.cluster.routing.DatasetNames;
@@ -9,6 +8,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.service.Limits;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,8 @@ public record QueryRequest(
     ResultFormat format,
     @Nullable String defaultDataset,
     @Nullable Duration timeout,
-    ExpectedSchemas expectedSchemas, @Nullable Instant now) {
+    ExpectedSchemas expectedSchemas,
+    @Nullable Instant now) {
   public QueryRequest {
     statements = List.copyOf(statements);
     Limits.MAX_STATEMENTS.checkValue(statements.size());

@@ -149,7 +149,8 @@ public final class ReplicaWarmer {
             ResultFormat.JSON,
             original.defaultDataset(),
             TIMEOUT,
-            original.expectedSchemas(), /* now= */ null);
+            original.expectedSchemas(),
+            /* now= */ null);
     Caller caller =
         new Caller(ForwardedQueries.decodePrincipal(query), CONNECTION, new Cancellation());
     try (PageSource page = executor.openPage(caller, request, request.guessDatasets())) {

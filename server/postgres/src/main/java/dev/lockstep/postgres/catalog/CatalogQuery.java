@@ -1,13 +1,13 @@
 package dev.lockstep.postgres.catalog;
 
-import java.util.stream.Stream;
-import dev.lockstep.sql.lexer.Lexer;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.lexer.Lexer;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A query that uses system relations or functions.

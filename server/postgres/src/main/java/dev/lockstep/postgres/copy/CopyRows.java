@@ -1,7 +1,5 @@
 package dev.lockstep.postgres.copy;
 
-import dev.lockstep.sql.postgres.TimeZones;
-import dev.lockstep.postgres.type.ScalarType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -13,10 +11,12 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
+import dev.lockstep.postgres.type.ScalarType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.sql.postgres.SqlType;
+import dev.lockstep.sql.postgres.TimeZones;
 import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;

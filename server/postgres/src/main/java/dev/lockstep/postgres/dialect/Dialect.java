@@ -1,13 +1,12 @@
 package dev.lockstep.postgres.dialect;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.wire.PostgresException;
@@ -25,6 +24,7 @@ import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.Translation;
 import dev.lockstep.sql.postgres.Translator;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +36,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the statements of all sessions of a node. Thread-safe. */
 public final class Dialect {
@@ -77,7 +78,12 @@ public final class Dialect {
 
   /** Everything but schemas that determines a translation which reads no snapshot. */
   private record QueryKey(
-      String sql, List<String> parameters, ZoneId zone, List<String> searchPath, Grants grants, @Nullable Instant startTime) {
+      String sql,
+      List<String> parameters,
+      ZoneId zone,
+      List<String> searchPath,
+      Grants grants,
+      @Nullable Instant startTime) {
     static QueryKey of(Statement statement) {
       return new QueryKey(
           statement.sql(),
@@ -91,13 +97,15 @@ public final class Dialect {
               .toList(),
           statement.zone(),
           statement.searchPath(),
-          statement.principal().grants(), statement.startTime());
+          statement.principal().grants(),
+          statement.startTime());
     }
   }
 
   private record TranslatedQuery(Translation translation, ExpectedSchemas schemas) {}
 
   private final QueryEngine engine;
+  private final MemoryBudget budget;
   private final Translator translator = new Translator();
   private final Cache<TableName, List<ResultColumn>> recentSchemas =
       Caffeine.newBuilder()
@@ -111,7 +119,8 @@ public final class Dialect {
           .weigher(Dialect::computeWeight)
           .build();
 
-  public Dialect(QueryEngine engine) {
+  public Dialect(QueryEngine engine, MemoryBudget budget) {
+    this.budget = budget;
     this.engine = engine;
   }
 
@@ -135,50 +144,58 @@ public final class Dialect {
             path.size() == 1 && objectNames.contains(path.getFirst())
                 ? queryDescriber.apply("SELECT * FROM " + Identifiers.quote(path.getFirst()))
                 : engine.describeRelation(context, statement.qualifyName(path));
-    return translator.translate(
-        statement.sql(),
-        statement.parameters(),
-        new SessionEnvironment(
-            statement,
-            () -> context,
-            relationDescriber,
-            relationDescriber.andThen(SessionEnvironment::convertColumns),
-            queryDescriber));
+    return translateWithLease(
+        memory ->
+            new SessionEnvironment(
+                statement,
+                () -> context,
+                relationDescriber,
+                relationDescriber.andThen(SessionEnvironment::convertColumns),
+                queryDescriber,
+                memory));
+  }
+
+  private Translation translateWithLease(Function<MemoryBudget.Lease, SessionEnvironment> factory) {
+    try (MemoryBudget.Lease memory = budget.openLease()) {
+      SessionEnvironment environment = factory.apply(memory);
+      Statement statement = environment.statement();
+      return translator.translate(statement.sql(), statement.parameters(), environment);
+    }
   }
 
   private Translation translate(
       Statement statement,
       Supplier<QueryContext> context,
       Function<TableName, List<ResultColumn>> schemas) {
-    return translator.translate(
-        statement.sql(),
-        statement.parameters(),
-        new SessionEnvironment(
-            statement,
-            context,
-            path -> {
-              TableName name = statement.qualifyName(path);
-              if (!Identifiers.normalize(name.dataset()).equals("information_schema")) {
-                statement.principal().grants().checkRead(Identifiers.normalize(name.dataset()));
-              }
-              return schemas.apply(name);
-            },
-            path -> {
-              TableName name = statement.qualifyName(path);
-              statement.principal().getDatasetRights().checkWritable(name.dataset());
-              // A view is no valid target, and describing one would read other datasets.
-              var table = context.get().snapshot().findTable(name);
-              return table.isPresent()
-                  ? Lists.transform(
-                      table.get().getSchema().columns(),
-                      column ->
-                          new Column(
-                              column.name(),
-                              SqlType.fromEngineName(column.type().toString()),
-                              column.maxLength()))
-                  : SessionEnvironment.convertColumns(schemas.apply(name));
-            },
-            sql -> engine.describe(context.get(), sql).columns()));
+    return translateWithLease(
+        memory ->
+            new SessionEnvironment(
+                statement,
+                context,
+                path -> {
+                  TableName name = statement.qualifyName(path);
+                  if (!Identifiers.normalize(name.dataset()).equals("information_schema")) {
+                    statement.principal().grants().checkRead(Identifiers.normalize(name.dataset()));
+                  }
+                  return schemas.apply(name);
+                },
+                path -> {
+                  TableName name = statement.qualifyName(path);
+                  statement.principal().getDatasetRights().checkWritable(name.dataset());
+                  // A view is no valid target, and describing one would read other datasets.
+                  var table = context.get().snapshot().findTable(name);
+                  return table.isPresent()
+                      ? Lists.transform(
+                          table.get().getSchema().columns(),
+                          column ->
+                              new Column(
+                                  column.name(),
+                                  SqlType.fromEngineName(column.type().toString()),
+                                  column.maxLength()))
+                      : SessionEnvironment.convertColumns(schemas.apply(name));
+                },
+                sql -> engine.describe(context.get(), sql).columns(),
+                memory));
   }
 
   /**

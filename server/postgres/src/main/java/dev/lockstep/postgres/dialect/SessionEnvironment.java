@@ -1,6 +1,6 @@
 package dev.lockstep.postgres.dialect;
 
-import java.time.Instant;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
@@ -17,6 +17,7 @@ import dev.lockstep.sql.postgres.Environment;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.IntervalValue;
 import dev.lockstep.sql.postgres.SqlType;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,8 @@ record SessionEnvironment(
     Supplier<QueryContext> context,
     Function<List<String>, List<ResultColumn>> relationDescriber,
     Function<List<String>, List<Column>> targetDescriber,
-    Function<String, List<ResultColumn>> queryDescriber)
+    Function<String, List<ResultColumn>> queryDescriber,
+    MemoryBudget.Lease memory)
     implements Environment {
   @Override
   public ZoneId getTimeZone() {
@@ -60,6 +62,16 @@ record SessionEnvironment(
     return name.size() == 1
         ? snapshot.findDataset(dataset).isPresent()
         : snapshot.findRelation(statement.qualifyName(name)).isPresent();
+  }
+
+  @Override
+  public boolean isTable(List<String> name) {
+    return context.get().snapshot().findTable(statement.qualifyName(name)).isPresent();
+  }
+
+  @Override
+  public void reserveMemory(long byteCount) {
+    memory.reserveBytes(byteCount);
   }
 
   @Override

@@ -1,30 +1,12 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.commit.ClientConnection;
-import dev.lockstep.commit.KeyReusedException;
-import dev.lockstep.commit.KeyState;
-import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.command.Command;
-import dev.lockstep.postgres.wire.MessageReader;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
-import dev.lockstep.server.NodeServices;
-import dev.lockstep.server.auth.Principal;
-import dev.lockstep.transaction.BaseVersion;
-import dev.lockstep.transaction.CommitRequest;
-import dev.lockstep.transaction.CommitResult;
-import dev.lockstep.transaction.Operation;
-import dev.lockstep.transaction.RequestFingerprints;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.UUID;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,25 +1,18 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.postgres.wire.InputShutdown;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.EnumSet;
-import java.time.ZoneId;
-import dev.lockstep.transaction.Transaction;
-import dev.lockstep.sql.postgres.SessionInput;
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.commit.retention.VersionSelector;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.copy.CopyOptions;
 import dev.lockstep.postgres.copy.CopyRows;
 import dev.lockstep.postgres.wire.ConnectionFailure;
+import dev.lockstep.postgres.wire.InputShutdown;
 import dev.lockstep.postgres.wire.Message;
 import dev.lockstep.postgres.wire.MessageReader;
 import dev.lockstep.postgres.wire.MessageWriter;
@@ -30,16 +23,23 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.service.Limits;
+import dev.lockstep.sql.postgres.SessionInput;
 import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RowInput;
+import dev.lockstep.transaction.Transaction;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Runs COPY FROM STDIN: spools the data to a file, then loads it as one operation. */
 record CopyReceiver(
@@ -57,7 +57,10 @@ record CopyReceiver(
    * @param dataListener runs after the last data, and can still begin a transaction
    */
   long copyRows(
-      Command.Copy copy, VersionSelector selector, Runnable dataListener, Cancellation cancellation) {
+      Command.Copy copy,
+      VersionSelector selector,
+      Runnable dataListener,
+      Cancellation cancellation) {
     boolean isLone = block.getState() == TransactionBlock.State.IDLE;
     block.prepareWrite(selector);
     Target target = resolveTarget(copy, queries.openContext(cancellation));

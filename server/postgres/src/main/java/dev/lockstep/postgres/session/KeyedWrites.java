@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
@@ -8,6 +7,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.wire.Errors;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.transaction.AlreadyCommittedException;
 import dev.lockstep.transaction.RequestFingerprints;
 import dev.lockstep.transaction.Transaction;
@@ -119,8 +119,7 @@ final class KeyedWrites {
   /** A statement can fail merely because the writes before it were not executed. */
   RuntimeException translateFailure(RuntimeException failure) {
     return earlierCommit != null && !executesWrites && isStatementError(failure)
-        ? createCommittedError(
-            key, getVersion(earlierCommit), String.valueOf(failure.getMessage()))
+        ? createCommittedError(key, getVersion(earlierCommit), String.valueOf(failure.getMessage()))
         : failure;
   }
 

@@ -1,13 +1,9 @@
 package dev.lockstep.postgres.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.time.ZoneOffset;
-import java.util.Objects;
-import dev.lockstep.postgres.type.TextEncoder;
-import dev.lockstep.sql.postgres.TimeZones;
-import dev.lockstep.sql.SqlLiterals;
-import com.google.common.hash.Hasher;
+
 import com.google.common.base.Ascii;
+import com.google.common.hash.Hasher;
 import com.google.common.primitives.Ints;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.command.Command;
@@ -16,20 +12,24 @@ import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextDecoder;
+import dev.lockstep.postgres.type.TextEncoder;
 import dev.lockstep.postgres.wire.Message;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.query.SelectorComments;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
+import dev.lockstep.sql.postgres.TimeZones;
 import dev.lockstep.transaction.sql.SqlStatements;
 import dev.lockstep.transaction.sql.StatementKind;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +135,8 @@ final class ParsedStatement {
   /** Returns the constants that substitute for the parameters in a translation. */
   List<Expression> bindParameters(List<Parameter> values) {
     return IntStream.range(0, values.size())
-        .mapToObj(index -> Constants.createConstant(values.get(index).value(), getParameterType(index)))
+        .mapToObj(
+            index -> Constants.createConstant(values.get(index).value(), getParameterType(index)))
         .toList();
   }
 

@@ -86,7 +86,8 @@ final class QueryProtocol {
       Portal portal =
           new Portal(statements.get(index), List.of(), Formats.TEXT, writer, new Cancellation());
       objects.addPortal("", portal, 0);
-      Runnable completion = runPortal(portal, Long.MAX_VALUE, /* sendsDescription= */ true, () -> {});
+      Runnable completion =
+          runPortal(portal, Long.MAX_VALUE, /* sendsDescription= */ true, () -> {});
       objects.removePortal("");
       // A failed commit must take the place of the last completion.
       if (index == statements.size() - 1) {
@@ -216,7 +217,12 @@ final class QueryProtocol {
       runBatch(portal, batch.get());
       return;
     }
-    runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, sendsDescription, this::beginImplicitUnlessSync).run();
+    runPortal(
+            portal,
+            maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE,
+            sendsDescription,
+            this::beginImplicitUnlessSync)
+        .run();
   }
 
   /** A statement that Sync follows is a transaction by itself. Others share one until the Sync. */
@@ -331,7 +337,8 @@ final class QueryProtocol {
    *
    * @param copyDataListener runs after the data of a COPY FROM
    */
-  private Runnable runPortal(Portal portal, long maxRowCount, boolean sendsDescription, Runnable copyDataListener) {
+  private Runnable runPortal(
+      Portal portal, long maxRowCount, boolean sendsDescription, Runnable copyDataListener) {
     preparePortal(portal);
     Command.Fetch fetch =
         switch (portal.getCommand()) {

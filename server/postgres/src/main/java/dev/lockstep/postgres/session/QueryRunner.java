@@ -1,13 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import java.util.regex.Pattern;
-import java.time.Instant;
-import dev.lockstep.transaction.Transaction;
-import java.util.Optional;
-import java.util.EnumSet;
-import dev.lockstep.postgres.wire.PostgresException;
-import dev.lockstep.sql.postgres.DialectException;
-import dev.lockstep.sql.postgres.SessionInput;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -17,6 +9,7 @@ import dev.lockstep.postgres.catalog.CatalogQuery;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.postgres.dialect.Dialect;
+import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
@@ -32,17 +25,23 @@ import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
 import dev.lockstep.server.query.SqlStatement;
+import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.SessionInput;
 import dev.lockstep.sql.postgres.Translation;
+import dev.lockstep.transaction.Transaction;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs and describes the commands that return rows, with a session's rights and settings. */
@@ -313,7 +312,8 @@ final class QueryRunner {
   private StatementDescription describeSystemQuery(
       ParsedStatement statement, CatalogQuery query, QueryContext context) {
     List<Expression> nulls =
-        statement.bindParameters(Collections.nCopies(statement.getParameterCount(), Parameter.NULL));
+        statement.bindParameters(
+            Collections.nCopies(statement.getParameterCount(), Parameter.NULL));
     try (InternalSession session = services.engine().openReadSession(context)) {
       query.createObjects(session, createEnvironment(context));
       List<String> parameterTypes = List.of();

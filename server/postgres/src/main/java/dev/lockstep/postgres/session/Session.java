@@ -1,10 +1,10 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.postgres.wire.InputShutdown;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.ConnectionFailure;
 import dev.lockstep.postgres.wire.Errors;
+import dev.lockstep.postgres.wire.InputShutdown;
 import dev.lockstep.postgres.wire.Message;
 import dev.lockstep.postgres.wire.MessageReader;
 import dev.lockstep.postgres.wire.MessageWriter;
@@ -81,7 +81,8 @@ public final class Session implements AutoCloseable {
             settings,
             block,
             queries,
-            new CopyReceiver(services, principal, settings, block, queries, reader, writer, inputShutdown),
+            new CopyReceiver(
+                services, principal, settings, block, queries, reader, writer, inputShutdown),
             writer);
     CommandRunner commands = new CommandRunner(settings, block, queries, writes, objects, writer);
     protocol = new QueryProtocol(reader, writer, block, objects, queries, commands, writes);

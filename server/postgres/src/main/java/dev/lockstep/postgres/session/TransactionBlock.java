@@ -1,21 +1,19 @@
 package dev.lockstep.postgres.session;
 
 import static java.util.Objects.requireNonNull;
-import java.time.Instant;
-import java.util.function.Supplier;
-import dev.lockstep.postgres.wire.MessageWriter;
-import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.commit.KeyState;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import dev.lockstep.commit.KeyState;
+import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.postgres.command.Command;
+import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
-import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
@@ -23,9 +21,8 @@ import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.server.query.SnapshotSource;
-import dev.lockstep.transaction.AlreadyCommittedException;
-import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.Transaction;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -34,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +58,12 @@ final class TransactionBlock {
   private static final int MAX_ROUTED_READ_LENGTH = 256 << 10;
 
   private record Savepoint(
-      String name, Transaction.Savepoint writes, KeyedWrites.Savepoint keyedWrites, boolean hasWritten, Runnable settingsRestorer, Set<Portal> portals) {}
+      String name,
+      Transaction.Savepoint writes,
+      KeyedWrites.Savepoint keyedWrites,
+      boolean hasWritten,
+      Runnable settingsRestorer,
+      Set<Portal> portals) {}
 
   private static final int MAX_RETRY_COUNT = 100;
   private static final int MAX_SAVEPOINTS = 10_000;
@@ -98,7 +101,11 @@ final class TransactionBlock {
   private boolean hasLookedUpKey;
 
   TransactionBlock(
-      NodeServices services, Principal principal, Settings settings, NamedObjects objects, MessageWriter writer) {
+      NodeServices services,
+      Principal principal,
+      Settings settings,
+      NamedObjects objects,
+      MessageWriter writer) {
     this.writer = writer;
     this.objects = objects;
     this.services = services;
@@ -209,7 +216,9 @@ final class TransactionBlock {
     selectVersion(selector);
     if (transaction == null) {
       Snapshot snapshot =
-          services.snapshots().openLeased(base == null ? openVersion(mergeSelector(selector)) : base);
+          services
+              .snapshots()
+              .openLeased(base == null ? openVersion(mergeSelector(selector)) : base);
       transaction = services.transactions().begin(snapshot, principal.getDatasetRights(), null);
       cleanups.push(transaction::close);
       transaction.setNow(requireNonNull(startTime));
@@ -403,7 +412,8 @@ final class TransactionBlock {
     }
     Transaction current = openTransaction();
     Optional<String> key = settings.findValue(Setting.IDEMPOTENCY_KEY);
-    if (hasUndoneKey || (!hasWritten && replayedKey != null && !key.equals(Optional.of(replayedKey)))) {
+    if (hasUndoneKey
+        || (!hasWritten && replayedKey != null && !key.equals(Optional.of(replayedKey)))) {
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
           "lockstep.idempotency_key has changed since the transaction used it; roll back, and set it before the first savepoint");
     }

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.KeyReusedException;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Runs DDL, DML and COPY FROM, in the session's transaction or as a commit of their own. */
 record WriteRunner(

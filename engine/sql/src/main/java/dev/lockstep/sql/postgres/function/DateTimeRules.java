@@ -44,8 +44,7 @@ final class DateTimeRules {
 
   static void addRules(RuleTable rules) {
     rules.addRule(
-        "now transaction_timestamp current_timestamp",
-        call -> getCurrentTime(call, TIMESTAMPTZ));
+        "now transaction_timestamp current_timestamp", call -> getCurrentTime(call, TIMESTAMPTZ));
     rules.addRule("statement_timestamp", call -> call.context().getStatementTime());
     rules.addRule("current_date", call -> getCurrentTime(call, DATE));
     rules.addRule("localtimestamp", call -> getCurrentTime(call, TIMESTAMP));
