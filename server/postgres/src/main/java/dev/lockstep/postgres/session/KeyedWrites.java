@@ -71,7 +71,7 @@ final class KeyedWrites {
     return key;
   }
 
-  boolean isReplay() {
+  private boolean isReplay() {
     return earlierCommit != null;
   }
 

@@ -170,9 +170,10 @@ final class ParsedStatement {
   boolean needsSessionZone(List<Parameter> parameters) {
     return IntStream.range(0, parameters.size())
         .anyMatch(
-            index ->
-                parameters.get(index).untypedText() instanceof String text
-                    && TimeZones.needsSessionZone(text, getParameterType(index)));
+            index -> {
+              String text = parameters.get(index).untypedText();
+              return text != null && TimeZones.needsSessionZone(text, getParameterType(index));
+            });
   }
 
   private boolean hasDeclaredType(int index) {

@@ -191,4 +191,8 @@ final class Settings {
         .or(() -> minVersion.map(VersionSelector.AtLeast::new))
         .orElse(new VersionSelector.Latest());
   }
+
+  boolean isReadOnly() {
+    return getValue(Setting.READ_ONLY).equals("on");
+  }
 }

@@ -4,10 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
-import dev.lockstep.commit.KeyState;
-import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Snapshot;
@@ -19,13 +16,9 @@ import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.ReadSource;
-import dev.lockstep.server.query.SelectorComments;
-import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.transaction.Transaction;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -72,18 +65,14 @@ final class TransactionBlock {
   private final NodeServices services;
   private final Principal principal;
   private final Settings settings;
-  private final MessageWriter writer;
   private final NamedObjects objects;
   private final List<Savepoint> savepoints = new ArrayList<>();
 
-  /** Releases what the transaction holds, in reverse order of acquisition. */
-  private final Deque<Runnable> cleanups = new ArrayDeque<>();
-
+  private final TransactionVersion version;
   private final Set<RoutedRead> routedReads = new HashSet<>();
   private long routedReadLength;
   private State state = State.IDLE;
   private @Nullable Instant startTime;
-  private ReadSource.@Nullable Leased base;
   private @Nullable Transaction transaction;
   private @Nullable KeyedWrites keyedWrites;
   private boolean hasWritten;
@@ -92,21 +81,13 @@ final class TransactionBlock {
   /** Whether ROLLBACK TO has undone the key of the first write, and with it all writes. */
   private boolean hasUndoneKey;
 
-  /** The selector in the comments of the statements that precede the choice of the version. */
-  private VersionSelector pendingSelector = new VersionSelector.Latest();
-
-  /** The key whose earlier commit has chosen the version. */
-  private @Nullable String replayedKey;
-
-  private boolean hasLookedUpKey;
-
   TransactionBlock(
       NodeServices services,
       Principal principal,
       Settings settings,
       NamedObjects objects,
       MessageWriter writer) {
-    this.writer = writer;
+    this.version = new TransactionVersion(services, settings, writer);
     this.objects = objects;
     this.services = services;
     this.principal = principal;
@@ -156,11 +137,12 @@ final class TransactionBlock {
   /** Like {@link Settings#assignValue}, but throws if the transaction has used the old value. */
   void assignSetting(Setting setting, @Nullable String value, boolean isLocal) {
     boolean selectsVersion = setting.isVersionSelector();
-    if ((selectsVersion && base != null) || (setting == Setting.IDEMPOTENCY_KEY && hasWritten)) {
+    if ((selectsVersion && hasVersion()) || (setting == Setting.IDEMPOTENCY_KEY && hasWritten)) {
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
           "%s must be set before the first %s of a transaction",
           setting.getName(), selectsVersion ? "statement" : "write");
     }
+    String replayedKey = version.getReplayedKey();
     if (setting == Setting.IDEMPOTENCY_KEY && replayedKey != null && !replayedKey.equals(value)) {
       settings.markKeyFinished();
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
@@ -168,17 +150,13 @@ final class TransactionBlock {
           replayedKey);
     }
     if (setting == Setting.READ_ONLY
-        && isReadOnly()
-        && (base != null || !savepoints.isEmpty())
+        && settings.isReadOnly()
+        && (hasVersion() || !savepoints.isEmpty())
         && (value == null || setting.parseValue(value).equals("off"))) {
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
           "transaction read-write mode must be set before any query or savepoint");
     }
     settings.assignValue(setting, value, isLocal);
-  }
-
-  private boolean isReadOnly() {
-    return settings.getValue(Setting.READ_ONLY).equals("on");
   }
 
   boolean hasSnapshotReads() {
@@ -193,14 +171,14 @@ final class TransactionBlock {
   }
 
   void checkWritable() {
-    if (isReadOnly()) {
+    if (settings.isReadOnly()) {
       throw SqlState.READ_ONLY_SQL_TRANSACTION.createError(
           "cannot write in a read-only transaction");
     }
   }
 
   boolean hasVersion() {
-    return base != null;
+    return version.findBase().isPresent();
   }
 
   Transaction openTransaction() {
@@ -215,12 +193,8 @@ final class TransactionBlock {
   Transaction openTransaction(VersionSelector selector) {
     selectVersion(selector);
     if (transaction == null) {
-      Snapshot snapshot =
-          services
-              .snapshots()
-              .openLeased(base == null ? openVersion(mergeSelector(selector)) : base);
+      Snapshot snapshot = services.snapshots().openLeased(version.openBase());
       transaction = services.transactions().begin(snapshot, principal.getDatasetRights(), null);
-      cleanups.push(transaction::close);
       transaction.setNow(requireNonNull(startTime));
     }
     return transaction;
@@ -234,108 +208,43 @@ final class TransactionBlock {
   void selectVersion(VersionSelector selector) {
     beginImplicit();
     recordSelector(selector);
-    if (base == null && mayBeRetry()) {
-      openReplayVersion();
+    if (mayBeRetry()) {
+      version.openReplayVersion();
     }
-    if (base == null) {
-      VersionSelector merged = mergeSelector(selector);
-      // After a savepoint, the transaction outlives a query that fails without naming its version.
-      if (!savepoints.isEmpty() || !(merged instanceof VersionSelector.Latest)) {
-        var _ = openVersion(merged);
-      }
+    // After a savepoint, the transaction outlives a query that fails without naming its version.
+    if (!hasVersion()
+        && (!savepoints.isEmpty()
+            || !(mergeSelector(selector) instanceof VersionSelector.Latest))) {
+      var _ = version.openBase();
     }
   }
 
   /** Makes the open transaction, if any, obey {@code selector}, or throws. It opens no version. */
   void recordSelector(VersionSelector selector) {
-    if (base != null) {
-      checkSelectsVersion(selector, base.version());
-    } else if (state != State.IDLE) {
-      pendingSelector = SelectorComments.mergeSelectors(pendingSelector, selector);
+    if (state != State.IDLE) {
+      version.recordSelector(selector);
     }
   }
 
   /** Combines the {@code selector} of a statement with those of its transaction and session. */
   VersionSelector mergeSelector(VersionSelector selector) {
-    return settings.mergeSelector(SelectorComments.mergeSelectors(pendingSelector, selector));
+    return version.mergeSelector(selector);
   }
 
   /** Returns whether a query may be the start of a transaction that its client repeats. */
   boolean mayBeRetry() {
-    return state == State.EXPLICIT && !isReadOnly() && !settings.isKeyFinished();
+    return state == State.EXPLICIT && !settings.isReadOnly() && !settings.isKeyFinished();
   }
 
-  /**
-   * Returns the version before the commit of the session's key, if that is retained and satisfies
-   * {@code selector}. By serializability, the run that committed would have read the same there.
-   */
+  /** See {@link TransactionVersion#findReplayVersion}. */
   Optional<VersionSelector> findReplayVersion(VersionSelector selector) {
-    Optional<String> key = settings.findValue(Setting.IDEMPOTENCY_KEY);
-    if (key.isEmpty()
-        || !(services.commits().getCommitter().findOutcome(key.get())
-            instanceof KeyState.Finished(Outcome.Committed(long version)))) {
-      return Optional.empty();
-    }
-    VersionSelector previous = new VersionSelector.Exact(version - 1);
-    if (!SelectorComments.isImpliedBy(mergeSelector(selector), previous)) {
-      return Optional.empty();
-    }
-    try {
-      services.resolver().pinHistory(services.snapshots().resolveVersion(previous));
-      return Optional.of(previous);
-    } catch (LockstepException e) {
-      if (e.getCode().isRetryable()) {
-        throw e;
-      }
-      return Optional.empty();
-    }
-  }
-
-  private void openReplayVersion() {
-    if (hasLookedUpKey) {
-      return;
-    }
-    Optional<VersionSelector> previous = findReplayVersion(pendingSelector);
-    if (previous.isPresent()) {
-      long version = openVersion(previous.get()).version();
-      replayedKey = settings.getValue(Setting.IDEMPOTENCY_KEY);
-      writer.sendNotice(
-          "idempotency key '%s' has committed as version %d, so this transaction is a retry and reads version %d"
-              .formatted(replayedKey, version + 1, version));
-    }
-    hasLookedUpKey = true;
-  }
-
-  private ReadSource.Leased openVersion(VersionSelector selector) {
-    SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, List.of());
-    cleanups.push(opened::close);
-    // Readers of one tag could otherwise keep all later versions from expiring, for ever.
-    if (!isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
-      holdHistory(opened.snapshot().getVersion());
-    }
-    base =
-        new ReadSource.Leased(opened.snapshot().getVersion(), opened.snapshot().getRootRef(), null);
-    settings.recordVersion(Setting.READ_VERSION, base.version());
-    return base;
+    return version.findReplayVersion(selector);
   }
 
   /** Takes the version of {@code page}, if that is the first query. */
   void adoptVersion(Page page) {
-    if (base == null && state != State.IDLE) {
-      base = page.getReadSource();
-      VersionSet versions =
-          isReadOnly() ? VersionSet.of(base.version()) : VersionSet.from(base.version());
-      cleanups.push(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
-    }
-  }
-
-  private void checkSelectsVersion(VersionSelector selector, long version) {
-    if (!SelectorComments.isImpliedBy(selector, new VersionSelector.Exact(version))
-        && services.snapshots().resolveVersion(selector) != version) {
-      throw new LockstepException(
-          ErrorCode.INVALID_SQL,
-          "the version selector %s disagrees with version=%d, which the transaction reads"
-              .formatted(SelectorComments.formatSelector(selector), version));
+    if (state != State.IDLE) {
+      version.adoptVersion(page);
     }
   }
 
@@ -344,7 +253,9 @@ final class TransactionBlock {
     if (hasWritten) {
       return new ReadSource.Uncommitted(openTransaction());
     }
-    return base != null ? base : new ReadSource.Selected(new VersionSelector.Latest());
+    return hasVersion()
+        ? version.openBase()
+        : new ReadSource.Selected(new VersionSelector.Latest());
   }
 
   /** Makes a later commit depend on what {@code sql} reads from {@link #getReadSource}. */
@@ -407,11 +318,10 @@ final class TransactionBlock {
   void prepareWrite(VersionSelector selector) {
     beginImplicit();
     recordSelector(selector);
-    if (base == null) {
-      openReplayVersion();
-    }
+    version.openReplayVersion();
     Transaction current = openTransaction();
     Optional<String> key = settings.findValue(Setting.IDEMPOTENCY_KEY);
+    String replayedKey = version.getReplayedKey();
     if (hasUndoneKey
         || (!hasWritten && replayedKey != null && !key.equals(Optional.of(replayedKey)))) {
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
@@ -420,7 +330,7 @@ final class TransactionBlock {
     if (!hasWritten) {
       bindRoutedReads();
       services.resolver().pinHistory(current.getBaseVersion());
-      holdHistory(current.getBaseVersion());
+      version.holdHistory(current.getBaseVersion());
       keyedWrites = key.map(name -> new KeyedWrites(name, current, settings)).orElse(null);
       // A savepoint lets the client write again after any failure above, which must then repeat it.
       hasWritten = true;
@@ -434,23 +344,18 @@ final class TransactionBlock {
         : keyedWrites.applyWrite(write, !savepoints.isEmpty());
   }
 
-  boolean isReplay() {
-    return keyedWrites != null && keyedWrites.isReplay();
-  }
-
   /** Returns whether the transaction is a replay that lacks the effects of its own writes. */
   boolean skipsWrites() {
     return keyedWrites != null && !keyedWrites.executesWrites();
   }
 
-  private void holdHistory(long baseVersion) {
-    cleanups.push(services.resolver().holdHistory(baseVersion)::close);
-  }
-
   /** Returns the error to report for {@code failure} of a statement. */
   RuntimeException translateFailure(RuntimeException failure) {
     RuntimeException translated =
-        base == null ? failure : services.resolver().translateFailure(base.version(), failure);
+        version
+            .findBase()
+            .map(base -> services.resolver().translateFailure(base.version(), failure))
+            .orElse(failure);
     return keyedWrites == null ? translated : keyedWrites.translateFailure(translated);
   }
 
@@ -468,8 +373,8 @@ final class TransactionBlock {
             keyedWrites == null
                 ? transaction.commit(message)
                 : keyedWrites.commit(message, hasQueried));
-      } else if (replayedKey != null) {
-        checkReadNothing(replayedKey);
+      } else if (version.getReplayedKey() != null) {
+        checkReadNothing(version.getReplayedKey());
       }
       isCommitted = true;
     } finally {
@@ -482,12 +387,12 @@ final class TransactionBlock {
     bindRoutedReads();
     Transaction current = openTransaction();
     if (current.hasReads()) {
-      long version = current.getBaseVersion() + 1;
-      settings.recordVersion(Setting.COMMITTED_VERSION, version);
+      long committedVersion = current.getBaseVersion() + 1;
+      settings.recordVersion(Setting.COMMITTED_VERSION, committedVersion);
       settings.markKeyFinished();
       throw KeyedWrites.createCommittedError(
           key,
-          version,
+          committedVersion,
           "it has read the version before that commit, and repeated no write; to read the latest version, reset the key or use BEGIN READ ONLY");
     }
   }
@@ -591,23 +496,22 @@ final class TransactionBlock {
   }
 
   private void endTransaction(boolean isCommitted) {
+    Optional<Transaction> ended = Optional.ofNullable(transaction);
     state = State.IDLE;
     startTime = null;
-    base = null;
     transaction = null;
     keyedWrites = null;
     hasWritten = false;
     hasQueried = false;
     hasUndoneKey = false;
-    pendingSelector = new VersionSelector.Latest();
-    replayedKey = null;
-    hasLookedUpKey = false;
     clearRoutedReads();
     settings.endTransaction(isCommitted);
     savepoints.clear();
-    objects.removePortals(_ -> true);
-    while (!cleanups.isEmpty()) {
-      cleanups.pop().run();
+    try {
+      objects.removePortals(_ -> true);
+      ended.ifPresent(Transaction::close);
+    } finally {
+      version.releaseVersion();
     }
   }
 }

@@ -1,0 +1,162 @@
+package dev.lockstep.postgres.session;
+
+import dev.lockstep.commit.KeyState;
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.retention.VersionSet;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.postgres.wire.MessageWriter;
+import dev.lockstep.server.NodeServices;
+import dev.lockstep.server.query.Page;
+import dev.lockstep.server.query.ReadSource;
+import dev.lockstep.server.query.SelectorComments;
+import dev.lockstep.server.query.SnapshotSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the version that a session's transaction reads, and holds its leases. Not thread-safe.
+ */
+final class TransactionVersion {
+  private final NodeServices services;
+  private final Settings settings;
+  private final MessageWriter writer;
+
+  /** Releases the leases, in reverse order of acquisition. */
+  private final Deque<Runnable> cleanups = new ArrayDeque<>();
+
+  private ReadSource.@Nullable Leased base;
+
+  /** The selector in the comments of the statements that precede the choice of the version. */
+  private VersionSelector pendingSelector = new VersionSelector.Latest();
+
+  private @Nullable String replayedKey;
+  private boolean hasLookedUpKey;
+
+  TransactionVersion(NodeServices services, Settings settings, MessageWriter writer) {
+    this.services = services;
+    this.settings = settings;
+    this.writer = writer;
+  }
+
+  Optional<ReadSource.Leased> findBase() {
+    return Optional.ofNullable(base);
+  }
+
+  /** Returns the version. The first call chooses it. */
+  ReadSource.Leased openBase() {
+    return base != null ? base : openVersion(settings.mergeSelector(pendingSelector));
+  }
+
+  /** Returns the idempotency key whose earlier commit has chosen the version, if any. */
+  @Nullable String getReplayedKey() {
+    return replayedKey;
+  }
+
+  /** Makes the version obey {@code selector}, or throws. */
+  void recordSelector(VersionSelector selector) {
+    if (base != null) {
+      checkSelectsVersion(selector, base.version());
+    } else {
+      pendingSelector = SelectorComments.mergeSelectors(pendingSelector, selector);
+    }
+  }
+
+  VersionSelector mergeSelector(VersionSelector selector) {
+    return settings.mergeSelector(SelectorComments.mergeSelectors(pendingSelector, selector));
+  }
+
+  /**
+   * Returns the version before the commit of the session's key, if that is retained and satisfies
+   * {@code selector}. By serializability, the run that committed would have read the same there.
+   */
+  Optional<VersionSelector> findReplayVersion(VersionSelector selector) {
+    Optional<String> key = settings.findValue(Setting.IDEMPOTENCY_KEY);
+    if (key.isEmpty()
+        || !(services.commits().getCommitter().findOutcome(key.get())
+            instanceof KeyState.Finished(Outcome.Committed(long version)))) {
+      return Optional.empty();
+    }
+    VersionSelector previous = new VersionSelector.Exact(version - 1);
+    if (!SelectorComments.isImpliedBy(mergeSelector(selector), previous)) {
+      return Optional.empty();
+    }
+    try {
+      services.resolver().pinHistory(services.snapshots().resolveVersion(previous));
+      return Optional.of(previous);
+    } catch (LockstepException e) {
+      if (e.getCode().isRetryable()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Chooses {@link #findReplayVersion}, if there is one and no version is chosen yet. */
+  void openReplayVersion() {
+    if (base != null || hasLookedUpKey) {
+      return;
+    }
+    Optional<VersionSelector> previous = findReplayVersion(pendingSelector);
+    if (previous.isPresent()) {
+      long version = openVersion(previous.get()).version();
+      replayedKey = settings.getValue(Setting.IDEMPOTENCY_KEY);
+      writer.sendNotice(
+          "idempotency key '%s' has committed as version %d, so this transaction is a retry and reads version %d"
+              .formatted(replayedKey, version + 1, version));
+    }
+    hasLookedUpKey = true;
+  }
+
+  private ReadSource.Leased openVersion(VersionSelector selector) {
+    SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, List.of());
+    cleanups.push(opened::close);
+    // Readers of one tag could otherwise keep all later versions from expiring, for ever.
+    if (!settings.isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
+      holdHistory(opened.snapshot().getVersion());
+    }
+    base =
+        new ReadSource.Leased(opened.snapshot().getVersion(), opened.snapshot().getRootRef(), null);
+    settings.recordVersion(Setting.READ_VERSION, base.version());
+    return base;
+  }
+
+  /** Takes the version of {@code page}, if that is the first query. */
+  void adoptVersion(Page page) {
+    if (base == null) {
+      base = page.getReadSource();
+      VersionSet versions =
+          settings.isReadOnly() ? VersionSet.of(base.version()) : VersionSet.from(base.version());
+      cleanups.push(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
+    }
+  }
+
+  private void checkSelectsVersion(VersionSelector selector, long version) {
+    if (!SelectorComments.isImpliedBy(selector, new VersionSelector.Exact(version))
+        && services.snapshots().resolveVersion(selector) != version) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "the version selector %s disagrees with version=%d, which the transaction reads"
+              .formatted(SelectorComments.formatSelector(selector), version));
+    }
+  }
+
+  void holdHistory(long baseVersion) {
+    cleanups.push(services.resolver().holdHistory(baseVersion)::close);
+  }
+
+  /** Prepares for the next transaction. */
+  void releaseVersion() {
+    base = null;
+    pendingSelector = new VersionSelector.Latest();
+    replayedKey = null;
+    hasLookedUpKey = false;
+    while (!cleanups.isEmpty()) {
+      cleanups.pop().run();
+    }
+  }
+}
