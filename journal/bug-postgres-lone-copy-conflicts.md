@@ -28,4 +28,4 @@ A lone COPY opens two snapshots, and claims its key twice; not measured.
 
 ## Tests
 
-`ProtocolTest.commitsALoneCopyDespiteAConcurrentChangeOfItsKey` failed without the fix. It does not reach the repetition itself. Both reproductions hold.
+`ProtocolTest.commitsALoneCopyDespiteAConcurrentChangeOfItsKey` failed without the fix. `TransactionTest.repeatsConcurrentLoneCopiesOfOneKey` covers the repetition. Both reproductions hold.

@@ -186,6 +186,27 @@ class TransactionTest extends EndpointTestBase {
   }
 
   @Test
+  void repeatsConcurrentLoneCopiesOfOneKey() throws Exception {
+    Callable<Long> writer =
+        () -> {
+          try (Connection client = connect("")) {
+            return client
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY totals FROM STDIN (UPSERT)", new StringReader("1\t5\n"));
+          }
+        };
+
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Long> result : executor.invokeAll(Collections.nCopies(8, writer))) {
+        assertThat(result.get()).isOne();
+      }
+    }
+
+    assertThat(query("TABLE totals")).containsExactly("1|5");
+  }
+
+  @Test
   void refusesWritesInAReadOnlyTransaction() throws SQLException {
     connection.setReadOnly(true);
     connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);

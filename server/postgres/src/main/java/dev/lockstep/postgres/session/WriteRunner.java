@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import com.google.common.collect.Lists;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.KeyState;
@@ -20,6 +19,7 @@ import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RequestFingerprints;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -103,10 +103,12 @@ record WriteRunner(
     if (statement.needsSessionZone(parameters)) {
       inputs.add(SessionInput.TIME_ZONE);
     }
+    List<@Nullable Object> values = new ArrayList<>();
+    parameters.forEach(parameter -> values.add(parameter.value()));
     Operation operation =
         new Operation.Sql(
             command.sql(),
-            Lists.<Parameter, @Nullable Object>transform(parameters, Parameter::value),
+            new ArrayList<>(values),
             new Operation.SqlOptions(
                 settings.getDefaultDataset(), true, queries.createTranslator(bound, inputs)));
     Write write =
