@@ -1,5 +1,6 @@
 package dev.lockstep.commit;
 
+import dev.lockstep.commit.warehouse.CatalogFreshness;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.LeaseLocator;
@@ -82,15 +83,16 @@ public final class CommitService implements AutoCloseable {
   }
 
   /**
-   * Opens or creates the warehouse and starts the background tasks. It does not wait for a
-   * sequencer; commits do. The caller keeps ownership of {@code catalog} and {@code store}.
+   * Opens or creates the warehouse and starts the background tasks. It waits for a sequencer
+   * only if the store holds commits beyond the catalog's root. The caller keeps ownership of {@code catalog} and {@code store}.
    *
    * @throws dev.lockstep.common.LockstepException with {@code INVALID_REQUEST} if {@code catalog}
-   *     and {@code store} do not belong together, and {@code UNAVAILABLE} if either is unreachable
+   *     and {@code store} do not belong together, {@code DATA_CORRUPTED} if the catalog is older than the store, and {@code UNAVAILABLE} if either is unreachable
    */
   public static CommitService start(
       CommitConfig config, Catalog catalog, ObjectStore store, NodeCache nodeCache) {
     Warehouse.openWarehouse(catalog, store, config.scheduler());
+    CatalogFreshness freshness = CatalogFreshness.checkCatalog(catalog, store);
     CommitService service = new CommitService(config, catalog, store, nodeCache);
     service.headTracker.readLatest();
     config.scheduler().executeDedicated(service.renewer::runRenewals);
@@ -100,6 +102,15 @@ public final class CommitService implements AutoCloseable {
     config
         .scheduler()
         .execute(() -> service.clockReporter.runReports(service.sequencer::isStandby));
+    try {
+      if (freshness.isPending()) {
+        freshness.waitUntilCurrent(config.scheduler());
+        service.headTracker.readFromCatalog();
+      }
+    } catch (RuntimeException e) {
+      service.close();
+      throw e;
+    }
     return service;
   }
 

@@ -43,11 +43,12 @@ public final class HeadTracker {
   /** Like {@link #readLatest()}, with what the witnesses know of {@code datasets}. */
   public ConfirmedRoot readLatest(List<String> datasets) {
     long startNanos = clock.getNanos();
+    CachedHead known = cachedHead;
     Optional<ConfirmedRoot> root = witnesses.readLatest(datasets);
     if (root.isEmpty()) {
       return new ConfirmedRoot(readFromCatalog(), Map.of());
     }
-    confirm(root.get().pointer(), startNanos);
+    confirm(checkNotOlder(root.get().pointer(), known), startNanos);
     return root.get();
   }
 
@@ -57,7 +58,20 @@ public final class HeadTracker {
    */
   public RootPointer readFromCatalog() {
     long startNanos = clock.getNanos();
-    return confirm(witnesses.revealPointer(RootEntry.readLatest(catalog)), startNanos);
+    CachedHead known = cachedHead;
+    RootPointer pointer = witnesses.revealPointer(RootEntry.readLatest(catalog));
+    return confirm(checkNotOlder(pointer, known), startNanos);
+  }
+
+  /** A read returns less than was {@code known} before it only if the catalog has lost writes. */
+  private static RootPointer checkNotOlder(RootPointer pointer, @Nullable CachedHead known) {
+    if (known != null && pointer.getSequence() < known.pointer().getSequence()) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the catalog is older than %s, which it has published; see the sequencer's log"
+              .formatted(known.pointer().head().pack().getObjectKey()));
+    }
+    return pointer;
   }
 
   /** Returns whether {@link #readLatest} asks the witnesses instead of the catalog. */

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.outcome;
 
+import dev.lockstep.commit.outcome.OutcomeNodes.RunList;
+import dev.lockstep.format.root.Head;
 import dev.lockstep.commit.outcome.OutcomeNodes.Run;
 import dev.lockstep.format.pack.NodeReader;
 import java.util.List;
@@ -39,6 +41,27 @@ public final class OutcomeIndex {
       }
     }
     return outcome;
+  }
+
+  /**
+   * Returns whether the packs after {@code published}, up to {@code stored}, have an outcome of the
+   * open key {@code keyHash}. This index must have been created from {@code stored}. It loads no
+   * filter, since the id of an unpublished run can be assigned again.
+   */
+  public boolean isAddedBetween(Head published, Head stored, KeyHash keyHash) {
+    long firstAddedRunId = readRuns(published).getNextRunId();
+    return view.recent().containsKey(keyHash)
+        || readRuns(stored).runs().stream()
+            .filter(run -> run.id() >= firstAddedRunId)
+            .map(run -> reader.read(run.directory(), SortedRun.CODEC))
+            .anyMatch(run -> run.findOutcome(reader, keyHash).isPresent());
+  }
+
+  private RunList readRuns(Head head) {
+    return head.outcomes() == null
+        ? new RunList(0, List.of())
+        : reader.read(
+            reader.read(head.outcomes(), OutcomeNodes.MANIFEST).runs(), OutcomeNodes.RUN_LIST);
   }
 
   /** Applies a published {@code update}. One thread calls it, in the order of publication. */

@@ -93,11 +93,15 @@ public final class SnapshotResolver implements AutoCloseable {
 
   /**
    * Keeps {@code baseVersion} and every later version for the retention period, or throws {@code
-   * VERSION_EXPIRED} if any of them is gone. Reads no metadata.
+   * VERSION_EXPIRED} if any of them is gone. Reads metadata only for a base from before a catalog restore,
+   * and throws {@code VERSION_NOT_FOUND} if that discarded it.
    */
   public void pinHistory(long baseVersion) {
-    getRecentPointer(baseVersion);
+    RootPointer pointer = getRecentPointer(baseVersion);
     retention.pin(VersionSet.from(baseVersion));
+    if (retention.mayBeDiscarded(baseVersion)) {
+      var _ = openIndexed(pointer, baseVersion);
+    }
   }
 
   /** Like {@link ChangeHistory#listChanges}, up to the version of {@code table}. */

@@ -67,7 +67,7 @@ final class BatchBuilder {
     this.reservations = reservations;
     this.publisher = publisher;
     this.pool = new CallerRunsPool(context.scheduler(), MAX_WORKER_COUNT);
-    RootPointer root = publisher.getPublishedPointer();
+    RootPointer root = publisher.getSealedPointer();
     this.editor = HeadEditor.open(context.nodeCache(), root, epoch);
     this.latestPublication = CompletableFuture.completedFuture(root);
   }
@@ -196,8 +196,19 @@ final class BatchBuilder {
     }
   }
 
+  /**
+   * Seals the epoch's first pack. Its swap deletes as many of {@code adoptedIntents}, whose
+   * outcomes it publishes, as fit into one transaction.
+   */
+  CompletableFuture<RootPointer> sealFirstPack(List<OpenIntent> adoptedIntents) {
+    adoptedIntents.stream()
+        .limit(Publisher.MAX_INTENTS_PER_TRANSACTION)
+        .forEach(intent -> batch.addResolution(intent, null));
+    return sealPack();
+  }
+
   /** Hands the batch to the publisher, with a pack even if it is empty. */
-  CompletableFuture<RootPointer> sealPack() {
+  private CompletableFuture<RootPointer> sealPack() {
     List<KeyOutcome> outcomes = batch.listOutcomes();
     OutcomeUpdate update =
         outcomeWriter.writeOutcomes(editor.getSharedWriter(), editor.getOutcomes(), outcomes);

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.intent.Intent;
@@ -171,15 +172,24 @@ final class IntentTable {
 
   /** Like {@link #tryDiscard} for each of {@code intents}, and returns the number discarded. */
   int discardAll(List<OpenIntent> intents) {
-    List<Map.Entry<OpenIntent, Operation>> deletions = new ArrayList<>();
-    for (OpenIntent intent : intents) {
-      intent.startDiscard().ifPresent(deletion -> deletions.add(Map.entry(intent, deletion)));
+    List<OpenIntent> discarded = intents.stream().filter(OpenIntent::startDiscard).toList();
+    deleteAll(discarded);
+    return discarded.size();
+  }
+
+  /** Deletes {@code intents}, which no other thread may be resolving. */
+  void deleteAll(List<OpenIntent> intents) {
+    for (List<OpenIntent> group : Lists.partition(intents, Publisher.MAX_INTENTS_PER_TRANSACTION)) {
+      var _ = fence.transact(Lists.transform(group, OpenIntent::createDeletion));
+      group.forEach(intent -> removeIntent(intent, Responses.ABSENT));
     }
-    for (var group : Lists.partition(deletions, Publisher.MAX_INTENTS_PER_TRANSACTION)) {
-      var _ = fence.transact(Lists.transform(group, Map.Entry::getValue));
-      group.forEach(deletion -> removeIntent(deletion.getKey(), Responses.ABSENT));
-    }
-    return deletions.size();
+  }
+
+  /** Returns the intents whose keys have an outcome. */
+  List<OpenIntent> listFinished() {
+    return listAll().stream()
+        .filter(intent -> outcomes.findOutcome(KeyHash.of(intent.getIntent().key())).isPresent())
+        .toList();
   }
 
   /** Forgets an intent that is not in the catalog, and answers those who wait for it. */

@@ -147,13 +147,9 @@ final class OpenIntent {
         new Operation.Update(intent.getPath(), requireNonNull(revision), intent.toBytes()));
   }
 
-  /** Starts to delete an intent without a refusal, and returns the catalog operation for it. */
-  synchronized Optional<Operation> startDiscard() {
-    if (!isOpen() || intent.refusal() != null) {
-      return Optional.empty();
-    }
-    state = State.DECIDING;
-    return Optional.of(createDeletion());
+  /** Starts to delete the intent. Returns false unless it was open and held no refusal. */
+  synchronized boolean startDiscard() {
+    return startCommitting();
   }
 
   /**

@@ -1,5 +1,9 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.format.pack.PackId;
+import java.util.Optional;
+import dev.lockstep.commit.warehouse.CatalogFreshness;
+import dev.lockstep.commit.warehouse.LaterPacks;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.commit.outcome.OutcomeIndex;
@@ -59,6 +63,7 @@ final class Publisher {
       SequencerContext context,
       TermFence fence,
       RootEntry root,
+      RootPointer start,
       IntentTable intents,
       OutcomeIndex outcomes) {
     this.context = context;
@@ -68,7 +73,7 @@ final class Publisher {
     this.changed = new Signal(context.scheduler());
     this.published = root;
     this.witnesses = root.witnesses();
-    this.sealedPointer = root.pointer();
+    this.sealedPointer = start;
     fence.addEndListener(changed::wakeWaiters);
   }
 
@@ -119,9 +124,24 @@ final class Publisher {
         () -> {
           context.witnesses().sendDelta(previous, content.pack());
           content.pack().encodeObjects().forEach(context.store()::putIfAbsent);
+          if (previous.head().pack().epoch() != fence.getEpoch()) {
+            checkNotRestored();
+          }
           pending.isStored().set(true);
           changed.wakeWaiters();
         });
+  }
+
+  /**
+   * A restore writes its fence and then looks for a new epoch. An epoch writes its first pack and
+   * then looks for a fence, so at least one of them stops.
+   */
+  private void checkNotRestored() {
+    Optional<PackId> restoreFence =
+        LaterPacks.listPacks(context.store(), published.pointer()).findFence();
+    if (restoreFence.isPresent()) {
+      throw CatalogFreshness.createRefusal(restoreFence.get());
+    }
   }
 
   /** Blocks until the term ends, or the next root swap will name the witnesses. */

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.commit.warehouse.LaterPacks;
 import dev.lockstep.commit.outcome.FilterCache;
 import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.commit.outcome.OutcomeWriter;
@@ -72,8 +73,8 @@ final class Term {
         CompletableFuture.runAsync(
             () -> marker.markInheritedIntents(firstPackPublished), scheduler);
     RootEntry root = store.callWithRetries(() -> RootEntry.readLatest(context.catalog()));
-    CompletableFuture<Optional<PackId>> newerPack =
-        store.startCall(() -> PackHistory.findNewerPack(store, root.pointer(), fence.getEpoch()));
+    CompletableFuture<LaterPacks> listing =
+        scheduler.startTask(() -> LaterPacks.listPacks(store, root.pointer()));
 
     // The last pack has the top levels of every tree that the first commits will change.
     store.runWithRetries(() -> nodeCache.prefetchPack(root.pointer().head()));
@@ -81,29 +82,29 @@ final class Term {
     fence.startTask(
         "loading filters",
         () -> store.runWithRetries(() -> filterCache.prefetchFilters(nodeCache, head)));
-    OutcomeWriter outcomeWriter =
-        store.callWithRetries(
-            () ->
-                new OutcomeWriter(nodeCache, head.outcomes(), context.outcomePolicy(), scheduler));
-    OutcomeIndex outcomes = new OutcomeIndex(nodeCache, filterCache, outcomeWriter.listRecent());
+    LaterPacks laterPacks = scheduler.getResult(listing);
+    Adoption adoption =
+        store.callWithRetries(() -> Adoption.loadState(context, fence, filterCache, laterPacks));
+    OutcomeIndex outcomes = adoption.outcomes();
     IntentTable intents = new IntentTable(fence, outcomes, context.clusterClock(), scheduler);
-    scheduler.getResult(newerPack).ifPresent(pack -> refuseOldCatalog(fence, pack));
 
     Reservations reservations = new Reservations(scheduler);
     WriteLog writeLog =
-        new WriteLog(root.pointer().version(), MemoryBudget.SEQUENCER_CACHE_BYTES, scheduler);
-    Publisher publisher = new Publisher(context, fence, root, intents, outcomes);
+        new WriteLog(adoption.root().version(), MemoryBudget.SEQUENCER_CACHE_BYTES, scheduler);
+    Publisher publisher = new Publisher(context, fence, root, adoption.root(), intents, outcomes);
     BatchBuilder builder =
         new BatchBuilder(
-            context, fence.getEpoch(), outcomeWriter, reservations, writeLog, publisher);
+            context, fence.getEpoch(), adoption.outcomeWriter(), reservations, writeLog, publisher);
     fence.startDedicatedTask("publication", publisher::runPublications);
-    // From here on, the object store alone shows that earlier epochs' unpublished packs are void.
-    CompletableFuture<RootPointer> firstPublication = builder.sealPack();
+    // From here on, the object store alone shows that the packs that were not adopted are void.
+    CompletableFuture<RootPointer> firstPublication = builder.sealFirstPack(adoption.intents());
     var _ = store.callWithRetries(() -> fence.waitForResult(firstPublication));
     firstPackPublished.complete(true);
     scheduler.getResult(marking);
     intents.addInherited(
         store.callWithRetries(() -> OpenIntent.loadAll(context.catalog(), scheduler)));
+    // The rest of the adopted ones, and any that a damaged catalog has brought back.
+    intents.deleteAll(store.callWithRetries(intents::listFinished));
 
     SerialSection serial = new SerialSection(fence, builder, publisher, reservations, scheduler);
     CommitHandler commitHandler =
@@ -192,14 +193,5 @@ final class Term {
     return intent.isInBatch()
         ? fence.waitForResult(intent.getResolution())
         : resolver.apply(intent);
-  }
-
-  private static void refuseOldCatalog(TermFence fence, PackId newerPack) {
-    // Throws if the pack merely belongs to a successor.
-    fence.transact(List.of());
-    throw new LockstepException(
-        ErrorCode.DATA_CORRUPTED,
-        "the catalog is older than %s; stop all nodes and run `lockstep catalog restore` into an empty catalog"
-            .formatted(newerPack.getObjectKey()));
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.storage.ObjectPage;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.Backoff;
@@ -41,6 +43,11 @@ final class TermStore extends ForwardingObjectStore {
   @Override
   public void putIfAbsent(String key, byte[] content) {
     runWithRetries(() -> super.putIfAbsent(key, content));
+  }
+
+  @Override
+  public ObjectPage listObjects(String prefix, @Nullable String startAfter) {
+    return callWithRetries(() -> super.listObjects(prefix, startAfter));
   }
 
   void runWithRetries(Runnable call) {

@@ -40,21 +40,6 @@ public final class PackHistory {
     return new PackId(false, pack.epoch(), pack.sequence() + 1);
   }
 
-  /**
-   * Returns a pack that no predecessor of {@code epoch} can have written if {@code root} is the
-   * latest. Unless {@code epoch} has been replaced, it proves that the catalog is an old copy, or
-   * that a restore has superseded it.
-   */
-  public static Optional<PackId> findNewerPack(ObjectStore store, RootPointer root, long epoch) {
-    String rootKey = root.head().pack().getObjectKey();
-    return parsePacks(store.listObjects(PackId.ROOT, rootKey).objects().stream())
-        .filter(
-            pack ->
-                pack.epoch() >= epoch
-                    || pack.sequence() > root.getSequence() + MAX_UNPUBLISHED_PACKS)
-        .findFirst();
-  }
-
   /** Returns the packs of the highest epoch that can be the published one, newest first. */
   static List<PackId> listCandidates(ObjectStore store) {
     List<PackId> packs = parsePacks(store.streamObjects(PackId.ROOT)).toList();

@@ -117,7 +117,7 @@ class WarehouseTest {
       assertThat(commits.commitChanges(node, "next", appendFiles(0))).isEqualTo(new Committed(3));
     }
     // If the lost catalog returns, its next sequencer sees that it was superseded.
-    assertThat(PackHistory.findNewerPack(store, RootEntry.readLatest(catalog).pointer(), 2))
+    assertThat(LaterPacks.listPacks(store, RootEntry.readLatest(catalog).pointer()).findNewerPack(2))
         .isPresent();
   }
 
@@ -221,6 +221,8 @@ class WarehouseTest {
           SnapshotResolver.start(openRetention(restored, node), node, cache, SCHEDULER)) {
         assertThat(resolver.createPin(new VersionSelector.Exact(2)).version()).isEqualTo(2);
         assertRefused(() -> resolver.createPin(new VersionSelector.Exact(3)), "discarded");
+        resolver.pinHistory(2);
+        assertRefused(() -> resolver.pinHistory(3), "discarded");
       }
     }
   }

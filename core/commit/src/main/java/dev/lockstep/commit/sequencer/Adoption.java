@@ -1,0 +1,66 @@
+package dev.lockstep.commit.sequencer;
+
+import dev.lockstep.commit.outcome.FilterCache;
+import dev.lockstep.commit.outcome.KeyHash;
+import dev.lockstep.commit.outcome.OutcomeIndex;
+import dev.lockstep.commit.outcome.OutcomeWriter;
+import dev.lockstep.commit.warehouse.CatalogFreshness;
+import dev.lockstep.commit.warehouse.LaterPacks;
+import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.RootPointer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The state that an epoch's first pack builds on. It includes the stored packs beyond the published
+ * root, because they hold acknowledged commits if the catalog has lost its last writes. So no
+ * inherited intent may be deleted before that first pack is published.
+ *
+ * @param intents those whose outcomes are in the adopted packs
+ */
+record Adoption(
+    RootPointer root, OutcomeWriter outcomeWriter, OutcomeIndex outcomes, List<OpenIntent> intents) {
+
+  /** Throws {@code DATA_CORRUPTED} if the store proves that the catalog is an old copy. */
+  static Adoption loadState(
+      SequencerContext context, TermFence fence, FilterCache filterCache, LaterPacks packs) {
+    Optional<PackId> newerPack = packs.findNewerPack(fence.getEpoch());
+    if (newerPack.isPresent()) {
+      // Throws if the pack merely belongs to a successor.
+      fence.transact(List.of());
+      throw CatalogFreshness.createRefusal(newerPack.get());
+    }
+    RootPointer published = packs.getRoot();
+    Adoption adoption = loadRoot(context, filterCache, published, packs.findLastStoredRoot());
+    // A mark of the OverdueMarker proves that the pack with its attempt was never published.
+    while (adoption.intents.stream().anyMatch(intent -> intent.getIntent().isDiscarded())) {
+      adoption = loadRoot(context, filterCache, published, packs.findPrevious(adoption.root));
+    }
+    return adoption;
+  }
+
+  private static Adoption loadRoot(
+      SequencerContext context, FilterCache filterCache, RootPointer published, RootPointer root) {
+    NodeCache nodeCache = context.nodeCache();
+    List<OpenIntent> inherited = List.of();
+    if (!root.equals(published)) {
+      nodeCache.prefetchPack(root.head());
+      inherited = OpenIntent.loadAll(context.catalog(), context.scheduler());
+    }
+    Head publishedHead = Head.read(nodeCache, published);
+    Head head = Head.read(nodeCache, root);
+    OutcomeWriter writer =
+        new OutcomeWriter(nodeCache, head.outcomes(), context.outcomePolicy(), context.scheduler());
+    OutcomeIndex outcomes = new OutcomeIndex(nodeCache, filterCache, writer.listRecent());
+    List<OpenIntent> adopted =
+        inherited.stream()
+            .filter(
+                intent ->
+                    outcomes.isAddedBetween(
+                        publishedHead, head, KeyHash.of(intent.getIntent().key())))
+            .toList();
+    return new Adoption(root, writer, outcomes, adopted);
+  }
+}
