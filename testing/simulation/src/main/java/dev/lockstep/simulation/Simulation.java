@@ -116,6 +116,8 @@ public final class Simulation {
         "some of the attempts %s are still open",
         attemptIds);
     checkProgress(() -> writer.sendRequest(new Request("last", List.of(0, 1), 0, false)));
+    // The store checks that none of the objects that the faults have left behind is still needed.
+    checkProgress(() -> world.runOnNode(0, node -> new Maintainer(node).scanOrphans()));
     long version = world.history().getFreshness().getRevealedVersion();
     checkProgress(() -> reader.readVersion(new VersionSelector.Latest(), version));
     for (Request request : writer.getRequests()) {

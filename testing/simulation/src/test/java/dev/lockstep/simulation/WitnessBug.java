@@ -1,5 +1,10 @@
 package dev.lockstep.simulation;
 
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.commit.warehouse.LaterPacks;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectPage;
+import dev.lockstep.storage.ObjectStore;
 import static dev.lockstep.simulation.ProtocolBug.isCalledFrom;
 
 import com.google.protobuf.ByteString;
@@ -155,7 +160,20 @@ enum WitnessBug implements NodeAdapter {
     }
   },
 
+  /** Also ignores the packs after that pointer, whose adoption would repair the mistake. */
   RECOVERS_AT_POINTER_OF_WITNESS(Promise.DURABILITY) {
+    @Override
+    public ObjectStore adaptStore(ObjectStore store, Scheduler scheduler) {
+      return new ForwardingObjectStore(store) {
+        @Override
+        public ObjectPage listObjects(String prefix, @Nullable String startAfter) {
+          return isCalledFrom(LaterPacks.class)
+              ? new ObjectPage(List.of(), false)
+              : super.listObjects(prefix, startAfter);
+        }
+      };
+    }
+
     @Override
     public Catalog adaptCatalog(Catalog catalog, WitnessTransport witnesses, Scheduler scheduler) {
       return readRootFromWitness(catalog, Sequencer.class, witnesses, scheduler);

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.workload;
 
+import dev.lockstep.maintenance.cleanup.CleanupReport;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.retention.SnapshotLease;
@@ -52,6 +53,11 @@ public final class Maintainer {
     startJob(Duration.ofSeconds(5), isRunning, new Collector(context, metrics)::runStep);
     startJob(Duration.ofSeconds(8), isRunning, () -> scanner.scan(false));
     startJob(Duration.ofSeconds(4), isRunning, this::compactTable);
+  }
+
+  /** Runs one orphan scan, and returns its report. */
+  public CleanupReport scanOrphans() {
+    return new OrphanScanner(context, new MaintenanceMetrics()).scan(false);
   }
 
   private void startJob(Duration meanGap, BooleanSupplier isRunning, Runnable step) {
