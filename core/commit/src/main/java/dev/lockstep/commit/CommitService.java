@@ -1,6 +1,5 @@
 package dev.lockstep.commit;
 
-import dev.lockstep.commit.warehouse.CatalogFreshness;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.LeaseLocator;
@@ -16,6 +15,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.sequencer.Sequencer;
 import dev.lockstep.commit.sequencer.SequencerContext;
+import dev.lockstep.commit.warehouse.CatalogFreshness;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.commit.witness.WitnessQuorum;
 import dev.lockstep.common.MemoryBudget;
@@ -83,11 +83,13 @@ public final class CommitService implements AutoCloseable {
   }
 
   /**
-   * Opens or creates the warehouse and starts the background tasks. It waits for a sequencer
-   * only if the store holds commits beyond the catalog's root. The caller keeps ownership of {@code catalog} and {@code store}.
+   * Opens or creates the warehouse and starts the background tasks. It waits for a sequencer only
+   * if the store holds commits beyond the catalog's root. The caller keeps ownership of {@code
+   * catalog} and {@code store}.
    *
    * @throws dev.lockstep.common.LockstepException with {@code INVALID_REQUEST} if {@code catalog}
-   *     and {@code store} do not belong together, {@code DATA_CORRUPTED} if the catalog is older than the store, and {@code UNAVAILABLE} if either is unreachable
+   *     and {@code store} do not belong together, {@code DATA_CORRUPTED} if the catalog is older
+   *     than the store, and {@code UNAVAILABLE} if either is unreachable
    */
   public static CommitService start(
       CommitConfig config, Catalog catalog, ObjectStore store, NodeCache nodeCache) {

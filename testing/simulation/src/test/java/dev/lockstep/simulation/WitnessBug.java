@@ -1,10 +1,5 @@
 package dev.lockstep.simulation;
 
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.commit.warehouse.LaterPacks;
-import dev.lockstep.storage.ForwardingObjectStore;
-import dev.lockstep.storage.ObjectPage;
-import dev.lockstep.storage.ObjectStore;
 import static dev.lockstep.simulation.ProtocolBug.isCalledFrom;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +16,7 @@ import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.sequencer.Sequencer;
+import dev.lockstep.commit.warehouse.LaterPacks;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.witness.Witness;
 import dev.lockstep.commit.witness.WitnessQuorum;
@@ -34,6 +30,9 @@ import dev.lockstep.simulation.check.Promise;
 import dev.lockstep.simulation.cluster.Node;
 import dev.lockstep.simulation.cluster.NodeAdapter;
 import dev.lockstep.simulation.workload.Requests;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectPage;
+import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -44,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Like {@link ProtocolBug}, with at least one bug for each rule of the witnesses and the feed. */
 enum WitnessBug implements NodeAdapter {

@@ -1,9 +1,9 @@
 package dev.lockstep.commit.outcome;
 
-import dev.lockstep.commit.outcome.OutcomeNodes.RunList;
-import dev.lockstep.format.root.Head;
 import dev.lockstep.commit.outcome.OutcomeNodes.Run;
+import dev.lockstep.commit.outcome.OutcomeNodes.RunList;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Head;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -93,8 +93,8 @@ public final class SnapshotResolver implements AutoCloseable {
 
   /**
    * Keeps {@code baseVersion} and every later version for the retention period, or throws {@code
-   * VERSION_EXPIRED} if any of them is gone. Reads metadata only for a base from before a catalog restore,
-   * and throws {@code VERSION_NOT_FOUND} if that discarded it.
+   * VERSION_EXPIRED} if any of them is gone. Reads metadata only for a base from before a catalog
+   * restore, and throws {@code VERSION_NOT_FOUND} if that discarded it.
    */
   public void pinHistory(long baseVersion) {
     RootPointer pointer = getRecentPointer(baseVersion);

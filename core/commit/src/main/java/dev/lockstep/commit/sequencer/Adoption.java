@@ -21,7 +21,10 @@ import java.util.Optional;
  * @param intents those whose outcomes are in the adopted packs
  */
 record Adoption(
-    RootPointer root, OutcomeWriter outcomeWriter, OutcomeIndex outcomes, List<OpenIntent> intents) {
+    RootPointer root,
+    OutcomeWriter outcomeWriter,
+    OutcomeIndex outcomes,
+    List<OpenIntent> intents) {
 
   /** Throws {@code DATA_CORRUPTED} if the store proves that the catalog is an old copy. */
   static Adoption loadState(

@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.intent.Intent;
@@ -18,7 +17,6 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.data.StagingPrefix;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,18 +1,18 @@
 package dev.lockstep.commit.sequencer;
 
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.storage.ObjectPage;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectPage;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -29,6 +29,9 @@ import java.util.List;
  * <p>Every epoch starts from the published root and stores a pack before it answers anything. So
  * the last complete pack of the highest epoch includes every acknowledged commit, and no pack that
  * was fenced. It may add commits whose writers got no answer; their outcomes come with them.
+ *
+ * <p>A restore can be interrupted and repeated at any step: it stores its own pack, which hides the
+ * old epochs from the next restore, only once they can publish nothing more.
  */
 public final class CatalogRestore {
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(5);
@@ -60,17 +63,18 @@ public final class CatalogRestore {
       Catalog catalog, ObjectStore store, boolean acceptsDataLoss, Runnable observation) {
     if (catalog.read(Warehouse.PATH).isPresent()) {
       throw Warehouse.createRefusal(
-          "the catalog holds a warehouse; only an empty catalog can be restored");
+          "the catalog holds a warehouse, as it does once a restore has completed; only an empty catalog can be restored");
     }
     String id =
         Warehouse.readMarker(store)
             .orElseThrow(
                 () -> Warehouse.createRefusal(store.getLocation() + " holds no warehouse"));
-    List<PackId> candidates = PackHistory.listCandidates(store);
+    StoredPacks packs = new StoredPacks(store);
+    List<PackId> candidates = packs.listCandidates();
     observation.run();
     checkUnchanged(store, candidates);
     RestorePlan plan =
-        RestorePlan.create(store, candidates, SettingsBackups.readHighestTaggedVersion(store));
+        RestorePlan.create(store, packs, SettingsBackups.readHighestTaggedVersion(store));
     if (plan.mayDiscardAcknowledged() && !acceptsDataLoss) {
       throw new LockstepException(
           ErrorCode.DATA_CORRUPTED,
@@ -78,14 +82,15 @@ public final class CatalogRestore {
               + plan.formatDiscardedVersions()
               + "; they may have been acknowledged, so recover the objects or give --accept-data-loss");
     }
-    SealedPack pack = sealFirstPack(store, plan);
-    pack.encodeObjects().forEach(store::putIfAbsent);
-    try {
-      PackHistory.fenceEpoch(store, candidates.getFirst());
-    } catch (ObjectAlreadyExistsException _) {
-      store.deleteObjects(List.copyOf(pack.encodeObjects().keySet()));
-      throw createLiveRefusal(store);
+    if (!plan.listLostPacks().isEmpty() && !acceptsDataLoss) {
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "every remaining version needs the missing %s; recover the objects, or give --accept-data-loss to restore what is left"
+              .formatted(String.join(", ", plan.listLostPacks())));
     }
+    SealedPack pack = sealFirstPack(store, plan, candidates.getFirst().epoch());
+    fenceOldCatalog(store, candidates, plan);
+    pack.encodeObjects().forEach(store::putIfAbsent);
 
     // The time gives this catalog its own id; see Warehouse.findCatalogId.
     WarehouseRecord record =
@@ -105,8 +110,26 @@ public final class CatalogRestore {
     return new Result(pack.getPointer(), plan);
   }
 
+  private static void fenceOldCatalog(
+      ObjectStore store, List<PackId> candidates, RestorePlan plan) {
+    try {
+      PackHistory.fenceEpoch(store, candidates.getFirst());
+      // The upload of a missing pack may still complete, and its sequencer would then publish it.
+      PackId root = plan.root().head().pack();
+      PackId next = new PackId(false, root.epoch(), root.sequence() + 1);
+      boolean isBeforeGap = candidates.indexOf(root) > 0 && !candidates.contains(next);
+      if (isBeforeGap && !plan.mayDiscardAcknowledged()) {
+        PackHistory.fenceEpoch(store, root);
+      }
+    } catch (ObjectAlreadyExistsException _) {
+      throw createLiveRefusal(store);
+    }
+    // An epoch that stores its first pack after this listing finds the fence before it publishes.
+    checkUnchanged(store, candidates);
+  }
+
   private static void checkUnchanged(ObjectStore store, List<PackId> candidates) {
-    if (!candidates.equals(PackHistory.listCandidates(store))) {
+    if (!candidates.equals(new StoredPacks(store).listCandidates())) {
       throw createLiveRefusal(store);
     }
   }
@@ -117,9 +140,9 @@ public final class CatalogRestore {
             .formatted(store.getLocation()));
   }
 
-  private static SealedPack sealFirstPack(ObjectStore store, RestorePlan plan) {
+  private static SealedPack sealFirstPack(ObjectStore store, RestorePlan plan, long highestEpoch) {
     // A sequencer of the lost catalog refuses to start once it sees this pack's epoch.
-    long epoch = plan.root().head().pack().epoch() + EPOCH_GAP;
+    long epoch = highestEpoch + EPOCH_GAP;
     HeadEditor editor = HeadEditor.open(new NodeFetcher(store::getRange), plan.root(), epoch);
     if (plan.hasDiscardedVersions()) {
       // Placeholders keep the history consecutive, and their numbers from being assigned again.

@@ -1,6 +1,7 @@
 package dev.lockstep.commit.warehouse;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.PackSummary;
 import dev.lockstep.format.root.RootPointer;

@@ -1,22 +1,22 @@
 package dev.lockstep.commit.warehouse;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
-import dev.lockstep.format.ledger.ObjectLedger;
 import dev.lockstep.format.ledger.ObjectRecord;
-import dev.lockstep.format.pack.NodeFetcher;
-import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.PackId;
-import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.PackSummary;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a catalog restore adopts and discards.
@@ -28,7 +28,7 @@ import java.util.TreeSet;
  * @param highestVersion the highest version that was assigned; those after {@code root} are
  *     discarded
  * @param incompleteKeys the missing objects because of which versions are discarded
- * @param lostKeys the missing data objects of recent commits that are kept
+ * @param lostKeys the missing objects of commits that are kept
  * @param mayDiscardAcknowledged whether a crash alone does not explain the discarded versions
  */
 public record RestorePlan(
@@ -40,43 +40,62 @@ public record RestorePlan(
 
   private record MissingObjects(List<String> incompleteKeys, List<String> lostKeys) {}
 
-  /**
-   * Chooses among {@code candidates}, which are newest first. A tag proves its version published.
-   */
-  static RestorePlan create(ObjectStore store, List<PackId> candidates, long highestTaggedVersion) {
-    List<PackSummary> summaries =
-        candidates.stream()
-            .map(pack -> PackSummary.read(pack, store.getObject(pack.getObjectKey())))
-            .toList();
+  /** Chooses the newest complete root of {@code packs}. A tag proves its version published. */
+  static RestorePlan create(ObjectStore store, StoredPacks packs, long highestTaggedVersion) {
+    List<PackSummary> summaries = packs.listCandidates().stream().map(packs::readSummary).toList();
     long publishedVersion =
         summaries.stream()
             .flatMapToLong(summary -> summary.publishedVersion().stream())
             .reduce(highestTaggedVersion, Math::max);
     RootPointer base = summaries.isEmpty() ? null : summaries.getLast().previous();
+    long baseVersion = base == null ? 0 : base.version();
     SortedSet<String> incompleteKeys = new TreeSet<>();
-    for (PackSummary summary : summaries) {
-      RootPointer root = summary.pointer();
-      MissingObjects missing =
-          findMissingObjects(store, root, base == null ? 0 : base.version(), publishedVersion);
-      if (missing.incompleteKeys.isEmpty()) {
+    RestorePlan damagedPlan = null;
+    Optional<PackSummary> candidate = summaries.stream().findFirst();
+    while (candidate.isPresent()) {
+      RootPointer root = candidate.get().pointer();
+      MissingObjects missing = findMissingObjects(packs, root, baseVersion, publishedVersion);
+      List<String> missingKeys = missing.incompleteKeys;
+      if (missingKeys.isEmpty()) {
+        missingKeys = packs.listMissingPacks(root);
         PackSummary newest = summaries.getFirst();
         long highestVersion = Math.max(newest.pointer().version(), publishedVersion);
         // Format version 1 does not record what was published.
         long requiredVersion =
             newest.publishedVersion().isPresent() ? publishedVersion : highestVersion;
-        return new RestorePlan(
-            root,
-            highestVersion,
-            List.copyOf(incompleteKeys),
-            missing.lostKeys,
-            root.version() < requiredVersion);
+        RestorePlan plan =
+            new RestorePlan(
+                root,
+                highestVersion,
+                List.copyOf(incompleteKeys),
+                Stream.concat(missing.lostKeys.stream(), missingKeys.stream()).toList(),
+                root.version() < requiredVersion);
+        if (missingKeys.isEmpty()) {
+          return plan;
+        }
+        damagedPlan = requireNonNullElse(damagedPlan, plan);
       }
-      incompleteKeys.addAll(missing.incompleteKeys);
+      incompleteKeys.addAll(missingKeys);
+      long firstMissingSequence =
+          missingKeys.stream()
+              .flatMap(key -> PackId.parse(key).stream())
+              .mapToLong(PackId::sequence)
+              .reduce(root.getSequence(), Math::min);
+      candidate = packs.findAncestor(candidate.get(), firstMissingSequence - 1);
+    }
+    // Cleanup has deleted the roots before the loss. This one may still have intact datasets.
+    if (damagedPlan != null) {
+      return damagedPlan;
     }
     throw new LockstepException(
         ErrorCode.DATA_CORRUPTED,
         "%s holds no complete metadata pack; missing objects: %s"
             .formatted(store.getLocation(), incompleteKeys));
+  }
+
+  /** Returns the missing metadata objects that {@link #root} needs, if no root is complete. */
+  public List<String> listLostPacks() {
+    return lostKeys.stream().filter(key -> PackId.parse(key).isPresent()).toList();
   }
 
   public boolean hasDiscardedVersions() {
@@ -93,16 +112,17 @@ public record RestorePlan(
   }
 
   /**
-   * Checks the ledger from {@code baseVersion} on. Cleanup deletes no object that is still in it.
+   * Checks the ledger from {@code baseVersion} on. Cleanup deletes no object that is still in the
+   * latest ledger, but may have deleted any of a root before that version, whose live objects are
+   * all checked.
    */
   private static MissingObjects findMissingObjects(
-      ObjectStore store, RootPointer root, long baseVersion, long publishedVersion) {
+      StoredPacks packs, RootPointer root, long baseVersion, long publishedVersion) {
     MissingObjects missing = new MissingObjects(new ArrayList<>(), new ArrayList<>());
-    NodeReader reader = new NodeFetcher(store::getRange);
+    boolean isOldRoot = root.version() < baseVersion;
     try {
-      ObjectLedger ledger = new ObjectLedger(reader, Head.read(reader, root).ledger());
-      for (ObjectRecord object : ledger.listSince(baseVersion)) {
-        if (store.findSize(object.objectKey()).isEmpty()) {
+      for (ObjectRecord object : packs.openLedger(root).listSince(isOldRoot ? 0 : baseVersion)) {
+        if (!(isOldRoot && object.isDropped()) && !packs.hasObject(object.objectKey())) {
           (isRequired(object, publishedVersion) ? missing.incompleteKeys : missing.lostKeys)
               .add(object.objectKey());
         }

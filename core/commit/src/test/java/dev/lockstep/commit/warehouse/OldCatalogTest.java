@@ -95,7 +95,8 @@ class OldCatalogTest {
     Attempt attempt = TestCommits.openAttempt(node, "once");
     List<Entry> intents = catalog.listEntries(Intents.DIRECTORY);
     node.getCommitter()
-        .submit(attempt, commits.stageChanges(attempt, appendFiles(0)), ConflictChecker.CONSERVATIVE);
+        .submit(
+            attempt, commits.stageChanges(attempt, appendFiles(0)), ConflictChecker.CONSERVATIVE);
     attempt.close();
     cluster.stopNode("first");
     catalog.transact(new Operation.Create(intents.getFirst().path(), intents.getFirst().value()));

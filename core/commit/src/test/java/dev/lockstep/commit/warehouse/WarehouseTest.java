@@ -42,6 +42,9 @@ import java.util.Collections;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WarehouseTest {
   private static final Scheduler SCHEDULER = SystemScheduler.INSTANCE;
@@ -117,7 +120,8 @@ class WarehouseTest {
       assertThat(commits.commitChanges(node, "next", appendFiles(0))).isEqualTo(new Committed(3));
     }
     // If the lost catalog returns, its next sequencer sees that it was superseded.
-    assertThat(LaterPacks.listPacks(store, RootEntry.readLatest(catalog).pointer()).findNewerPack(2))
+    assertThat(
+            LaterPacks.listPacks(store, RootEntry.readLatest(catalog).pointer()).findNewerPack(2))
         .isPresent();
   }
 
@@ -244,6 +248,40 @@ class WarehouseTest {
 
     assertRefused(() -> restore(restored, false), "versions 3 to 3");
     assertThat(restore(restored, true).root().version()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17, 18, 23})
+  void restoresWorkingWarehouseAfterLossOfOlderPack(int packAge) {
+    commitAppends(24);
+    List<String> keys = listPackKeys().reversed();
+    store.deleteObjects(List.of(keys.get(packAge - 1)));
+    InMemoryCatalog restored = new InMemoryCatalog();
+
+    assertRefused(() -> restore(restored, false), "--accept-data-loss");
+    assertThat(restore(restored, true).plan().root().version()).isEqualTo(25 - packAge);
+
+    try (TestCluster cluster = new TestCluster(restored, store)) {
+      assertThat(
+              new TestCommits(store)
+                  .commitChanges(cluster.startNode("new"), "next", appendFiles(0)))
+          .isEqualTo(new Committed(27));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-restore-misses-lost-newest-packs.md",
+      withExceptions = AssertionError.class)
+  void refusesRestoreAfterLossOfNewestPacks() {
+    commitAppends(8);
+    store.deleteObjects(listPackKeys().reversed().subList(0, 3));
+
+    assertRefused(() -> restore(new InMemoryCatalog(), false), "--accept-data-loss");
+  }
+
+  private List<String> listPackKeys() {
+    return store.streamObjects(PackId.ROOT).map(ObjectSummary::key).toList();
   }
 
   @Test

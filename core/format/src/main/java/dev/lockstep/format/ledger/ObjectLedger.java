@@ -92,6 +92,15 @@ public final class ObjectLedger {
     return list(null, summary -> summary.hasUnreferencedPack(head), _ -> true, limit);
   }
 
+  /** Returns the metadata objects whose nodes {@code head} may use. */
+  public List<ObjectRecord> listReferencedPacks(NodeRef head) {
+    return list(
+        null,
+        summary -> Math.min(summary.oldestPack(), summary.oldestCheckpoint()) != NodeRef.NONE,
+        object -> !LedgerSummary.of(object).hasUnreferencedPack(head),
+        Integer.MAX_VALUE);
+  }
+
   private List<ObjectRecord> list(
       @Nullable ObjectRecord previous,
       Predicate<LedgerSummary> summaryFilter,

@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.workload;
 
-import dev.lockstep.maintenance.cleanup.CleanupReport;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.retention.SnapshotLease;
@@ -12,6 +11,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.checkpoint.Checkpointer;
+import dev.lockstep.maintenance.cleanup.CleanupReport;
 import dev.lockstep.maintenance.cleanup.Collector;
 import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.simulation.cluster.Node;

@@ -1,0 +1,98 @@
+package dev.lockstep.commit.warehouse;
+
+import dev.lockstep.format.ledger.ObjectLedger;
+import dev.lockstep.format.ledger.ObjectRecord;
+import dev.lockstep.format.pack.NodeFetcher;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.PackSummary;
+import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.storage.ObjectNotFoundException;
+import dev.lockstep.storage.ObjectStore;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** One listing of all metadata objects, for a restore. A fence counts as a missing object. */
+final class StoredPacks {
+  private final ObjectStore store;
+  private final NavigableSet<PackId> packs =
+      new TreeSet<>(
+          Comparator.comparing(PackId::checkpoint)
+              .thenComparingLong(PackId::epoch)
+              .thenComparingLong(PackId::sequence));
+
+  StoredPacks(ObjectStore store) {
+    this.store = store;
+    store
+        .streamObjects(PackId.ROOT)
+        .filter(object -> object.size() > 0)
+        .forEach(object -> PackId.parse(object.key()).ifPresent(packs::add));
+  }
+
+  /** Returns the packs of the highest epoch that can be the published one, newest first. */
+  List<PackId> listCandidates() {
+    List<PackId> newestFirst = packs.reversed().stream().dropWhile(PackId::checkpoint).toList();
+    return newestFirst.stream()
+        .takeWhile(pack -> pack.epoch() == newestFirst.getFirst().epoch())
+        .limit(PackHistory.MAX_UNPUBLISHED_PACKS + 1)
+        .toList();
+  }
+
+  /** Returns whether the store holds {@code key}, which may also be that of a data object. */
+  boolean hasObject(String key) {
+    Optional<PackId> pack = PackId.parse(key);
+    return pack.isPresent() ? packs.contains(pack.get()) : store.findSize(key).isPresent();
+  }
+
+  PackSummary readSummary(PackId pack) {
+    return PackSummary.read(pack, store.getObject(pack.getObjectKey()));
+  }
+
+  /** Returns the newest stored ancestor of {@code summary} up to {@code maxSequence}. */
+  Optional<PackSummary> findAncestor(PackSummary summary, long maxSequence) {
+    RootPointer previous = summary.previous();
+    while (previous != null) {
+      PackId last = previous.head().pack();
+      NavigableSet<PackId> epochPacks =
+          packs.subSet(new PackId(false, last.epoch(), 0), true, last, true);
+      if (epochPacks.isEmpty()) {
+        break;
+      }
+      PackId ancestor = epochPacks.floor(new PackId(false, last.epoch(), maxSequence));
+      if (ancestor != null) {
+        return Optional.of(readSummary(ancestor));
+      }
+      previous = readSummary(epochPacks.getFirst()).previous();
+    }
+    return Optional.empty();
+  }
+
+  /** The ledger throws {@link ObjectNotFoundException} if one of its own nodes is missing. */
+  ObjectLedger openLedger(RootPointer root) {
+    NodeReader reader = new NodeFetcher(this::readRange);
+    return new ObjectLedger(reader, Head.read(reader, root).ledger());
+  }
+
+  /** Returns the missing objects, of any age, that hold nodes of {@code root}. */
+  List<String> listMissingPacks(RootPointer root) {
+    try {
+      return openLedger(root).listReferencedPacks(root.head()).stream()
+          .map(ObjectRecord::objectKey)
+          .filter(key -> !hasObject(key))
+          .toList();
+    } catch (ObjectNotFoundException e) {
+      return List.of(e.getKey());
+    }
+  }
+
+  private byte[] readRange(String key, long offset, int length) {
+    if (!hasObject(key)) {
+      throw new ObjectNotFoundException(key);
+    }
+    return store.getRange(key, offset, length);
+  }
+}
