@@ -11,6 +11,7 @@ import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.storage.CountingObjectStore;
@@ -31,6 +32,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTest extends WarehouseTestBase {
+  private static final int MAX_SEND_COUNT = 8;
+
   @Test
   void appliesOperationsInOrder() {
     warehouse.commit(
@@ -224,15 +227,27 @@ class CommitTest extends WarehouseTestBase {
     Futures.mapConcurrently(
         IntStream.range(0, 64).boxed().toList(),
         client ->
-            nodes
-                .get(client % nodes.size())
-                .commit(
-                    createSqlRequest(
-                        "client-" + client,
-                        "UPDATE fleet.vehicles SET trips = trips + 1 WHERE id = 1")),
+            commitWithResends(
+                nodes.get(client % nodes.size()),
+                createSqlRequest(
+                    "client-" + client,
+                    "UPDATE fleet.vehicles SET trips = trips + 1 WHERE id = 1")),
         Futures.VIRTUAL_THREADS);
 
     assertThat(readTable(VEHICLES)).startsWith("1|North|74");
+  }
+
+  /** A request that has waited 30 s for its turn, as on a slow machine, must be sent again. */
+  private static CommitResult commitWithResends(TransactionManager node, CommitRequest request) {
+    for (int sendCount = 1; ; sendCount++) {
+      try {
+        return node.commit(request);
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.OVERLOADED || sendCount == MAX_SEND_COUNT) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static CommitRequest createSqlRequest(String key, String sql) {

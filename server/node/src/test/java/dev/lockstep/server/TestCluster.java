@@ -64,6 +64,7 @@ final class TestCluster implements AutoCloseable {
   private final List<CountingObjectStore> storeCounters = new ArrayList<>();
   private final Path directory;
   private NodeConfig.Tuning tuning = NodeConfig.Tuning.EMBEDDED;
+  private boolean joinsOnStandby;
 
   TestCluster(Path directory) {
     this.directory = directory;
@@ -120,7 +121,13 @@ final class TestCluster implements AutoCloseable {
     Node node =
         Node.start(
             config,
-            new Backends(catalog.openSession(), witness, counter, List.of(), "us-east-1", null));
+            new Backends(catalog.openSession(), witness, counter, List.of(), "us-east-1", null),
+            services -> {
+              if (joinsOnStandby) {
+                services.membership().requestStandby();
+              }
+              return List.of();
+            });
     nodes.add(node);
     storeCounters.add(counter);
     return new TestClient(client, node.getUrl(), ADMIN_TOKEN);
@@ -129,6 +136,11 @@ final class TestCluster implements AutoCloseable {
   /** Makes each PUT of a data pack wait until {@code condition} holds. */
   void delayDataPutsUntil(BooleanSupplier condition) {
     dataPutCondition = condition;
+  }
+
+  /** Makes the nodes that start from now on stay on standby until the test ends it. */
+  void holdNewNodesOnStandby() {
+    joinsOnStandby = true;
   }
 
   /** Sets the tuning of the nodes that start from now on. */

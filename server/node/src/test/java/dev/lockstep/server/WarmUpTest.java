@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +31,8 @@ class WarmUpTest {
       TestCluster.waitUntil(
           () -> listAnsweringNodes(active).contains("node-0") && membership.getView().hasRoutes());
 
-      cluster.setTuning(new NodeConfig.Tuning(Set.of(), Duration.ofMinutes(1)));
+      // A real warm-up would end the standby after 25 s, however far this test is by then.
+      cluster.holdNewNodesOnStandby();
       TestClient joining = cluster.startNode(Duty.QUERY);
       NodeServices services = cluster.getNode(1).getServices();
       TestCluster.waitForMembers(2, active, joining);
@@ -41,6 +43,29 @@ class WarmUpTest {
       services.membership().endStandby();
       joining.get("/ready").expectOk();
       TestCluster.waitUntil(() -> listAnsweringNodes(joining).contains("node-1"));
+    }
+  }
+
+  @Test
+  void joinsOnStandbyWhileItWarmsUp(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      TestClient active = cluster.startNode();
+      active.commitSql("CREATE SCHEMA d", "CREATE TABLE d.t (id BIGINT)").expectOk();
+      Membership membership = cluster.getNode(0).getServices().membership();
+      TestCluster.waitUntil(
+          () -> active.query("FROM d.t").getStatus() == 200 && membership.getView().hasRoutes());
+      AtomicBoolean wasOnStandby = new AtomicBoolean();
+      membership.addViewListener(
+          view -> {
+            if (view.getMembers().stream().anyMatch(view::isStandby)) {
+              wasOnStandby.set(true);
+            }
+          });
+
+      cluster.setTuning(new NodeConfig.Tuning(Set.of(), Duration.ofMinutes(1)));
+      var _ = cluster.startNode(Duty.QUERY);
+
+      TestCluster.waitUntil(wasOnStandby::get);
     }
   }
 
