@@ -69,6 +69,7 @@ final class OpenIntent {
   OpenIntent(Intent intent, MonotonicClock clock) {
     this.intent = intent;
     this.clock = clock;
+    this.renewedAtNanos = clock.getNanos();
   }
 
   static List<OpenIntent> loadAll(Catalog catalog, MonotonicClock clock) {
