@@ -50,7 +50,7 @@ public final class CommitService implements AutoCloseable {
     this.catalog = catalog;
     this.clusterClock = new ClusterClock(identity.name(), scheduler);
     this.changeHistory =
-        new ChangeHistory(nodeCache, store, MemoryBudget.SEQUENCER_CACHE_BYTES / 2, scheduler);
+        new ChangeHistory(nodeCache, store, MemoryBudget.CHANGE_HISTORY_BYTES, scheduler);
     this.locator = new LeaseLocator(catalog, scheduler);
     WitnessQuorum witnesses = new WitnessQuorum(config.witnesses(), nodeCache, scheduler);
     this.headTracker = new HeadTracker(catalog, witnesses, scheduler);

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 
 /**
- * Divides the heap of a node. Metadata has fixed shares, which sum to 7/24. Requests and the
+ * Divides the heap of a node. Metadata has fixed shares, which sum to 31/96. Requests and the
  * segment cache share one half, and the cache shrinks while requests need its part. The rest is for
  * the collector and for maintenance. See journal/memory-budget.md. Thread-safe.
  */
@@ -17,6 +17,7 @@ public final class MemoryBudget {
   /** A sequencer has one such share for its recent packs, and one for its recent changes. */
   public static final long SEQUENCER_CACHE_BYTES = HEAP_BYTES / 16;
 
+  public static final long CHANGE_HISTORY_BYTES = HEAP_BYTES / 32;
   public static final long SEGMENT_CACHE_BYTES = HEAP_BYTES / 3;
 
   /** A lease up to this size is never refused. */
