@@ -27,7 +27,8 @@ concurrent writes.
 
 ## Failed attempts
 
-None.
+Making the compiled filters evictable was not enough. Those of 45 stored lists exceeded the cache, each segment compiled
+them again, and a query had no answer after 200 s. `SortedValues` now keeps only the order of a packed list.
 
 ## Cost
 

@@ -315,15 +315,13 @@ class ScanCacheTest extends ScanTestBase {
   void chargesLongDeleteListToMemoryCache() {
     createFile(10);
     List<Filter> operands =
-        LongStream.range(0, 20_000)
-            .mapToObj(id -> Filter.equalTo(1, Value.ofLong(2 * id)))
-            .toList();
+        LongStream.range(0, 20_000).map(index -> index * 7 % 10_000 - 5_000).mapToObj(id -> Filter.equalTo(1, Value.ofLong(2 * id))).toList();
     history.writeEntries(history.createDelete(new Filter.Or(operands)));
     Table table = history.openColdTable(store);
     ScanRequest request = ScanRequest.of(table, List.of(), Filter.all());
 
     assertThat(readRows(scanner.openScan(this, request))).hasSize(5);
-    assertThat(scanner.getMemoryCacheBytes()).isGreaterThan(20_000 * 100);
+    assertThat(scanner.getMemoryCacheBytes()).isBetween(10_000 * 20L, 10_000 * 40L);
     scanner.clearCaches();
     assertThat(readRows(scanner.openScan(this, request))).hasSize(5);
   }

@@ -88,6 +88,10 @@ public final class CodeRanges {
         });
   }
 
+  public long getByteCount() {
+    return Long.BYTES * (2L * lowers.length + (bitmap == null ? 0 : bitmap.length));
+  }
+
   private void addRange(Range<Value> range, Function<Value, Position> locator) {
     long lower = Long.MIN_VALUE;
     long upper = Long.MAX_VALUE;

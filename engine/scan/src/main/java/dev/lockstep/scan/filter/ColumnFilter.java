@@ -29,6 +29,9 @@ final class ColumnFilter implements CompiledFilter {
   /** A lookup is a cache key, which is hashed for each segment. */
   private static final int MAX_LOOKUP_VALUES = 256;
 
+  private static final long BYTES_PER_FILTER = 200;
+  private static final long BYTES_PER_RANGE = 100;
+
   private final ColumnRef column;
   private final ColumnType type;
 
@@ -55,6 +58,10 @@ final class ColumnFilter implements CompiledFilter {
 
   /** Returns the union of {@code ranges}, which are all of one column. */
   static ColumnFilter ofRanges(List<Filter.Range> ranges, IntFunction<ColumnType> types) {
+    int columnId = ranges.getFirst().columnId();
+    if (ranges.size() > MAX_LOOKUP_VALUES && Iterables.all(ranges, Filter.Range::isSingleValue)) {
+      return new ColumnFilter(columnId, types.apply(columnId), new SortedValues(ranges), false);
+    }
     List<Range<Value>> converted = new ArrayList<>(ranges.size());
     for (Filter.Range range : ranges) {
       Value lower = range.lower();
@@ -64,7 +71,6 @@ final class ColumnFilter implements CompiledFilter {
           upper == null ? Range.all() : Range.upTo(upper, toBoundType(range.upperInclusive())),
           converted);
     }
-    int columnId = ranges.getFirst().columnId();
     return new ColumnFilter(columnId, types.apply(columnId), uniteRanges(converted), false);
   }
 
@@ -136,13 +142,12 @@ final class ColumnFilter implements CompiledFilter {
 
   @Override
   public @Nullable CompiledFilter findLookup() {
-    return Iterables.all(
+    return ranges.size() <= MAX_LOOKUP_VALUES && Iterables.all(
                 ranges,
                 range ->
                     range.hasLowerBound()
                         && range.hasUpperBound()
                         && range.lowerEndpoint().equals(range.upperEndpoint()))
-            && ranges.size() <= MAX_LOOKUP_VALUES
         ? this
         : null;
   }
@@ -159,6 +164,13 @@ final class ColumnFilter implements CompiledFilter {
   @Override
   public int hashCode() {
     return 31 * column.id() + ranges.hashCode();
+  }
+
+  @Override
+  public long estimateHeapBytes() {
+    return BYTES_PER_FILTER
+        + plainCodes.getByteCount()
+        + ranges.size() * (ranges instanceof SortedValues ? Integer.BYTES : BYTES_PER_RANGE);
   }
 
   int getColumnId() {

@@ -55,6 +55,8 @@ public sealed interface CompiledFilter permits ColumnFilter, Junction {
    */
   @Nullable CompiledFilter findLookup();
 
+  long estimateHeapBytes();
+
   /** Returns false only if none of the {@code rows} matches. */
   boolean mayMatch(BoundsSource rows);
 

@@ -49,6 +49,11 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
   }
 
   @Override
+  public long estimateHeapBytes() {
+    return operands.stream().mapToLong(CompiledFilter::estimateHeapBytes).sum();
+  }
+
+  @Override
   public boolean mayMatch(BoundsSource rows) {
     for (int i = 0; i < operands.size(); i++) {
       if (operands.get(i).mayMatch(rows) != isConjunction) {

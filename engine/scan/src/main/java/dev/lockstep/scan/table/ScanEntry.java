@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of a table, with direct references to what is cached for it. Thread-safe. */
 public final class ScanEntry implements Split {
-  private static final int COMPILED_BYTES_PER_STORED_BYTE = 6;
-
   private final FileStore store;
   private final long tableId;
   private final FileEntry entry;
@@ -86,7 +84,7 @@ public final class ScanEntry implements Split {
               predicate.filter(), id -> requireNonNull(predicate.columnTypes().get(id)));
       if (predicate.isLarge()) {
         slot = slot == null ? new CacheSlot<>(store.getMemoryBudget()) : slot;
-        slot.set(filter, COMPILED_BYTES_PER_STORED_BYTE * predicate.estimateBytes());
+        slot.set(filter, filter.estimateHeapBytes());
         largeFilterSlot = slot;
       } else {
         deleteFilter = filter;
