@@ -44,4 +44,4 @@ MiB needs a heap of eight times its size, and blocks the rewrite of its file unt
 `RewriteLimitsTest.dividesRewriteByBytes` failed before the ranges were divided by bytes.
 `LargeRowGroupTest`, and in `RewriteLimitsTest` `boundsRowGroupsOfAdjacentLongValues`,
 `splitsLargeRowGroupWithEveryType` and `refusesValueThatNoNodeCouldRead`, failed without the fix. The three
-reproductions hold in all their cases.
+reproductions hold in all their cases. Warehouses that the previous release had left with an oversized page, dictionary or chunk gave the right rows, and were compacted.

@@ -6,7 +6,9 @@ import com.google.common.collect.Maps;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetDecoder;
@@ -32,7 +34,7 @@ record AdoptedFile(
       Map<Column, ParquetColumn> columns = new LinkedHashMap<>();
       for (ParquetColumn fileColumn : footer.getColumns()) {
         Column column = columnsByName.get(fileColumn.getName());
-        if (column == null || !fileColumn.canCastTo(column.type())) {
+        if (column == null || !canHold(fileColumn, column)) {
           throw new IllegalArgumentException(
               "column %s of %s does not match schema %s".formatted(fileColumn, file, schema));
         }
@@ -47,6 +49,12 @@ record AdoptedFile(
           footer.computeBounds(columns),
           hashKeys(schema.getKeyColumns(), columns, footer, channel));
     }
+  }
+
+  /** Compaction may write JSON as text. */
+  private static boolean canHold(ParquetColumn fileColumn, Column column) {
+    return fileColumn.canCastTo(
+        column.type().kind() == TypeKind.JSON ? ColumnType.of(TypeKind.VARCHAR) : column.type());
   }
 
   private static Optional<KeyHashes> hashKeys(

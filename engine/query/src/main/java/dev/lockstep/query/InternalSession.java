@@ -38,7 +38,13 @@ public interface InternalSession extends AutoCloseable {
    * Returns those rows of the {@code Rows} entries among {@code entries} that are live in {@code
    * table}. Their columns are those of {@link ImportIds#extendSchema}.
    */
-  String bindLiveRows(Table table, Collection<FileEntry> entries);
+  default String bindLiveRows(Table table, Collection<FileEntry> entries) {
+    return bindLiveRows(
+        table, ImportIds.extendSchema(table.getSchema(), entries).columns(), entries);
+  }
+
+  /** Like {@link #bindLiveRows(Table, Collection)}, where a JSON column may be given as VARCHAR. */
+  String bindLiveRows(Table table, List<Column> columns, Collection<FileEntry> entries);
 
   /** Opens the rows of {@link #bindLiveRows} without SQL. The caller closes the source. */
   BatchSource openLiveRows(Table table, Collection<FileEntry> entries);

@@ -315,7 +315,10 @@ class ScanCacheTest extends ScanTestBase {
   void chargesLongDeleteListToMemoryCache() {
     createFile(10);
     List<Filter> operands =
-        LongStream.range(0, 20_000).map(index -> index * 7 % 10_000 - 5_000).mapToObj(id -> Filter.equalTo(1, Value.ofLong(2 * id))).toList();
+        LongStream.range(0, 20_000)
+            .map(index -> index * 7 % 10_000 - 5_000)
+            .mapToObj(id -> Filter.equalTo(1, Value.ofLong(2 * id)))
+            .toList();
     history.writeEntries(history.createDelete(new Filter.Or(operands)));
     Table table = history.openColdTable(store);
     ScanRequest request = ScanRequest.of(table, List.of(), Filter.all());

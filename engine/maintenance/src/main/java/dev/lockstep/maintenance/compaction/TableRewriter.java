@@ -2,8 +2,13 @@ package dev.lockstep.maintenance.compaction;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
@@ -132,12 +137,31 @@ final class TableRewriter {
   }
 
   private List<DataFile> writeWithDuckDb() {
-    String liveRows = session.bindLiveRows(table, merge.inputs());
+    try {
+      return writeWithDuckDb(schema.columns());
+    } catch (LockstepException e) {
+      // Earlier releases stored JSON that DuckDB's cast refuses. As text, it is copied unchanged.
+      List<Column> textColumns = Lists.transform(schema.columns(), TableRewriter::replaceJsonType);
+      if (e.getCode() != ErrorCode.INVALID_SQL || textColumns.equals(schema.columns())) {
+        throw e;
+      }
+      return writeWithDuckDb(List.copyOf(textColumns));
+    }
+  }
+
+  private static Column replaceJsonType(Column column) {
+    return column.type().kind() == TypeKind.JSON
+        ? new Column(column.id(), column.name(), ColumnType.of(TypeKind.VARCHAR), column.nullable())
+        : column;
+  }
+
+  private List<DataFile> writeWithDuckDb(List<Column> columns) {
+    String liveRows = session.bindLiveRows(table, columns, merge.inputs());
     if (countRanges(inputRowCount) <= 1) {
-      return writeRanges(liveRows, inputRowCount);
+      return writeRanges(liveRows, columns, inputRowCount);
     }
     long liveRowCount = countLiveRows();
-    List<DataFile> files = writeRanges(liveRows, liveRowCount);
+    List<DataFile> files = writeRanges(liveRows, columns, liveRowCount);
     long writtenRowCount = files.stream().mapToLong(DataFile::rowCount).sum();
     checkState(
         writtenRowCount == liveRowCount,
@@ -148,7 +172,7 @@ final class TableRewriter {
   }
 
   // One pass for each range sorts only one output at a time.
-  private List<DataFile> writeRanges(String liveRows, long rowCount) {
+  private List<DataFile> writeRanges(String liveRows, List<Column> columns, long rowCount) {
     long decodedBytes = (long) ((double) inputDecodedBytes * rowCount / inputRowCount);
     String order = sortColumns.isEmpty() ? "" : " ORDER BY " + joinNames(sortColumns);
     List<DataFile> files = new ArrayList<>();
@@ -158,7 +182,7 @@ final class TableRewriter {
       String sql =
           "SELECT %s FROM %s WHERE %s%s"
               .formatted(joinNames(schema.columns()), liveRows, condition, order);
-      writeFile(sql, schema.columns()).ifPresent(files::add);
+      writeFile(sql, columns).ifPresent(files::add);
     }
     return files;
   }

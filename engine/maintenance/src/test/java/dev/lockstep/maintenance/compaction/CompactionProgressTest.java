@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No input stops compaction or exhausts its memory. */
 class CompactionProgressTest {
@@ -186,6 +187,22 @@ class CompactionProgressTest {
     checkWrite(longList);
     assertThat(warehouse.readRowsCold(new VersionSelector.Latest(), table))
         .containsExactly(createRow(2, 2L, "kept"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-large-upserts-outrun-compaction.md",
+      withExceptions = AssertionError.class)
+  void throttlesLargeUpsertsOfTheSameKeys() {
+    table = warehouse.createTable("vehicles", true);
+    List<List<Object>> rows =
+        List.of(createRow(1, 1L, CompactionTest.generatePayload(new Random(1), 5 << 20)));
+    for (int index = 0; index < 16; index++) {
+      warehouse.writeRows(table, rows);
+    }
+
+    assertThatThrownBy(() -> checkWrite(new EntryContent.Rows(listFiles(table).getFirst())))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
   }
 
   private EntryContent createDelete() {

@@ -3,6 +3,7 @@ package dev.lockstep.maintenance.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Filter;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.RowGroup;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -33,11 +35,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a table holds can be rewritten, into files of bounded size. */
 class RewriteLimitsTest {
   private static final ColumnType BIGINT = ColumnType.of(TypeKind.BIGINT);
   private static final ColumnType VARCHAR = ColumnType.of(TypeKind.VARCHAR);
+  private static final String UNPAIRED_JSON = "[\"ok \\ud83d\"]";
 
   @TempDir Path directory;
   private MaintainedWarehouse warehouse;
@@ -188,6 +192,59 @@ class RewriteLimitsTest {
     warehouse.compactFully();
 
     assertThat(listFiles(name)).extracting(DataFile::rowCount).containsExactly(1L);
+  }
+
+  @Test
+  void rewritesStoredJsonThatDuckDbRefuses() {
+    TableName table = createTableWithUnpairedSurrogate();
+    warehouse.deleteRows(table, "name = '7'");
+    alterTable(table, schema -> schema.requestClustering(List.of(1)));
+
+    warehouse.compactFully();
+
+    Table rewritten = warehouse.getTable(table);
+    assertThat(rewritten.findSummary().orElseThrow().rowCount()).isEqualTo(1_999);
+    assertThat(warehouse.readRows(table)).hasSize(1_999).contains(List.of("1", UNPAIRED_JSON));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-stored-json-surrogate-fails-queries.md",
+      withExceptions = LockstepException.class)
+  void passesStoredJsonWithUnpairedSurrogateToDuckDb() {
+    TableName table = createTableWithUnpairedSurrogate();
+
+    assertThat(computeDigest(table).getFirst().getFirst()).isEqualTo(2_000L);
+  }
+
+  /** Bypasses the check of ingest, which older releases did not have. */
+  private TableName createTableWithUnpairedSurrogate() {
+    warehouse = new MaintainedWarehouse(directory, /* maxOutputBytes= */ 8 << 10);
+    TableSchema schema =
+        TableSchema.create(
+            List.of(
+                new Column(1, "name", VARCHAR, true),
+                new Column(2, "attributes", ColumnType.of(TypeKind.JSON), true)),
+            List.of(),
+            List.of(1));
+    TableName name = warehouse.createTable("events", schema);
+    List<Object[]> rows =
+        IntStream.range(0, 2_000)
+            .mapToObj(id -> new Object[] {String.valueOf(id), id == 1 ? UNPAIRED_JSON : "[1]"})
+            .toList();
+    warehouse.commit(
+        stager -> {
+          DataFile file =
+              stager
+                  .withoutPacking()
+                  .stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(rows));
+          return List.of(
+              new Change.WriteRows(
+                  TableTarget.of(warehouse.getTable(name)),
+                  List.of(new EntryContent.Rows(file)),
+                  null));
+        });
+    return name;
   }
 
   @Test

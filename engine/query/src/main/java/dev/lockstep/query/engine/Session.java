@@ -61,18 +61,20 @@ final class Session implements InternalSession {
   }
 
   @Override
-  public String bindLiveRows(Table table, Collection<FileEntry> entries) {
-    return sources.renderScan(createRequest(table, entries));
+  public String bindLiveRows(Table table, List<Column> columns, Collection<FileEntry> entries) {
+    return sources.renderScan(createRequest(table, columns, entries));
   }
 
   @Override
   public BatchSource openLiveRows(Table table, Collection<FileEntry> entries) {
-    return sources.openScan(createRequest(table, entries));
+    return sources.openScan(
+        createRequest(
+            table, ImportIds.extendSchema(table.getSchema(), entries).columns(), entries));
   }
 
-  private static ScanRequest createRequest(Table table, Collection<FileEntry> entries) {
-    return ScanRequest.of(
-            table, ImportIds.extendSchema(table.getSchema(), entries).columns(), Filter.all())
+  private static ScanRequest createRequest(
+      Table table, List<Column> columns, Collection<FileEntry> entries) {
+    return ScanRequest.of(table, columns, Filter.all())
         .withEntries(entries.stream().filter(entry -> !entry.isDelete()).toList());
   }
 

@@ -142,7 +142,8 @@ final class ColumnFilter implements CompiledFilter {
 
   @Override
   public @Nullable CompiledFilter findLookup() {
-    return ranges.size() <= MAX_LOOKUP_VALUES && Iterables.all(
+    return ranges.size() <= MAX_LOOKUP_VALUES
+            && Iterables.all(
                 ranges,
                 range ->
                     range.hasLowerBound()

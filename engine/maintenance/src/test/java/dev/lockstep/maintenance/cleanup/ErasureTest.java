@@ -1,0 +1,114 @@
+package dev.lockstep.maintenance.cleanup;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
+import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.staging.Stager;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** No object keeps a deleted value after its rewrite and the retention period. */
+class ErasureTest {
+  private static final String JOURNAL = "journal/bug-deleted-value-stays-in-store.md";
+  private static final String SECRET = "erased@example.com";
+
+  /** Column bounds keep only a prefix of this value. */
+  private static final String LONG_VALUE = "-".repeat(200) + SECRET;
+
+  private MaintainedWarehouse warehouse;
+  private TableName drivers;
+
+  @BeforeEach
+  void startWarehouse(@TempDir Path directory) {
+    warehouse = new MaintainedWarehouse(directory, /* maxOutputBytes= */ 1 << 20);
+    drivers = warehouse.createTable("drivers", true);
+  }
+
+  @AfterEach
+  void stopWarehouse() {
+    warehouse.close();
+  }
+
+  @Test
+  void erasesValueOfPackedFile() {
+    warehouse.writeRows(drivers, List.of(createRow(1, 1L, LONG_VALUE)));
+
+    assertErased();
+  }
+
+  @Test
+  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
+  void erasesValueWhosePackHoldsPendingDelete() {
+    TableName sessions = warehouse.createTable("sessions", true);
+    warehouse.writeRows(
+        sessions, LongStream.range(0, 100_000).mapToObj(id -> createRow(id, id * id, "")).toList());
+    warehouse.compactFully();
+    warehouse.commit(
+        stager ->
+            List.of(
+                warehouse.stageRows(stager, drivers, List.of(createRow(1, 1L, LONG_VALUE))),
+                stageKeyDelete(stager, warehouse.getTable(sessions))));
+
+    assertErased();
+  }
+
+  @Test
+  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
+  void erasesValueThatCheckpointCopiedInBounds() {
+    warehouse.writeRows(drivers, List.of(createRow(1, 1L, SECRET)));
+    // Above 1 MiB of live metadata, a checkpoint is rewritten only once half of it is garbage.
+    String sql = "SELECT '%s'".formatted("x".repeat(2 << 20));
+    warehouse.commit(_ -> List.of(new Change.PutView(new TableName("fleet", "text"), sql, false)));
+    for (int index = 0; index < 10; index++) {
+      warehouse.createTable("other" + index, false);
+    }
+    warehouse.passTime(RETENTION);
+
+    assertErased();
+  }
+
+  private static Change stageKeyDelete(Stager stager, Table table) {
+    TableSchema keySchema =
+        TableSchema.create(table.getSchema().getKeyColumns(), List.of(1), List.of());
+    DataFile keys =
+        stager.stageFile(
+            keySchema, 1, encoder -> encoder.writeRowGroup(List.<Object[]>of(new Object[] {7L})));
+    return new Change.WriteRows(
+        TableTarget.of(table), List.of(new EntryContent.EqualityDelete(keys)), null);
+  }
+
+  private void assertErased() {
+    checkState(!listKeysWithSecret().isEmpty(), "no object has the value before its deletion");
+    warehouse.deleteRows(drivers, "id = 1");
+    warehouse.compactFully();
+    checkState(warehouse.getTable(drivers).countFiles() == 0, "the row was not rewritten");
+
+    warehouse.passTime(RETENTION.multipliedBy(3));
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  private List<String> listKeysWithSecret() {
+    return warehouse.listKeys("").stream()
+        .filter(key -> Bytes.indexOf(warehouse.objects.getObject(key), SECRET.getBytes(UTF_8)) >= 0)
+        .toList();
+  }
+}
