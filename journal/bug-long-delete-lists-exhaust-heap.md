@@ -30,6 +30,10 @@ concurrent writes.
 Making the compiled filters evictable was not enough. Those of 45 stored lists exceeded the cache, each segment compiled
 them again, and a query had no answer after 200 s. `SortedValues` now keeps only the order of a packed list.
 
+Nodes then still exited on such a warehouse. The caches charged an index node 8 and 12 times its stored size, so they
+evicted it at once, and each thread of a scan decoded its own copy. Both now charge a large node about its real size,
+and `IndexCache` loads it on one thread at a time. `NodeCache` undercharges a large condition that is not a plain list.
+
 ## Cost
 
 A job that deletes more than about 750,000 ids faster than compaction rewrites the table has to retry. A rewrite checks
@@ -41,3 +45,7 @@ once can still exceed a small heap. Speed was not measured.
 `CompactionProgressTest.appliesLongListsAtOnceAndThrottlesThemBySize` and
 `ScanCacheTest.chargesLongDeleteListToMemoryCache` failed without the fix. `FilterTest.packsLongStoredList` covers the
 packed form. The reproduction holds.
+
+`ScanCacheTest.keepsIndexNodesOfLongDeleteListsInCache` failed before the change to `IndexCache`. A warehouse with 45
+lists of 50,000 ids, which had stopped both nodes of the previous release, gave the right count with heaps of 1 GiB,
+and its deletes were applied within a minute (one run).

@@ -14,6 +14,8 @@ import dev.lockstep.format.edit.ProvisionalSnapshots;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.pack.NodeFetcher;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
@@ -26,6 +28,7 @@ import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.service.ScanService;
+import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
@@ -327,5 +330,27 @@ class ScanCacheTest extends ScanTestBase {
     assertThat(scanner.getMemoryCacheBytes()).isBetween(10_000 * 20L, 10_000 * 40L);
     scanner.clearCaches();
     assertThat(readRows(scanner.openScan(this, request))).hasSize(5);
+  }
+
+  @Test
+  void keepsIndexNodesOfLongDeleteListsInCache() {
+    createFile(LARGE_ROW_COUNT);
+    List<Filter> operands =
+        LongStream.range(0, 30_000)
+            .mapToObj(id -> Filter.equalTo(1, Value.ofLong(2 * id)))
+            .toList();
+    EntryContent delete = history.createDelete(new Filter.Or(operands));
+    history.commit(history.createWrite(Collections.nCopies(17, delete)));
+    scanner = openScanner(store, "sized", 48 << 20, LARGE_CACHE_BYTES);
+    CountingObjectStore metadata = new CountingObjectStore(history.objects);
+    Snapshot snapshot = history.getSnapshot();
+    Table table =
+        Snapshot.open(
+                new NodeFetcher(metadata::getRange), snapshot.getVersion(), snapshot.getRootRef())
+            .getTable(TableHistory.NAME);
+
+    assertThat(readRows(scanner.openScan(this, ScanRequest.of(table, List.of(), Filter.all()))))
+        .hasSize(LARGE_ROW_COUNT / 2);
+    assertThat(metadata.getRequestCount()).as("each node once").isLessThan(30);
   }
 }

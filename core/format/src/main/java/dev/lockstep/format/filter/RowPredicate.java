@@ -36,6 +36,8 @@ public record RowPredicate(
 
   public static final RowPredicate ALL_ROWS = new RowPredicate(Filter.all(), Map.of());
 
+  private static final int HEAP_BYTES_PER_COMPARISON = 100;
+
   /** About 200 integers, or 100 UUIDs. */
   private static final int MIN_LARGE_BYTES = 4 << 10;
 
@@ -55,6 +57,24 @@ public record RowPredicate(
   /** Returns about the stored size of {@link #filter}. */
   public long estimateBytes() {
     return FilterProtos.estimateBytes(filter);
+  }
+
+  /** Returns about the heap that {@link #filter} takes. */
+  public long estimateHeapBytes() {
+    return estimateHeapBytes(filter);
+  }
+
+  private static long estimateHeapBytes(Filter part) {
+    return switch (part) {
+      case Filter.Or(ValueList values) ->
+          (long) Integer.BYTES * values.size() + values.getValueBytes();
+      case Filter.Or(var operands) ->
+          operands.stream().mapToLong(RowPredicate::estimateHeapBytes).sum();
+      case Filter.And(var operands) ->
+          operands.stream().mapToLong(RowPredicate::estimateHeapBytes).sum();
+      case Filter.Range _, Filter.IsNull _ ->
+          HEAP_BYTES_PER_COMPARISON + FilterProtos.estimateBytes(part);
+    };
   }
 
   /** Returns whether the size of this predicate counts, as that of a long IN list does. */

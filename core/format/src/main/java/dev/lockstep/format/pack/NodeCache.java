@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class NodeCache implements NodeReader {
   private static final int HEAP_BYTES_PER_STORED_BYTE = 8;
   private static final int HEAP_BYTES_PER_NODE = 300;
+
+  /** A node of this size holds a long list or text, whose decoded form is no larger than it. */
+  private static final int MIN_LARGE_NODE_BYTES = 512 << 10;
+
+  private static final int HEAP_BYTES_PER_LARGE_NODE_BYTE = 3;
+
   private static final int MAX_PREFETCH_BYTES = 1 << 20;
 
   /** Seconds of commits, for conflict checks and long queries. */
@@ -109,7 +115,11 @@ public final class NodeCache implements NodeReader {
   }
 
   private static long estimateHeapBytes(NodeRef ref) {
-    return (long) ref.length() * HEAP_BYTES_PER_STORED_BYTE + HEAP_BYTES_PER_NODE;
+    int factor =
+        ref.length() < MIN_LARGE_NODE_BYTES
+            ? HEAP_BYTES_PER_STORED_BYTE
+            : HEAP_BYTES_PER_LARGE_NODE_BYTE;
+    return (long) ref.length() * factor + HEAP_BYTES_PER_NODE;
   }
 
   /**

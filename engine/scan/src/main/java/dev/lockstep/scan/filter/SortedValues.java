@@ -18,7 +18,8 @@ final class SortedValues extends AbstractList<Range<Value>> implements RandomAcc
 
   /** Each of {@code operands} is a single value. */
   SortedValues(List<Filter.Range> operands) {
-    Value[] values = operands.stream().map(Filter.Range::lower).toArray(Value[]::new);
+    Value[] values =
+        operands.stream().map(range -> requireNonNull(range.lower())).toArray(Value[]::new);
     int[] sorted =
         IntStream.range(0, values.length)
             .boxed()

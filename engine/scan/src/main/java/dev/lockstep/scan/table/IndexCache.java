@@ -24,6 +24,8 @@ public final class IndexCache {
   /** With decoded bounds, a node takes about this many times the size of its encoding. */
   private static final long EXPANSION_FACTOR = 12;
 
+  private static final int MIN_LARGE_NODE_BYTES = 512 << 10;
+
   private final FileStore store;
   private final SlotMap<NodeRef, IndexNode> nodes;
 
@@ -98,7 +100,10 @@ public final class IndexCache {
     List<@Nullable IndexNode> cached = new ArrayList<>(subtrees.size());
     List<NodeRef> missing = new ArrayList<>();
     for (Subtree subtree : subtrees) {
-      IndexNode node = subtree.slot().get();
+      IndexNode node =
+          subtree.ref().length() < MIN_LARGE_NODE_BYTES
+              ? subtree.slot().get()
+              : loadLargeNode(table, subtree);
       cached.add(node);
       if (node == null) {
         missing.add(subtree.ref());
@@ -118,6 +123,17 @@ public final class IndexCache {
     return loaded;
   }
 
+  /** The threads of a scan would otherwise each hold several copies of the node. */
+  private IndexNode loadLargeNode(Table table, Subtree subtree) {
+    synchronized (subtree.slot()) {
+      IndexNode node = subtree.slot().get();
+      return node != null
+          ? node
+          : decodeNode(
+              table, subtree.ref(), table.getReader().readNode(subtree.ref()), subtree.slot());
+    }
+  }
+
   private IndexNode decodeNode(
       Table table, NodeRef nodeRef, Node encoded, CacheSlot<IndexNode> slot) {
     List<Subtree> subtrees = new ArrayList<>();
@@ -129,7 +145,15 @@ public final class IndexCache {
         .getValues(encoded)
         .forEach(entry -> entries.add(createEntry(table, nodeRef, entry)));
     IndexNode node = new IndexNode(subtrees, entries);
-    slot.set(node, EXPANSION_FACTOR * encoded.toBytes().size());
+    long otherBytes = encoded.toBytes().size();
+    long predicateHeapBytes = 0;
+    for (ScanEntry entry : entries) {
+      if (!entry.hasFile() && entry.getPredicate().isLarge()) {
+        otherBytes -= entry.getPredicate().estimateBytes();
+        predicateHeapBytes += entry.getPredicate().estimateHeapBytes();
+      }
+    }
+    slot.set(node, EXPANSION_FACTOR * Math.max(0, otherBytes) + predicateHeapBytes);
     return node;
   }
 
