@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class LongTransactionTest extends EndpointTestBase {
   private static final RetentionPolicy POLICY = new RetentionPolicy(Duration.ofSeconds(4));
 
-  /** An unused version expires after 19 rotations of {@link #POLICY}. */
-  private static final int ROTATION_COUNT = 22;
+  /** The rotations after the one at which unused versions expire. */
+  private static final int ROTATION_COUNT = 4;
 
   @Test
   void commitsFirstWriteAfterMoreThanOneShortenedPeriod()
@@ -29,6 +29,11 @@ class LongTransactionTest extends EndpointTestBase {
 
     Retention retention = endpoint.node().getServices().retention();
     retention.setPolicy(POLICY);
+    TestNodes.waitUntil(
+        () -> {
+          retention.rotateIfDue();
+          return retention.readRetainedVersions().getLastRangeStart() > 0;
+        });
     for (int index = 0; index < ROTATION_COUNT; index++) {
       Thread.sleep(POLICY.getRotationInterval());
       retention.rotateIfDue();
