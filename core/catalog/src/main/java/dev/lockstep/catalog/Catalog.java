@@ -62,6 +62,14 @@ public interface Catalog extends AutoCloseable {
    */
   Subscription watchSession(Runnable listener);
 
+  /**
+   * Locks clients without the secret out of a catalog that was created without one, if this kind of
+   * catalog has access control.
+   *
+   * @throws dev.lockstep.common.LockstepException with {@code UNAVAILABLE} if it must be repeated
+   */
+  default void restrictAccess() {}
+
   /** Ends the session, which deletes its ephemeral entries. */
   @Override
   void close();

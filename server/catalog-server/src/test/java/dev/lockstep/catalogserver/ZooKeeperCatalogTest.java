@@ -190,6 +190,8 @@ final class ZooKeeperCatalogTest extends CatalogContractTest {
 
       try (Catalog client = ZooKeeperCatalog.connect(createClientConfig(0))) {
         assertThat(readText(client, "/tokens/first")).isEqualTo("x");
+        assertThat(admin.getACL(chroot, null)).isEqualTo(ZooDefs.Ids.OPEN_ACL_UNSAFE);
+        client.restrictAccess();
       }
 
       assertThat(znodes).contains(chroot + "/entries/tokens.d/first");

@@ -1,5 +1,9 @@
 package dev.lockstep.server;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.cluster.membership.Member;
@@ -32,23 +36,41 @@ final class StartupChecks {
       repeatWhileRetryable(
           () ->
               Membership.readCoordinatorAddress(backends.catalog()).ifPresent(client::checkSecret));
-      repeatWhileRetryable(() -> checkFormatVersions(backends.catalog(), client));
     }
+    repeatWhileRetryable(() -> checkFormatVersions(backends.catalog()));
+    // Last, because it locks out the running nodes of release 0.1.0.
+    repeatWhileRetryable(backends.catalog()::restrictAccess);
   }
 
   /** Nodes of two formats cannot commit through each other's sequencer. */
-  private static void checkFormatVersions(Catalog catalog, RpcClient client) {
+  private static void checkFormatVersions(Catalog catalog) {
     List<Member> members = Membership.listIncompatibleMembers(catalog);
     if (members.isEmpty()) {
       return;
     }
     // The entry of a killed node remains until its session expires, so this failure is retried.
     Member member = members.getFirst();
-    client.checkReachable(member.rpcAddress(), RETRY_INTERVAL);
+    checkListening(member);
     throw new LockstepException(
         ErrorCode.INVALID_REQUEST,
         "node %s at %s does not write formatVersion=%d; stop all nodes of its release, of which %d are registered, before starting this one"
             .formatted(member.name(), member.url(), FormatVersion.CURRENT, members.size()));
+  }
+
+  /** A node of another release may not speak this RPC protocol. */
+  private static void checkListening(Member member) {
+    HostAndPort address = HostAndPort.fromString(member.rpcAddress());
+    try (Socket socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(address.getHost(), address.getPort()),
+          Math.toIntExact(RETRY_INTERVAL.toMillis()));
+    } catch (IOException e) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "node %s of another release is still registered at %s: %s"
+              .formatted(member.name(), address, e),
+          e);
+    }
   }
 
   private static void repeatWhileRetryable(Runnable step) {

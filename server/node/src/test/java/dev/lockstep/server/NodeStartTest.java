@@ -1,5 +1,9 @@
 package dev.lockstep.server;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import dev.lockstep.catalog.Catalog;
+import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,6 +118,42 @@ class NodeStartTest {
       assertThatThrownBy(() -> Node.start(second, backends))
           .hasMessageContainingAll("node first", "formatVersion=2");
     }
+  }
+
+  @Test
+  void restrictsTheCatalogOnlyOnceNoNodeOfAnotherFormatListens(@TempDir Path directory)
+      throws Exception {
+    InMemoryCatalog entries = new InMemoryCatalog();
+    AtomicBoolean isRestricted = new AtomicBoolean();
+    Catalog catalog =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              isRestricted.compareAndSet(false, method.getName().equals("restrictAccess"));
+              return method.invoke(entries, arguments);
+            });
+    Backends backends = new Backends(catalog, new InMemoryObjectStore(), List.of(), "region");
+    NodeConfig config = TestCluster.createConfig("new", directory, Set.of(Duty.QUERY), null);
+    String path = "/members/old";
+
+    try (ServerSocket oldNode = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      MemberMessage member =
+          MemberMessage.newBuilder()
+              .setName("old")
+.setCoreCount(1)
+              .setUrl("http://127.0.0.1:1")
+              .setRpcAddress("127.0.0.1:" + oldNode.getLocalPort())
+              .build();
+      entries.transact(new Operation.Create(path, member.toByteString()));
+      CompletableFuture<Node> start =
+          CompletableFuture.supplyAsync(() -> Node.start(config, backends), Futures.VIRTUAL_THREADS);
+
+      assertThatThrownBy(() -> start.get(60, TimeUnit.SECONDS)).hasMessageContaining("node old");
+    }
+    assertThat(isRestricted).isFalse();
+    entries.transact(new Operation.Delete(path, entries.read(path).orElseThrow().revision()));
+    Node.start(config, backends).close();
+    assertThat(isRestricted).isTrue();
   }
 
   @Test

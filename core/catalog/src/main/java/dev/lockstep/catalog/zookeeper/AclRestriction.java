@@ -16,7 +16,7 @@ import org.apache.zookeeper.data.ACL;
 record AclRestriction(Connection connection, List<ACL> acl, LongSupplier deadlineNanos) {
   private static final int MAX_PIPELINED_REQUESTS = 256;
 
-  /** The chroot and the barrier change last, so the next connection repeats an interrupted call. */
+  /** The chroot and the barrier change last, so the next call completes an interrupted one. */
   void restrictCatalog(ZnodeLayout layout)
       throws ExecutionException, TimeoutException, InterruptedException {
     List<String> lastZnodes = filterOpen(List.of(layout.chroot(), layout.getBarrierZnode()));

@@ -122,6 +122,19 @@ public final class ZooKeeperCatalog implements Catalog {
   }
 
   @Override
+  public void restrictAccess() {
+    try {
+      Connection connection = session.awaitConnection(getDeadlineNanos());
+      new AclRestriction(connection, acl, this::getDeadlineNanos).restrictCatalog(layout);
+    } catch (ExecutionException | TimeoutException e) {
+      throw createUnavailableException("/", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw createUnavailableException("/", e);
+    }
+  }
+
+  @Override
   public void close() {
     watches.close();
     try {
@@ -173,7 +186,6 @@ public final class ZooKeeperCatalog implements Catalog {
         connection.createIfAbsent(barrier, acl);
         connection.awaitResponse(connection.writeBarrier(barrier), deadlineNanos);
       }
-      new AclRestriction(connection, acl, this::getDeadlineNanos).restrictCatalog(layout);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof KeeperException.NoAuthException
           || e.getCause() instanceof KeeperException.NoNodeException) {
