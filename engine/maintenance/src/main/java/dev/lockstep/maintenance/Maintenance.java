@@ -85,7 +85,7 @@ public final class Maintenance implements AutoCloseable {
         "orphan scan",
         maintenance::getOrphanScanInterval,
         duties::isCollector,
-        () -> maintenance.orphanScanner.scan(false));
+        maintenance.orphanScanner::scanCurrentCatalog);
     return maintenance;
   }
 

@@ -1,8 +1,5 @@
 package dev.lockstep.server;
 
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.catalog.Catalog;
@@ -14,6 +11,9 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.FormatVersion;
 import dev.lockstep.storage.ConditionalPutProbe;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;

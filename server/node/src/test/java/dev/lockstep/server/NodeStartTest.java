@@ -1,12 +1,10 @@
 package dev.lockstep.server;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import dev.lockstep.catalog.Catalog;
-import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.catalog.Operation;
@@ -20,6 +18,8 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -140,13 +140,14 @@ class NodeStartTest {
       MemberMessage member =
           MemberMessage.newBuilder()
               .setName("old")
-.setCoreCount(1)
+              .setCoreCount(1)
               .setUrl("http://127.0.0.1:1")
               .setRpcAddress("127.0.0.1:" + oldNode.getLocalPort())
               .build();
       entries.transact(new Operation.Create(path, member.toByteString()));
       CompletableFuture<Node> start =
-          CompletableFuture.supplyAsync(() -> Node.start(config, backends), Futures.VIRTUAL_THREADS);
+          CompletableFuture.supplyAsync(
+              () -> Node.start(config, backends), Futures.VIRTUAL_THREADS);
 
       assertThatThrownBy(() -> start.get(60, TimeUnit.SECONDS)).hasMessageContaining("node old");
     }

@@ -9,12 +9,14 @@ import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.CommitConfig;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.outcome.Outcome.Committed;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.testing.TestCluster;
 import dev.lockstep.commit.testing.TestCommits;
+import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -22,6 +24,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A catalog that has lost its last writes, over an intact store. */
 class OldCatalogTest {
@@ -88,6 +91,27 @@ class OldCatalogTest {
 
     assertThatThrownBy(node.getHeadTracker()::readLatest)
         .hasMessageContaining("the catalog is older than");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-running-node-reads-old-catalog.md",
+      withExceptions = AssertionError.class)
+  void refusesLatestReadsOnARunningNodeThatMissedTheLostCommits() {
+    try (CommitService reader =
+        CommitService.start(
+            CommitConfig.forSingleNode().withSequencerDuty(false),
+            catalog.openSession(),
+            store,
+            new NodeCache(store::getRange, 1 << 20))) {
+      commits.commitChanges(node, "second", appendFiles(0));
+      commits.commitChanges(node, "third", appendFiles(0));
+
+      rollBackRoot();
+
+      assertThatThrownBy(reader.getHeadTracker()::readLatest)
+          .hasMessageContaining("the catalog is older than");
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.retention.SettingsBackups;
 import dev.lockstep.commit.retention.VersionSet;
+import dev.lockstep.commit.warehouse.CatalogFreshness;
 import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -91,6 +92,16 @@ public final class OrphanScanner {
       throw failure;
     }
     return report;
+  }
+
+  /**
+   * Deletes the orphans, once the catalog is known not to be an old copy. To one, the files of the
+   * commits that it lacks would be orphans.
+   */
+  public void scanCurrentCatalog() {
+    CatalogFreshness.checkCatalog(context.catalog(), context.store())
+        .waitUntilCurrent(context.scheduler());
+    var _ = scan(/* dryRun= */ false);
   }
 
   /** Returns whether an error stopped the last listing of the store before its end. */

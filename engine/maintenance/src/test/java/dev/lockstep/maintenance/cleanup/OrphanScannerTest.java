@@ -9,6 +9,7 @@ import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.MaintenanceContext;
@@ -97,6 +98,18 @@ class OrphanScannerTest {
         new InMemoryCatalog(), warehouse.objects, false, SystemScheduler.INSTANCE);
 
     assertThatThrownBy(() -> createScanner(1).scan(false)).hasMessageContaining("has replaced");
+
+    assertThat(warehouse.listKeys("")).containsAll(orphanKeys);
+  }
+
+  @Test
+  void deletesNothingIfTheStoreShowsThatTheCatalogIsOld() {
+    long sequence = warehouse.context.heads().readFromCatalog().getSequence();
+    warehouse.objects.putIfAbsent(
+        new PackId(false, /* epoch= */ 1_000, sequence + 1).getObjectKey(), new byte[1]);
+
+    assertThatThrownBy(createScanner(1)::scanCurrentCatalog)
+        .hasMessageContaining("the catalog is older than");
 
     assertThat(warehouse.listKeys("")).containsAll(orphanKeys);
   }
