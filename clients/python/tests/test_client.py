@@ -171,7 +171,18 @@ def test_rejects_truncated_result(node: ScriptedNode) -> None:
     node.responses.append((200, encode_table(pa.table({"id": [1]}))[:-8]))
 
     with pytest.raises(lockstep.LockstepError, match="ended before"):
-        lockstep.Client(node.url, "t").query("FROM d.t")
+        lockstep.Client(node.url, "t", retry_timeout_s=0).query("FROM d.t")
+
+
+def test_retries_truncated_responses(node: ScriptedNode) -> None:
+    table = pa.table({"id": [1]})
+    node.responses += [(200, encode_table(table)[:-8]), (200, encode_table(table))]
+    node.responses += [(200, b""), COMMITTED, (200, b'{"sta'), (200, {"state": "absent"})]
+    client = lockstep.Client(node.url, "t")
+
+    assert client.query("FROM d.t").table == table
+    assert client.commit("k", [lockstep.Sql("")]).version == 7
+    assert client.find_outcome("k").state == "absent"
 
 
 def test_rejects_timestamp_without_time_zone(node: ScriptedNode) -> None:
@@ -195,3 +206,82 @@ def test_transaction_adopts_commit_of_earlier_process(node: ScriptedNode) -> Non
     assert result == lockstep.CommitResult(9, replayed=True)
     assert node.requests[3].headers["Idempotency-Key"] == "a/b#1"
     assert node.requests[4].path == "/v1/commits/a%2Fb%231"
+
+
+@pytest.mark.parametrize(
+    ("responses", "expected_code"),
+    [
+        ([NO_RESPONSE, create_error(401, "UNAUTHENTICATED")], "OUTCOME_UNKNOWN"),
+        ([(504, b"timeout"), create_error(403, "PERMISSION_DENIED")], "OUTCOME_UNKNOWN"),
+        ([(500, b"proxy error")], "OUTCOME_UNKNOWN"),
+        ([NO_RESPONSE, create_error(409, "CONFLICT")], "CONFLICT"),
+        ([create_error(429, "OVERLOADED"), create_error(400, "INVALID_SQL")], "INVALID_SQL"),
+    ],
+)
+def test_reports_failure_only_if_no_attempt_can_have_committed(
+    node: ScriptedNode, responses: list[tuple[int, Any]], expected_code: str
+) -> None:
+    node.responses += responses
+
+    with pytest.raises(lockstep.LockstepError) as error:
+        lockstep.Client(node.url, "t").commit("k", [lockstep.Sql("")])
+
+    assert error.value.code == expected_code
+
+
+def test_rejects_key_that_http_would_change(node: ScriptedNode) -> None:
+    node.responses.append(COMMITTED)
+
+    with pytest.raises(ValueError, match="key=' k' must be printable ASCII"):
+        lockstep.Client(node.url, "t").commit(" k", [lockstep.Sql("")])
+
+
+def test_sends_rows_of_reader_again_after_unknown_outcome(node: ScriptedNode) -> None:
+    node.responses += [NO_RESPONSE, COMMITTED]
+    table = pa.table({"id": range(50_000), "flag": [True, None] * 25_000})
+    reader = table.to_reader(max_chunksize=100)
+    client = lockstep.Client(node.url, "t", retry_timeout_s=0)
+
+    with pytest.raises(lockstep.OutcomeUnknownError):
+        client.commit("k", [lockstep.Append("d.t", reader)])
+    client.commit("k", [lockstep.Append("d.t", reader)])
+
+    parts = [request.parse_parts()[1] for request in node.requests]
+    assert parts[0] == parts[1]
+    assert pa.ipc.open_stream(parts[1]).read_all() == table
+
+
+def test_rejects_reader_that_failed_in_an_earlier_commit(node: ScriptedNode) -> None:
+    node.responses.append(COMMITTED)
+    batches = (pa.record_batch({"id": [1 // divisor]}) for divisor in (1, 0))
+    reader = pa.RecordBatchReader.from_batches(pa.schema({"id": pa.int64()}), batches)
+    client = lockstep.Client(node.url, "t")
+
+    with pytest.raises(pa.ArrowException, match="by zero"):
+        client.commit("k", [lockstep.Append("d.t", reader)])
+    with pytest.raises(ValueError, match="an earlier commit has consumed rows"):
+        client.commit("k", [lockstep.Append("d.t", reader)])
+
+
+@dataclass(slots=True)
+class StreamWrapper:
+    source: Any
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self.source.__arrow_c_stream__(requested_schema)
+
+
+def test_exports_other_source_again_unless_it_is_consumed(node: ScriptedNode) -> None:
+    node.responses += [COMMITTED] * 4
+    table = pa.table({"id": [1, 2]})
+    repeatable = lockstep.Append("d.t", StreamWrapper(table))
+    one_shot = lockstep.Append("d.t", StreamWrapper(table.to_reader()))
+    client = lockstep.Client(node.url, "t")
+
+    for operation in (repeatable, repeatable, one_shot):
+        client.commit("k", [operation])
+    with pytest.raises(ValueError, match="an earlier commit has consumed rows"):
+        client.commit("k", [one_shot])
+
+    parts = [request.parse_parts()[1] for request in node.requests]
+    assert [pa.ipc.open_stream(part).read_all() for part in parts] == [table] * 3

@@ -146,3 +146,47 @@ def test_transaction_runs_again_if_its_query_is_outdated(client: lockstep.Client
     client.run_transaction("store-count", store_count)
 
     assert read_rows(client, counts) == [(1,)]
+
+
+def test_transaction_commits_rows_of_reader_after_conflict(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    reader = pa.table({"id": [1, 2]}).to_reader()
+
+    def reload_table(_: lockstep.Snapshot) -> list[lockstep.Operation]:
+        client.commit("concurrent-insert", [Sql(f"INSERT INTO {table} VALUES (9)")])
+        return [Overwrite(table, "true", reader)]
+
+    client.run_transaction("reload", reload_table)
+
+    assert client.find_outcome("reload#0").state == "refused"
+    assert read_rows(client, table) == [(1,), (2,)]
+
+
+def test_requires_base_version_to_replace_rows(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT PRIMARY KEY")
+    rows = pa.table({"id": [1]})
+
+    for operation in (Upsert(table, rows), Overwrite(table, "true", rows), Delete(table, "true")):
+        with pytest.raises(lockstep.LockstepError, match="BASE_VERSION_REQUIRED"):
+            client.commit("without-base", [operation])
+
+
+@pytest.mark.parametrize(
+    ("condition", "parameter"),
+    [
+        ("10.00 > $1", Decimal("9.996")),
+        ("100 < $1", Decimal("100.4")),
+        ("2 * $1 = 200", Decimal("1E+2")),
+        ("1 < $1", float("inf")),
+        ("DATE '2027-01-07' < $1", datetime.datetime(2027, 1, 7, 12)),
+        ("TIMESTAMP '2027-01-07 10:00' = $1", datetime.datetime.fromisoformat("20270107T11+01")),
+        ("typeof($1) = 'DATE'", datetime.date(2027, 1, 7)),
+        ("typeof($1) = 'UUID'", uuid.UUID(int=7)),
+        ("unhex('00ff') = $1", b"\x00\xff"),
+        ("NOT list_contains($1, 10.00)", [Decimal("10.004")]),
+    ],
+)
+def test_parameter_keeps_its_type(
+    client: lockstep.Client, condition: str, parameter: object
+) -> None:
+    assert client.query(f"SELECT {condition}", [parameter]).table[0].to_pylist() == [True]

@@ -1,10 +1,11 @@
 """The client: commits, queries and snapshots."""
 
+import base64
 import datetime
 import decimal
 import http.client
 import json
-import math
+import re
 import ssl
 import time
 import uuid
@@ -19,7 +20,10 @@ import pyarrow as pa
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
 from lockstep.nodes import guess_dataset
 from lockstep.operations import ARROW_STREAM, Operation, Read, encode_commit
-from lockstep.transport import RetriesExhaustedError, Transport, compute_backoff
+from lockstep.transport import Attempts, RetriesExhaustedError, Transport, compute_backoff
+
+# These errors report the recorded outcome of the key, which covers all attempts.
+_OUTCOME_CODES = frozenset({"CONFLICT", "IDEMPOTENCY_KEY_REUSED"})
 
 
 @dataclass(frozen=True)
@@ -112,7 +116,7 @@ class Client:
 
         Raises:
             ConflictError: a commit after ``base_version`` changed the same rows.
-            OutcomeUnknownError: no node answered. Call again with the same key and operations.
+            OutcomeUnknownError: it may have committed. Call again with the same key and operations.
         """
         fields = {"base_version": base_version, "message": message}
         return self._send_commit(key, operations, reads, fields)
@@ -124,21 +128,30 @@ class Client:
         reads: Sequence[Read | _QueryRead],
         fields: dict[str, Any],
     ) -> CommitResult:
+        # HTTP drops the spaces around a header's value, so different keys would become one.
+        if not re.fullmatch("[!-~]([ -~]*[!-~])?", key):
+            raise ValueError(f"key={key!r} must be printable ASCII, without a space at either end")
         fields = {**fields, "reads": [asdict(read) for read in reads] or None}
-        # Encoded once, so that a retry does not find a one-shot data source already consumed.
         content_type, body = encode_commit(_drop_none_values(fields), operations)
         headers = {"Idempotency-Key": key, "Content-Type": content_type}
+        attempts = Attempts()
         try:
-            result = self._transport.send_request("POST", "/v1/commits", body, headers).parse_json()
-        except RetriesExhaustedError as error:
-            raise OutcomeUnknownError(
-                "OUTCOME_UNKNOWN", f"commit again with key={key!r}: {error.message}"
-            ) from error
+            result = self._transport.send_request(
+                "POST", "/v1/commits", body, headers, attempts=attempts
+            ).body
+        except (LockstepError, ssl.SSLCertVerificationError) as error:
+            is_outcome = isinstance(error, LockstepError) and error.code in _OUTCOME_CODES
+            may_have_committed = attempts.unresolved_count > 0 and not is_outcome
+            if may_have_committed or isinstance(error, RetriesExhaustedError):
+                raise OutcomeUnknownError(
+                    "OUTCOME_UNKNOWN", f"commit again with key={key!r}: {error}"
+                ) from error
+            raise
         return CommitResult(result["version"], result["replayed"])
 
     def find_outcome(self, key: str) -> Outcome:
         path = "/v1/commits/" + quote(key, safe="")
-        outcome = self._transport.send_request("GET", path).parse_json()
+        outcome = self._transport.send_request("GET", path).body
         return Outcome(outcome["state"], outcome.get("version"))
 
     def run_transaction(
@@ -211,7 +224,7 @@ class Client:
             "version": version,
             "min_version": min_version,
             "tag": tag,
-            "timestamp": _encode_parameter(timestamp),
+            "timestamp": timestamp and timestamp.isoformat(),
         }
         body = json.dumps(_drop_none_values(request)).encode()
         response = self._transport.send_request(
@@ -235,7 +248,7 @@ class _CompleteStream:
     def read(self, byte_count: int) -> bytes:
         data = self._response.read(byte_count)
         if len(data) < byte_count:
-            raise LockstepError("UNAVAILABLE", "the result stream ended before its last batch")
+            raise http.client.HTTPException("the result stream ended before its last batch")
         return data
 
 
@@ -250,10 +263,21 @@ def _drop_none_values(fields: dict[str, Any]) -> dict[str, Any]:
 
 
 def _encode_parameter(value: object) -> object:
-    if isinstance(value, float) and not math.isfinite(value):
-        return json.dumps(value)  # NaN, Infinity or -Infinity
-    if isinstance(value, datetime.date):
-        return value.isoformat()
-    if isinstance(value, decimal.Decimal | uuid.UUID):
-        return str(value)
+    """A string would take the type of its context, through a cast that can round it."""
+    match value:
+        case float() | decimal.Decimal() if not decimal.Decimal(value).is_finite():
+            return {"type": "DOUBLE", "value": json.dumps(float(value))}  # Such as -Infinity
+        case decimal.Decimal():
+            return {"type": "DECIMAL", "value": str(value)}
+        case datetime.datetime():
+            type_name = "TIMESTAMP" if value.utcoffset() is None else "TIMESTAMPTZ"
+            return {"type": type_name, "value": value.isoformat()}
+        case datetime.date():
+            return {"type": "DATE", "value": value.isoformat()}
+        case uuid.UUID():
+            return {"type": "UUID", "value": str(value)}
+        case bytes() | bytearray():
+            return {"type": "BLOB", "value": base64.b64encode(value).decode()}
+        case list() | tuple():
+            return list(map(_encode_parameter, value))
     return value

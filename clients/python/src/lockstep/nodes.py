@@ -10,7 +10,7 @@ import ssl
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from urllib.parse import urlsplit
 
 _CONNECT_TIMEOUT_S = 5.0
@@ -57,8 +57,9 @@ class Node:
         body_chunks: Sequence[bytes],
         headers: dict[str, str],
         timeout_s: float,
+        on_send: Callable[[], None] = lambda: None,
     ) -> Iterator[http.client.HTTPResponse]:
-        """Sends a request that is safe to repeat."""
+        """Sends a request that is safe to repeat. Calls ``on_send`` before each transmission."""
         idle_connection = self._take_idle_connection()
         connection = idle_connection or self._connect(min(timeout_s, _CONNECT_TIMEOUT_S))
         active_socket = connection.sock
@@ -67,6 +68,7 @@ class Node:
         is_reusable = False
         try:
             active_socket.settimeout(timeout_s)
+            on_send()
             # A node that refuses a large request early closes the connection after its answer.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 connection.request(method, self.address.path + path, body_chunks, headers)
@@ -86,7 +88,9 @@ class Node:
             else:
                 connection.close()
         if response is None:
-            with self.open_response(method, path, body_chunks, headers, timeout_s) as response:
+            with self.open_response(
+                method, path, body_chunks, headers, timeout_s, on_send
+            ) as response:
                 yield response
 
     def _take_idle_connection(self) -> http.client.HTTPConnection | None:

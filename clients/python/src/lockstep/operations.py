@@ -3,6 +3,7 @@
 import datetime
 import json
 import secrets
+import weakref
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol, TypeAlias
@@ -76,17 +77,19 @@ class _Body:
 
     closed = False
 
-    def __init__(self) -> None:
+    def __init__(self, *, copies_buffers: bool) -> None:
         self.chunks: list[Any] = []
-        self.copies_buffers = True
+        self.copies_buffers = copies_buffers
+        self._tail = bytearray()
 
     def write(self, data: Any) -> None:
         if len(data) >= _MIN_SEPARATE_CHUNK_BYTES:
             self.chunks.append(bytes(memoryview(data)) if self.copies_buffers else data)
-        elif self.chunks and isinstance(self.chunks[-1], bytearray):
-            self.chunks[-1].extend(memoryview(data))
+        elif self.chunks and self.chunks[-1] is self._tail:
+            self._tail.extend(memoryview(data))
         else:
-            self.chunks.append(bytearray(data))
+            self._tail = bytearray(data)
+            self.chunks.append(self._tail)
 
 
 def encode_commit(
@@ -99,12 +102,12 @@ def encode_commit(
         description = _describe_operation(operation)
         if isinstance(operation, Append | Upsert | Overwrite):
             description["part"] = f"operation-{index}"
-            data_parts.append((description["part"], operation.data))
+            data_parts.append((description["part"], operation))
         descriptions.append(description)
     commit = json.dumps({**fields, "operations": descriptions}).encode()
 
     boundary = secrets.token_hex(16)
-    body = _Body()
+    body = _Body(copies_buffers=False)
 
     def start_part(name: str, content_type: str) -> None:
         body.write(
@@ -114,9 +117,10 @@ def encode_commit(
 
     start_part("commit", "application/json")
     body.write(commit + b"\r\n")
-    for name, data in data_parts:
+    for name, operation in data_parts:
         start_part(name, ARROW_STREAM)
-        _write_data(data, body)
+        for chunk in _encode_data(operation):
+            body.write(chunk)
         body.write(b"\r\n")
     body.write(f"--{boundary}--\r\n".encode())
     return f"multipart/form-data; boundary={boundary}", body.chunks
@@ -149,16 +153,64 @@ def _check_date_columns(frame: Any, schema: pa.Schema) -> None:
                     )
 
 
-def _write_data(data: Any, body: _Body) -> None:
+def _encode_data(operation: Append | Upsert | Overwrite) -> list[Any]:
+    data: Any = operation.data
     if hasattr(data, "iloc"):
         # A named pandas index level holds data, often the key. An unnamed one holds row numbers.
         named_levels = [name for name in data.index.names if name is not None]
         frame = data.reset_index(level=named_levels) if named_levels else data
         data = pa.Table.from_pandas(frame, preserve_index=False)
         _check_date_columns(frame, data.schema)
-    # The producer of a stream may refill one buffer for each batch.
-    body.copies_buffers = not isinstance(data, pa.Table | pa.RecordBatch)
+    if isinstance(data, pa.Table | pa.RecordBatch):
+        return _encode_batches(data, copies_buffers=False)[0]
+    return _encode_stream(operation)
+
+
+@dataclass
+class _StreamExport:
+    """The last export of a source that may be readable only once."""
+
+    row_count: int | None = 0
+    """None if the export failed after it had started."""
+    chunks: list[Any] | None = None
+    """The encoded rows, if the source is a reader."""
+
+
+# By the id of the source, which need not be hashable. An entry is removed with its source.
+_stream_exports: dict[int, _StreamExport] = {}
+
+
+def _encode_stream(operation: Append | Upsert | Overwrite) -> list[Any]:
+    """A consumed source exports a valid stream without rows, which a retry must not commit."""
+    data = operation.data
+    export = _stream_exports.get(id(data))
+    if export is None:
+        owner = data if type(data).__weakrefoffset__ else operation
+        weakref.finalize(owner, _stream_exports.pop, id(data), None)
+        export = _stream_exports[id(data)] = _StreamExport()
+    if export.chunks is not None:
+        return export.chunks
+    previous_row_count, export.row_count = export.row_count, None
+    if previous_row_count is not None:
+        # The producer of a stream may refill one buffer for each batch.
+        chunks, row_count = _encode_batches(data, copies_buffers=True)
+        if row_count > 0 or previous_row_count == 0:
+            export.row_count = row_count
+            export.chunks = chunks if isinstance(data, pa.RecordBatchReader) else None
+            return chunks
+    raise ValueError(
+        f"an earlier commit has consumed rows of the {type(data).__name__} for "
+        f"table={operation.table!r}; create it again, or pass a pyarrow.Table"
+    )
+
+
+def _encode_batches(data: ArrowStreamExportable, *, copies_buffers: bool) -> tuple[list[Any], int]:
+    """Returns the chunks of an Arrow stream, and its row count."""
+    body = _Body(copies_buffers=copies_buffers)
+    row_count = 0
     reader = pa.RecordBatchReader.from_stream(data)
     with pa.ipc.new_stream(pa.PythonFile(body, mode="w"), reader.schema) as writer:
         for batch in reader:
             writer.write_batch(batch)
+            row_count += batch.num_rows
+    return body.chunks, row_count

@@ -24,8 +24,16 @@ class Response:
     headers: http.client.HTTPMessage
     body: Any
 
-    def parse_json(self) -> Any:
-        return json.loads(self.body)
+
+@dataclass
+class Attempts:
+    """The attempts of one request."""
+
+    unresolved_count: int = 0
+    """How many were sent, and got no response that rules out an effect."""
+
+    def record_send(self) -> None:
+        self.unresolved_count += 1
 
 
 class RetriesExhaustedError(LockstepError):
@@ -40,12 +48,21 @@ class _Request:
     headers: dict[str, str]
     read_body: Callable[[http.client.HTTPResponse], object]
     dataset: str | None
+    attempts: Attempts
 
 
 @dataclass(frozen=True)
 class _RetryableFailure:
     error: Exception
     retry_after_s: int = 0
+
+
+def _read_json(response: http.client.HTTPResponse) -> Any:
+    try:
+        return json.loads(response.read())
+    except ValueError as error:
+        # http.client takes a connection that closes within the headers for an empty body.
+        raise http.client.HTTPException(f"the response is not complete JSON: {error}") from error
 
 
 class Transport:
@@ -77,8 +94,9 @@ class Transport:
         path: str,
         body_chunks: Sequence[Any] = (),
         headers: Mapping[str, str] | None = None,
-        read_body: Callable[[http.client.HTTPResponse], object] = http.client.HTTPResponse.read,
+        read_body: Callable[[http.client.HTTPResponse], object] = _read_json,
         dataset: str | None = None,
+        attempts: Attempts | None = None,
     ) -> Response:
         """Returns the first successful response, moving to the next node after each failure.
 
@@ -92,7 +110,9 @@ class Transport:
             **(headers or {}),
         }
         deadline = time.monotonic() + self._retry_timeout_s
-        request = _Request(method, path, body_chunks, all_headers, read_body, dataset)
+        request = _Request(
+            method, path, body_chunks, all_headers, read_body, dataset, attempts or Attempts()
+        )
         if response := self._try_replica(request):
             return response
         for retry_count in itertools.count():
@@ -137,8 +157,9 @@ class Transport:
                 request.body_chunks,
                 request.headers,
                 self._request_timeout_s,
+                request.attempts.record_send,
             ) as reply:
-                body = request.read_body(reply) if reply.status < 300 else reply.read()
+                body: Any = request.read_body(reply) if reply.status < 300 else reply.read()
         except (OSError, http.client.HTTPException) as error:
             return _RetryableFailure(error)
         response = Response(reply.headers, body)
@@ -147,7 +168,9 @@ class Transport:
                 header = reply.headers.get("Lockstep-Preferred-Nodes", "")
                 self._replicas.record_replicas(request.dataset, node, header)
             return response
-        failure = _parse_error(reply.status, response)
+        failure = _parse_error(reply.status, body)
+        if reply.status < 500 or failure.code == "DATA_CORRUPTED":
+            request.attempts.unresolved_count -= 1
         if reply.status not in _RETRYABLE_STATUSES:
             raise failure
         retry_after = reply.headers.get("Retry-After", "")
@@ -160,10 +183,10 @@ def compute_backoff(retry_count: int) -> float:
     return limit_s * random.uniform(0.5, 1)
 
 
-def _parse_error(status: int, response: Response) -> LockstepError:
+def _parse_error(status: int, body: bytes) -> LockstepError:
     try:
-        error = response.parse_json()["error"]
+        error = json.loads(body)["error"]
         code, message = error["code"], error["message"]
     except (ValueError, KeyError, TypeError):
-        return LockstepError("INTERNAL", f"HTTP status {status}: {response.body[:200]!r}")
+        return LockstepError("INTERNAL", f"HTTP status {status}: {body[:200]!r}")
     return (ConflictError if code == "CONFLICT" else LockstepError)(code, message)

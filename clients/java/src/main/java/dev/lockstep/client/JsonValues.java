@@ -1,12 +1,12 @@
 package dev.lockstep.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.UUID;
@@ -17,21 +17,29 @@ import org.jspecify.annotations.Nullable;
 final class JsonValues {
   private JsonValues() {}
 
+  /** A string would take the type of its context, through a cast that can round it. */
   static JsonNode encodeParameter(@Nullable Object value) {
-    Object encoded =
-        switch (value) {
-          case null -> null;
-          case Boolean _, String _, Number _, byte[] _ -> value;
-          case LocalDateTime timestamp -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(timestamp);
-          case OffsetDateTime timestamp -> timestamp.toInstant().toString();
-          case LocalDate _, Instant _, UUID _ -> value.toString();
-          case Collection<?> values -> values.stream().map(JsonValues::encodeParameter).toList();
-          default ->
-              throw new IllegalArgumentException("a parameter cannot be of " + value.getClass());
-        };
-    return value instanceof BigDecimal decimal
-        ? Json.MAPPER.getNodeFactory().textNode(decimal.toPlainString())
-        : Json.MAPPER.valueToTree(encoded);
+    return switch (value) {
+      case null -> NullNode.getInstance();
+      case BigDecimal _ -> encodeTyped("DECIMAL", value);
+      case Float _ -> encodeTyped("FLOAT", value);
+      case Double number when !Double.isFinite(number) -> encodeTyped("DOUBLE", value);
+      case Boolean _, String _, Number _ -> Json.MAPPER.valueToTree(value);
+      case byte[] bytes -> encodeTyped("BLOB", Base64.getEncoder().encodeToString(bytes));
+      case LocalDate _ -> encodeTyped("DATE", value);
+      case LocalDateTime _ -> encodeTyped("TIMESTAMP", value);
+      case Instant _, OffsetDateTime _ -> encodeTyped("TIMESTAMPTZ", value);
+      case UUID _ -> encodeTyped("UUID", value);
+      case Collection<?> values ->
+          Json.MAPPER
+              .createArrayNode()
+              .addAll(values.stream().map(JsonValues::encodeParameter).toList());
+      default -> throw new IllegalArgumentException("a parameter cannot be of " + value.getClass());
+    };
+  }
+
+  private static JsonNode encodeTyped(String type, Object value) {
+    return Json.createObject().put("type", type).put("value", value.toString());
   }
 
   /**

@@ -89,9 +89,9 @@ public final class StagingHandle implements Serializable {
   /** Adds {@code rows} to {@code stager}, which must be finished before they are committed. */
   StagedRows addRows(RowSource rows, Stager stager) {
     try {
-      List<StagedFile> files = stager.stageRows(getSchema(), rows);
       Hasher hasher = Hashing.sha256().newHasher();
-      rows.updateFingerprint(hasher);
+      List<StagedFile> files =
+          rows.readWithFingerprint(source -> stager.stageRows(getSchema(), source), hasher);
       return new StagedRows(attemptId, table, tableId, files, hasher.hash().toString());
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table);

@@ -38,6 +38,8 @@ import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs against a scripted node. The cli module has the tests against a real cluster. */
 class LockstepClientTest {
@@ -185,5 +187,24 @@ class LockstepClientTest {
             .hasMessageContaining("ended before its last batch");
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNAVAILABLE, UNAUTHENTICATED, OUTCOME_UNKNOWN",
+    "OVERLOADED, INTERNAL, OUTCOME_UNKNOWN",
+    "UNAVAILABLE, CONFLICT, CONFLICT",
+    "OVERLOADED, INVALID_SQL, INVALID_SQL"
+  })
+  void reportsFailureOnlyIfNoAttemptCanHaveCommitted(
+      ErrorCode firstCode, ErrorCode secondCode, ErrorCode expectedCode) {
+    addResponses(OPENED);
+    addError(firstCode);
+    addError(secondCode);
+    Transaction transaction = (Transaction) client.beginTransaction("k");
+
+    assertThatThrownBy(transaction::commit)
+        .isInstanceOfSatisfying(
+            LockstepException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode));
   }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.ColumnReader;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Rows that get their column order and types only once the schema of the target is known. */
 public interface RowSource {
@@ -37,6 +38,16 @@ public interface RowSource {
 
   /** Adds the content of the rows, but not details of their transport, to {@code hasher}. */
   void updateFingerprint(Hasher hasher);
+
+  /**
+   * Returns the result of {@code consumer}, which reads all rows, and adds the rows that it has
+   * read to {@code hasher} as {@link #updateFingerprint} does.
+   */
+  default <T> T readWithFingerprint(Function<RowSource, T> consumer, Hasher hasher) {
+    T result = consumer.apply(this);
+    updateFingerprint(hasher);
+    return result;
+  }
 
   /**
    * Returns the local file behind this source, if a SQL engine can load it with the same result.

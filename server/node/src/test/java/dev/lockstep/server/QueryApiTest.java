@@ -134,6 +134,26 @@ class QueryApiTest extends SingleNodeTest {
         .isEqualTo("[[\"12345678901234567890123\",\"1234567890123456.789\",0.1,true]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{}",
+        "{'type': 'DATE'}",
+        "{'type': 'DATE', 'value': '2027-02-30'}",
+        "{'type': 'DECIMAL', 'value': '1,5'}",
+        "{'type': 'DECIMAL', 'value': '1E+999999999'}",
+        "{'type': 'TIMESTAMPTZ', 'value': '+999999999-12-31T23:00-18:00'}",
+        "{'type': 'BLOB', 'value': '*'}",
+        "{'type': 'MONEY', 'value': '1'}"
+      })
+  void refusesMalformedTypedParameter(String parameter) {
+    client
+        .postQuery(
+            "{\"sql\": \"SELECT $1\", \"parameters\": [%s]}"
+                .formatted(parameter.replace('\'', '"')))
+        .expectError(ErrorCode.INVALID_REQUEST);
+  }
+
   @Test
   void readsTheVersionThatEachSelectorNames() {
     long first = client.append(events, "[{\"id\": 1}]").expectVersion();

@@ -16,9 +16,11 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.PemFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
@@ -42,6 +44,12 @@ public final class ClusterHttpClient implements AutoCloseable {
 
   /** 502 and 504 come from a load balancer in front of the nodes. */
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 502, 503, 504);
+
+  private static final String COMMITS_PATH = "/v1/commits";
+
+  /** These errors report the state of a commit's key or intent, which covers all attempts. */
+  private static final Set<ErrorCode> OUTCOME_CODES =
+      Set.of(ErrorCode.CONFLICT, ErrorCode.IDEMPOTENCY_KEY_REUSED, ErrorCode.ATTEMPT_DISCARDED);
 
   /**
    * Bounds a request. Every node is tried once, whatever the limits.
@@ -97,7 +105,8 @@ public final class ClusterHttpClient implements AutoCloseable {
    * @param request has everything but the URI and the token
    * @param querySql the first statement of a query, or "" for another request
    * @throws LockstepException with the node's code, or with {@code UNAVAILABLE} and the last
-   *     failure as its cause once {@code policy} allows no further attempt
+   *     failure as its cause once {@code policy} allows no further attempt. With {@code
+   *     OUTCOME_UNKNOWN} if a commit fails after an attempt that may have taken effect
    */
   public HttpResponse<InputStream> sendRequest(
       HttpRequest.Builder request,
@@ -121,6 +130,7 @@ public final class ClusterHttpClient implements AutoCloseable {
     private final long startNanos = clock.getNanos();
     private @Nullable Exception failure;
     private Duration retryAfter = Duration.ZERO;
+    private boolean mayHaveTakenEffect;
 
     Call(
         HttpRequest.Builder request,
@@ -205,8 +215,11 @@ public final class ClusterHttpClient implements AutoCloseable {
           return response;
         }
         LockstepException error = readError(response);
+        mayHaveTakenEffect |=
+            response.statusCode() >= HttpURLConnection.HTTP_INTERNAL_ERROR
+                && error.getCode() != ErrorCode.DATA_CORRUPTED;
         if (!RETRYABLE_STATUSES.contains(response.statusCode())) {
-          throw error;
+          throw translateFinalError(error);
         }
         failure = error;
         Long seconds = Longs.tryParse(response.headers().firstValue("Retry-After").orElse(""));
@@ -216,8 +229,24 @@ public final class ClusterHttpClient implements AutoCloseable {
           throw createInterruptError(e);
         }
         failure = e;
+        mayHaveTakenEffect |=
+            !(e instanceof ConnectException
+                || e instanceof HttpConnectTimeoutException
+                || e instanceof SSLHandshakeException);
       }
       return null;
+    }
+
+    private LockstepException translateFinalError(LockstepException error) {
+      return mayHaveTakenEffect
+              && path.equals(COMMITS_PATH)
+              && !OUTCOME_CODES.contains(error.getCode())
+          ? new LockstepException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "an attempt may have committed, and the last one failed with %s: %s"
+                  .formatted(error.getCode(), error.getMessage()),
+              error)
+          : error;
     }
   }
 

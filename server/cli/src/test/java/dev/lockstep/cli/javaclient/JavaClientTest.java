@@ -209,6 +209,22 @@ class JavaClientTest extends JavaClientTestBase {
   }
 
   @Test
+  void overwriteAndDeleteConflictWithoutADeclaredRead() {
+    String table = createTable(KEYED);
+    try (Transaction overwrite = beginTransaction("default overwrite");
+        Transaction delete = beginTransaction("default delete")) {
+      overwrite.overwrite(table, "id = 1", createRow(1, 1));
+      delete.delete(table, "id = 1");
+      client.runTransaction(
+          "earlier upsert", transaction -> transaction.upsert(table, createRow(1, 7)));
+
+      assertThatThrownBy(overwrite::commit).satisfies(hasCode(ErrorCode.CONFLICT));
+      assertThatThrownBy(delete::commit).satisfies(hasCode(ErrorCode.CONFLICT));
+    }
+    assertThat(readRows(table)).containsExactly(List.of(1L, 7L));
+  }
+
+  @Test
   void queriesPreventWriteSkewWithoutDeclaredReads() {
     String table = createTable(KEYED);
     String sql = "SELECT count(*) FROM " + table + " WHERE total = $1";

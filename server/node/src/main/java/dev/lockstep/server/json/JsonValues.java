@@ -46,7 +46,7 @@ public final class JsonValues {
               : (Object) parser.getLongValue();
       case VALUE_NUMBER_FLOAT -> parseFraction(parser.getText());
       case START_ARRAY -> readParameters(reader);
-      default -> throw reader.createError("must be a scalar or an array");
+      default -> TypedParameter.readValue(reader);
     };
   }
 

@@ -623,7 +623,11 @@ components:
       type: object
       properties:
         sql: {type: string}
-        parameters: {type: array, description: "The values of $1, $2 and so on."}
+        parameters:
+          type: array
+          description: >-
+            The values of $1, $2 and so on. An object has a `type` (DECIMAL, FLOAT, DOUBLE, DATE,
+            TIMESTAMP, TIMESTAMPTZ, UUID or BLOB) and its `value` as a string.
     QueryRequest:
       description: Either `statements`, or the fields of one statement.
       allOf:
