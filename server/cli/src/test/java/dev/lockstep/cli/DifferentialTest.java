@@ -38,7 +38,6 @@ final class DifferentialTest {
     }
 
     assertThat(reproductions).isEmpty();
-    assertThat(counters.count(Counter.UNDECIDED_ZERO_SIGNS)).isZero();
     assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
     assertThat(counters.count(Counter.OLD_VERSION_READS)).isGreaterThan(5 * SEED_COUNT);
     assertThat(counters.count(Counter.NON_EMPTY_RESULTS)).isGreaterThan(80 * SEED_COUNT);

@@ -10,8 +10,6 @@ public enum Counter {
   /** Of the equal results, those with at least one row. */
   NON_EMPTY_RESULTS,
   OLD_VERSION_READS,
-  /** Tables compared without the signs of zeros, because DuckDB skips an update of 0.0 to -0.0. */
-  UNDECIDED_ZERO_SIGNS,
   /** Statements that both sides refused. */
   SHARED_ERRORS,
   /** Statements that the cluster refused, and that have an expression that fails on a live row. */

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * agree on whether a statement fails.
  */
 final class HistoryRunner {
-  private static final Pattern IN_PLACE_UPDATE = Pattern.compile("\\bUPDATE |OR REPLACE INTO ");
-
   /** DuckDB's outcome of a query, and whether the cluster may refuse the query regardless. */
   private record Expectation(
       Query query, Outcome outcome, boolean mayFail, Supplier<List<List<Object>>> unlimitedRows) {}
@@ -40,7 +37,6 @@ final class HistoryRunner {
   private final Multiset<Counter> counters;
   private final List<PendingRead> pendingReads = new ArrayList<>();
   private long restoreVersion;
-  private boolean hasUpdatedInPlace;
 
   private HistoryRunner(
       ClusterDataset dataset, ReferenceDatabase reference, Multiset<Counter> counters) {
@@ -160,10 +156,6 @@ final class HistoryRunner {
     if (mismatch.isEmpty()) {
       counters.add(Counter.EQUAL_RESULTS);
       counters.add(Counter.NON_EMPTY_RESULTS, actual.rows().isEmpty() ? 0 : 1);
-    } else if (hasUpdatedInPlace && expectation.query().returnsStoredValues()) {
-      counters.add(Counter.UNDECIDED_ZERO_SIGNS);
-      return new ResultComparator(Query.of(expectation.query().unlimited().sql()), expected)
-          .findMismatch(actual, expectation.unlimitedRows());
     }
     return mismatch;
   }
@@ -177,10 +169,6 @@ final class HistoryRunner {
       counters.add(Counter.ORDER_DEPENDENT_ERRORS);
       return Optional.empty();
     }
-    hasUpdatedInPlace |=
-        write.referenceStatements().stream()
-            .map(Statement::referenceSql)
-            .anyMatch(IN_PLACE_UPDATE.asPredicate());
     counters.add(Counter.COMMITS, actual instanceof Outcome.Committed ? 1 : 0);
     return compareErrors(
         reference.runTransaction(

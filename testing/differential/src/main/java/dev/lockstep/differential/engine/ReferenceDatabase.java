@@ -31,6 +31,14 @@ public final class ReferenceDatabase implements AutoCloseable {
           "Conversion Error: Could not convert string \"(?<text>[-.\\d]+)\" to"
               + " (?<type>DECIMAL\\((?<precision>\\d+),(?<scale>\\d+)\\))");
 
+  private static final Pattern IN_PLACE_UPDATE = Pattern.compile("\\bUPDATE |OR REPLACE INTO ");
+  private static final String FLOAT_COLUMNS_QUERY =
+      """
+      SELECT format('"{}" ("{}")', table_name, column_name) FROM duckdb_columns()
+        JOIN duckdb_tables() USING (table_oid, table_name, schema_name)
+      WHERE schema_name = current_schema() AND data_type IN ('FLOAT', 'DOUBLE')
+      """;
+
   private final Connection connection;
 
   public ReferenceDatabase() throws SQLException {
@@ -110,6 +118,34 @@ public final class ReferenceDatabase implements AutoCloseable {
 
   /** Applies all of {@code statements} or none. */
   public Outcome runTransaction(List<String> statements) throws SQLException {
+    // DuckDB skips an update of 0.0 to -0.0, unless an index makes it delete and insert the row.
+    List<String> indexNames = new ArrayList<>();
+    if (statements.stream().anyMatch(IN_PLACE_UPDATE.asPredicate())) {
+      for (String column : listFloatColumns()) {
+        indexNames.add("zero_signs_" + indexNames.size());
+        executeSql("CREATE INDEX %s ON %s".formatted(indexNames.getLast(), column));
+      }
+    }
+    Outcome outcome = executeTransaction(statements);
+    for (String name : indexNames) {
+      executeSql("DROP INDEX IF EXISTS " + name);
+    }
+    return outcome;
+  }
+
+  /** Returns each as {@code table (column)}. */
+  private List<String> listFloatColumns() throws SQLException {
+    List<String> columns = new ArrayList<>();
+    try (PreparedStatement statement = connection.prepareStatement(FLOAT_COLUMNS_QUERY);
+        ResultSet result = statement.executeQuery()) {
+      while (result.next()) {
+        columns.add(result.getString(1));
+      }
+    }
+    return columns;
+  }
+
+  private Outcome executeTransaction(List<String> statements) throws SQLException {
     executeSql("BEGIN");
     try {
       for (String sql : statements) {
@@ -120,10 +156,10 @@ public final class ReferenceDatabase implements AutoCloseable {
       // DuckDB fails if a DELETE matches a row twice that its own transaction has inserted.
       if (statements.size() > 1
           && String.valueOf(e.getMessage()).contains("Failed to delete all rows from index")) {
-        Outcome first = runTransaction(statements.subList(0, 1));
+        Outcome first = executeTransaction(statements.subList(0, 1));
         return first instanceof Outcome.Failure
             ? first
-            : runTransaction(statements.subList(1, statements.size()));
+            : executeTransaction(statements.subList(1, statements.size()));
       }
       return createFailure(e);
     }

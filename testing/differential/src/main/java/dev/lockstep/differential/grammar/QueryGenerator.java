@@ -150,14 +150,6 @@ final class QueryGenerator {
         .formatted(name, choices.pickOne("", "", "MATERIALIZED "), select.sql());
   }
 
-  /** A name that two result columns share may sort by the other one. */
-  private String generateSortKey(List<Field> fields, int index) {
-    String position = Integer.toString(index + 1);
-    String name = fields.get(index).name();
-    boolean isUnique = fields.stream().filter(field -> field.name().equals(name)).count() == 1;
-    return choices.pickOne(position, isUnique ? name : position);
-  }
-
   private Query addOrderAndLimit(Relation select, int limitPercent) {
     List<Integer> exactColumns =
         IntStream.range(0, select.fields().size())
@@ -172,10 +164,17 @@ final class QueryGenerator {
         sortColumns.stream()
             .map(
                 index ->
-                    generateSortKey(select.fields(), index)
+                    choices.pickOne(Integer.toString(index + 1), select.fields().get(index).name())
                         + choices.pickOne("", " DESC")
                         + choices.pickOne("", "", "", " NULLS FIRST", " NULLS LAST"))
             .collect(Collectors.joining(", "));
+    // A name that two columns share may sort by the other one, so whole rows are then compared.
+    if (!sortColumns.isEmpty()
+        && select.fields().stream().map(Field::name).distinct().count() < select.fields().size()) {
+      sortColumns = exactColumns;
+      sortKeys +=
+          exactColumns.stream().map(index -> ", " + (index + 1)).collect(Collectors.joining());
+    }
     return new Query(
         expressions.buildStatement(
             select.sql() + (sortKeys.isEmpty() ? "" : " ORDER BY " + sortKeys)),
