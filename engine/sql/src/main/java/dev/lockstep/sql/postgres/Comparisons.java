@@ -208,10 +208,11 @@ final class Comparisons {
     Expression element = Expression.of("unnest(" + array + ")", array.getType().getElementType());
     if (!Operators.COMPARISONS.contains(operator)) {
       Expression test =
-          context.applyOperator(operator, value, Expression.of("array_element", element.getType()));
+          context.applyOperator(
+              operator, value, Expression.of("lockstep_array_element", element.getType()));
       return context.format(
           SqlType.BOOLEAN,
-          "list_reduce(list_transform(%s, lambda array_element: %s), lambda first_test, next_test: first_test "
+          "list_reduce(list_transform(%s, lambda lockstep_array_element: %s), lambda first_test, next_test: first_test "
               + (isAll ? "AND next_test, true)" : "OR next_test, false)"),
           array,
           test);

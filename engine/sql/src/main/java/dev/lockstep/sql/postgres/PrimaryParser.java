@@ -274,8 +274,8 @@ final class PrimaryParser {
       String subjectSql = conditions.removeFirst().getSql();
       // DuckDB evaluates the subject again for each branch.
       if (Templates.isVolatile(subjectSql)) {
-        sql.insert(0, "list_transform([" + subjectSql + "], lambda case_subject: ");
-        subjectSql = "case_subject";
+        sql.insert(0, "list_transform([" + subjectSql + "], lambda lockstep_case_subject: ");
+        subjectSql = "lockstep_case_subject";
         suffix += ")[1]";
       }
       sql.append(' ').append(subjectSql);

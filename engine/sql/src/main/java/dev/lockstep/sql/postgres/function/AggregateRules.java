@@ -126,7 +126,7 @@ final class AggregateRules {
         ? extreme
         : expandTemplate(
             INTERVAL,
-            "list_filter(%s, lambda candidate: candidate = %s)[-1]",
+            "list_filter(%s, lambda lockstep_candidate: lockstep_candidate = %s)[-1]",
             call.render("list", call.arguments()),
             extreme);
   }
@@ -301,15 +301,15 @@ final class AggregateRules {
     }
     String element =
         failIf(
-            "percentile NOT BETWEEN 0 AND 1",
+            "lockstep_percentile NOT BETWEEN 0 AND 1",
             "22003: a percentile must be between 0 and 1",
-            "%1$s[CAST(ceil(percentile * len(%1$s)) AS BIGINT) + CAST(percentile = 0 AS BIGINT)]");
+            "%1$s[CAST(ceil(lockstep_percentile * len(%1$s)) AS BIGINT) + CAST(lockstep_percentile = 0 AS BIGINT)]");
     boolean isArray = fraction.getKind() == Kind.ARRAY;
     return expandTemplate(
         isArray ? type.toArrayType() : type,
         "list_transform("
             + (isArray ? "CASE WHEN len(%1$s) > 0 THEN %2$s END" : "[%2$s]")
-            + ", lambda percentile: "
+            + ", lambda lockstep_percentile: "
             + element
             + (isArray ? ")" : ")[1]"),
         listSortedValues(call, key),

@@ -68,7 +68,7 @@ final class ArrayRules {
         call ->
             expandTemplate(
                 call.getArgumentType(0),
-                "list_filter(%s, lambda array_element: array_element IS DISTINCT FROM %s)",
+                "list_filter(%s, lambda lockstep_array_element: lockstep_array_element IS DISTINCT FROM %s)",
                 call.getArgument(0),
                 resolveElement(call, 0, 1)));
     rules.addRule("array_to_string", ArrayRules::translateJoin);
@@ -136,10 +136,11 @@ final class ArrayRules {
     Expression text =
         call.context()
             .callFunction(
-                "concat", Expression.of("array_element", array.getType().getElementType()));
+                "concat",
+                Expression.of("lockstep_array_element", array.getType().getElementType()));
     return expandTemplate(
         TEXT,
-        "CASE WHEN %1$s IS NOT NULL AND %2$s IS NOT NULL THEN coalesce(array_to_string(list_transform(%1$s, lambda array_element: if(array_element IS NULL, %3$s, "
+        "CASE WHEN %1$s IS NOT NULL AND %2$s IS NOT NULL THEN coalesce(array_to_string(list_transform(%1$s, lambda lockstep_array_element: if(lockstep_array_element IS NULL, %3$s, "
             + text.getSql().replace("%", "%%")
             + ")), %2$s), '') END",
         array,
@@ -159,7 +160,7 @@ final class ArrayRules {
         ? parts
         : expandTemplate(
             type,
-            "list_transform(%s, lambda text_part: nullif(text_part, %s))",
+            "list_transform(%s, lambda lockstep_text_part: nullif(lockstep_text_part, %s))",
             parts,
             resolveArgument(call, 2, TEXT));
   }

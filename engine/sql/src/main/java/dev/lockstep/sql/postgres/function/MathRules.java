@@ -246,11 +246,11 @@ final class MathRules {
       Expression value = resolveArgument(call, 0, DOUBLE);
       return expandTemplate(
           INTEGER,
-          "CASE WHEN %1$s IS NOT NULL THEN CAST(len(list_filter(%2$s, lambda bucket_bound: "
+          "CASE WHEN %1$s IS NOT NULL THEN CAST(len(list_filter(%2$s, lambda lockstep_bucket_bound: "
               + failIf(
-                  "bucket_bound IS NULL OR %2$s <> list_sort(%2$s)",
+                  "lockstep_bucket_bound IS NULL OR %2$s <> list_sort(%2$s)",
                   "22004: thresholds array must be sorted and must not contain NULLs",
-                  "bucket_bound <= %1$s")
+                  "lockstep_bucket_bound <= %1$s")
               + ")) AS INTEGER) END",
           value,
           resolveArgument(call, 1, value.getType().toArrayType()));

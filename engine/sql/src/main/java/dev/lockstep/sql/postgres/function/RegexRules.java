@@ -133,8 +133,8 @@ final class RegexRules {
             TEXT_ARRAY.toArrayType(),
             "list_transform(generate_series(1, "
                 + matchCount
-                + "), lambda match_index: "
-                + listGroups(regex, "match_index")
+                + "), lambda lockstep_match_index: "
+                + listGroups(regex, "lockstep_match_index")
                 + ")",
             getSubject(call, regex),
             regex.toLiteral()));
