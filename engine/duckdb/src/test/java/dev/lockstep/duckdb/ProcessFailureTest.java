@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements that end their DuckDB process, and the statements beside them. */
 final class ProcessFailureTest {
@@ -32,6 +33,9 @@ final class ProcessFailureTest {
   private static final String EXPONENTIAL_PARSE =
       "SELECT json_serialize_sql('%sDELETE FROM t%s')"
           .formatted("WITH a AS (".repeat(12), ") DELETE FROM t".repeat(12));
+
+  /** A block, its nonce and its tag. */
+  private static final int SPILL_SLOT_BYTES = (256 << 10) + 32;
 
   @TempDir Path directory;
   private Database database;
@@ -135,6 +139,28 @@ final class ProcessFailureTest {
     }
 
     assertFails(ErrorCode.UNAVAILABLE, "local disk", () -> readRemainingRows(execution));
+  }
+
+  /** A lost write leaves another authentic block in a slot, as this copy does. */
+  @Test
+  @ExpectedToFail(value = "journal/bug-lost-spill-write.md", withExceptions = AssertionError.class)
+  void failsAStatementWhoseSpillFileHasAnOlderBlock() throws IOException {
+    database.close();
+    database = new Database(directory, 1, 16 << 20);
+    Execution execution = openExecution("spill");
+    execution.execute("CREATE TEMP TABLE t AS SELECT hash(range) AS h FROM range(4000000)");
+    Path file;
+    try (Stream<Path> paths = Files.walk(directory)) {
+      file = paths.filter(path -> path.toString().contains("DEFAULT-0")).findAny().orElseThrow();
+    }
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      byte[] slot = new byte[SPILL_SLOT_BYTES];
+      content.readFully(slot);
+      content.write(slot);
+    }
+
+    assertFails(
+        ErrorCode.UNAVAILABLE, "local disk", () -> execution.startQuery("SELECT sum(h) FROM t"));
   }
 
   private static void damageFile(Path file) throws IOException {
