@@ -2,15 +2,13 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing SQL and storage over HTTP
-- Known issue: In a correlated or LATERAL subquery with ROLLUP or CUBE, `GROUPING()` is NULL in the total row of an outer row that matches nothing, so a filter on it drops that row.
 
 ## Symptom
 
 `FROM customers c, LATERAL (SELECT grouping(status) AS is_total, count(*) FROM orders WHERE customer = c.id GROUP BY ROLLUP (status)) WHERE is_total = 1`
-omits each customer without orders. PostgreSQL 15 returns them with the count 0. With `GROUPING SETS ((), ())`, such a
-customer has one total row instead of two.
+omits each customer without orders. PostgreSQL 15 returns them with the count 0.
 
 ## Cause
 
@@ -20,8 +18,8 @@ executor gets the same plan.
 
 ## Fix
 
-DuckDB must correct the value. Before that, `coalesce(grouping(...), <all bits set>)` in place of each call would give the right
-value, since the restored row belongs to the empty grouping set; the column's name must then be preserved.
+`GroupingCalls` replaces each call with `coalesce(grouping(...), <all bits set>)`, since the restored row belongs to the empty grouping set.
+A repeated empty set is still wrong: see [bug-correlated-repeated-total.md](bug-correlated-repeated-total.md).
 
 ## Failed attempts
 
@@ -29,8 +27,8 @@ None.
 
 ## Cost
 
-None so far.
+None.
 
 ## Tests
 
-`CorrelatedGroupingTest.marksTheTotalRow` is expected to fail.
+`CorrelatedGroupingTest.marksTheTotalRow` failed without the fix.

@@ -100,13 +100,44 @@ final class TransferTest {
   @Test
   void discardsTheConnectionOfAFailedStatement() {
     try (Execution execution = database.openExecution(Duration.ofMinutes(1))) {
-      assertThatThrownBy(() -> execution.startQuery("BEGIN; SELECT error('failure')"))
+      assertThatThrownBy(
+              () -> execution.startQuery("CREATE TEMP TABLE t (i INT); SELECT error('failure')"))
           .isInstanceOf(LockstepException.class);
     }
 
     try (Execution execution = database.openExecution(Duration.ofMinutes(1))) {
-      assertThat(execution.startQuery("SELECT 1").getScalar()).isEqualTo(1);
+      assertThat(execution.startQuery("SELECT count(*) FROM duckdb_tables()").getScalar())
+          .isEqualTo(0L);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "340282366920938463463374607431768211455::UHUGEINT",
+        "-170141183460469231731687303715884105727::HUGEINT",
+        "INTERVAL 3000000 HOUR",
+        "{'a': [-INTERVAL 3000000 HOUR]}",
+        "[340282366920938463463374607431768211455::UHUGEINT]"
+      })
+  void refusesAValueThatArrowCannotHold(String value) {
+    Execution execution = database.openExecution(Duration.ofMinutes(1));
+
+    assertThatThrownBy(
+            () -> execution.startArrowQuery("SELECT " + value).writeTo(new ByteArrayOutputStream()))
+        .isInstanceOf(LockstepException.class)
+        .hasMessageContaining("cast it to VARCHAR");
+  }
+
+  @Test
+  void exportsNestedValuesThatArrowCanHold() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    database
+        .openExecution(Duration.ofMinutes(1))
+        .startArrowQuery("SELECT [7::UHUGEINT] AS v, {'a': [INTERVAL 1 HOUR]} AS v")
+        .writeTo(output);
+
+    assertThat(readArrow(output).getLast()).hasToString("[7]");
   }
 
   @Test

@@ -104,4 +104,17 @@ class ConditionMeaningTest extends WarehouseTestBase {
         new Operation.Sql(
             sql, List.of(parameters), new Operation.SqlOptions("fleet", countsDeletedRows, null)));
   }
+
+  @Test
+  void deletesTheRowsThatAListOfDecimalsSelects() {
+    warehouse.execute(
+        "CREATE TABLE fleet.amounts (v DECIMAL(38, 2))",
+        "INSERT INTO fleet.amounts VALUES (0), (5), (7)");
+    List<String> kept =
+        warehouse.query("FROM fleet.amounts WHERE NOT (v IN [0.001, 7]) ORDER BY v");
+
+    warehouse.execute("DELETE FROM fleet.amounts WHERE v IN [0.001, 7]");
+
+    assertThat(readTable("fleet.amounts")).isEqualTo(kept).containsExactly("5.00");
+  }
 }

@@ -2,7 +2,11 @@ package dev.lockstep.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.QueryContext;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +42,25 @@ class HexLiteralTest extends WarehouseTestBase {
 
     execute("DELETE FROM fleet.digests WHERE b = #");
     assertThat(warehouse.query("FROM fleet.digests")).isEmpty();
+  }
+
+  @Test
+  void findsTheTypeOfAParameterAmongAllItsUses() {
+    QueryContext context =
+        QueryContext.of(
+            warehouse.getSnapshot(warehouse.getLatestVersion()), AccessPolicy.ALLOW_ALL);
+    Function<String, List<?>> select =
+        condition ->
+            warehouse
+                .getEngine()
+                .execute(context, "SELECT s FROM fleet.digests WHERE " + condition, List.of(TEXT))
+                .readAllRows();
+
+    assertThat(select.apply("$1 IS NULL OR b = $1")).hasSize(1);
+    assertThat(select.apply("$1 IS NULL OR s = $1")).hasSize(1);
+    warehouse
+        .assertRefused(ErrorCode.INVALID_SQL, () -> select.apply("b = $1 AND s = $1"))
+        .contains("two parameters");
   }
 
   private void execute(String template) {

@@ -49,8 +49,9 @@ final class ArrowExporter implements WritableByteChannel {
 
   /** Returns the last part. Only that has the end marker. */
   Message exportResult(Connection connection, String sql) throws SQLException, IOException {
+    String checkedSql = ArrowRanges.addChecks(sql, Jdbc.describeColumns(connection, sql));
     try (BufferAllocator allocator = new RootAllocator();
-        ResultSet result = Jdbc.query(connection, sql);
+        ResultSet result = Jdbc.query(connection, checkedSql);
         ArrowReader reader =
             (ArrowReader)
                 result

@@ -163,14 +163,14 @@ public final class StatementBinder {
   private Arguments escapeBlobs(Template template, Arguments arguments, Findings findings) {
     return HexLiterals.escapeBlobs(
         arguments,
-        placeholders -> {
-          String sql =
-              bindArguments(
-                      template,
-                      placeholders,
-                      FilterBinder.Restriction.NONE,
-                      new Findings(findings.openViews))
-                  .render(BoundScan::renderEmpty);
+        placeholders ->
+            bindArguments(
+                    template,
+                    placeholders,
+                    FilterBinder.Restriction.NONE,
+                    new Findings(findings.openViews))
+                .render(BoundScan::renderEmpty),
+        sql -> {
           try {
             return execution.describeParameters(sql);
           } catch (LockstepException e) {

@@ -179,16 +179,25 @@ public final class PredicateCompiler {
     return range.toFilter(truthValue ? Operator.EQUAL : Operator.NOT_EQUAL);
   }
 
-  /** Unlike in IN (...), the elements of a list value get their common type without the operand. */
+  /**
+   * Unlike in IN (...), the elements of a list value get their common type without the operand.
+   * With decimals, DuckDB may then round either side to fit 38 digits.
+   */
   private Filter parseList(Operand operand, TokenRange list, boolean truthValue) {
     TypeKind kind = operand.getKind();
-    checkStorable(list.isEnclosedBy("[") && kind != TypeKind.FLOAT && kind != TypeKind.DOUBLE);
+    checkStorable(
+        list.isEnclosedBy("[")
+            && kind != TypeKind.FLOAT
+            && kind != TypeKind.DOUBLE
+            && kind != TypeKind.DECIMAL);
     List<TokenRange> elements = list.getContent().split(",");
     for (TokenRange element : elements) {
       checkStorable(!isNull(element));
-      checkStorable(
-          kind == TypeKind.VARCHAR
-              || !(operands.parseConstant(element).value() instanceof Constant.Untyped));
+      if (kind != TypeKind.VARCHAR) {
+        Constant value = operands.parseConstant(element).value();
+        checkStorable(!(value instanceof Constant.Untyped));
+        checkStorable(!(value instanceof Constant.Exact exact && exact.value().scale() > 0));
+      }
     }
     return parseMembership(operand, elements, truthValue);
   }

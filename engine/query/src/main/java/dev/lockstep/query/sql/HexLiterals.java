@@ -1,8 +1,15 @@
 package dev.lockstep.query.sql;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -38,30 +45,66 @@ public final class HexLiterals {
   /**
    * Returns {@code arguments} with those strings in DuckDB's spelling.
    *
-   * @param typeInferrer returns the types of the placeholders $1, $2, ... among its arguments
+   * @param renderer returns the statement for its arguments
+   * @param typeInferrer returns the types of the placeholders $1, $2, ... of a statement
    */
   public static Arguments escapeBlobs(
-      Arguments arguments, Function<Arguments, List<String>> typeInferrer) {
+      Arguments arguments,
+      Function<Arguments, String> renderer,
+      Function<String, List<String>> typeInferrer) {
     if (streamValues(arguments).noneMatch(HexLiterals::isHexLiteral)) {
       return arguments;
     }
     List<String> values = new ArrayList<>(streamValues(arguments).toList());
     int[] indexes =
         IntStream.range(0, values.size()).filter(i -> isHexLiteral(values.get(i))).toArray();
-    List<String> types = typeInferrer.apply(insertPlaceholders(arguments, indexes));
+    String sql = renderer.apply(insertPlaceholders(arguments, indexes));
+    List<String> types = typeInferrer.apply(sql);
+    Multiset<String> useCounts = HashMultiset.create(Lists.transform(listUses(sql), Token::text));
     for (int i = 0; i < indexes.length; i++) {
-      // DuckDB stops inferring at the first placeholder without a type.
-      boolean isInferred = i < types.size() && List.of("BLOB", "VARCHAR").contains(types.get(i));
+      String literal = values.get(indexes[i]);
+      // DuckDB stops inferring at the first placeholder without a type, and has one for all uses.
+      boolean isInferred =
+          i < types.size()
+              && List.of("BLOB", "VARCHAR").contains(types.get(i))
+              && useCounts.count("$" + (i + 1)) <= 1;
       if (isInferred
           ? types.get(i).equals("BLOB")
-          : typeInferrer.apply(insertPlaceholders(arguments, indexes[i])).contains("BLOB")) {
-        String literal = values.get(indexes[i]);
+          : isUsedAsBlob(
+              renderer.apply(insertPlaceholders(arguments, indexes[i])), literal, typeInferrer)) {
         String digits = literal.substring(PREFIX.length(), literal.length() - 1);
         values.set(
             indexes[i], PREFIX + String.join("\\x", Splitter.fixedLength(2).split(digits)) + "'");
       }
     }
     return replaceValues(arguments, values);
+  }
+
+  /** Infers the type of each placeholder of {@code sql}, with {@code literal} for the others. */
+  private static boolean isUsedAsBlob(
+      String sql, String literal, Function<String, List<String>> typeInferrer) {
+    List<Token> uses = listUses(sql);
+    Set<String> types = new HashSet<>();
+    for (Token inferred : uses) {
+      StringBuilder variant = new StringBuilder(sql);
+      for (Token use : uses.reversed()) {
+        if (!use.equals(inferred)) {
+          variant.replace(use.offset(), use.getEndOffset(), literal);
+        }
+      }
+      types.addAll(typeInferrer.apply(variant.toString()));
+    }
+    if (types.contains("BLOB") && types.contains("VARCHAR")) {
+      throw Ast.createError(
+          "a hexadecimal string parameter is used as both BLOB and VARCHAR; pass it as two parameters");
+    }
+    return types.contains("BLOB");
+  }
+
+  private static List<Token> listUses(String sql) {
+    return Lexer.tokenize(sql).stream()
+        .filter(token -> token.kind() == Token.Kind.PARAMETER)
+        .toList();
   }
 
   private static Arguments insertPlaceholders(Arguments arguments, int... indexes) {

@@ -37,6 +37,9 @@ final class TemplateCompiler {
       if (StrftimeGuard.appliesTo(node)) {
         StrftimeGuard.rewriteCall(node);
       }
+      if (GroupingCalls.appliesTo(node)) {
+        GroupingCalls.rewriteCall(node);
+      }
       if (ClockFunctions.appliesTo(node)) {
         ClockFunctions.rewriteCall(node, slots);
       }
@@ -131,6 +134,7 @@ final class TemplateCompiler {
         || Ast.hasClass(node, "PARAMETER")
         || StrftimeGuard.appliesTo(node)
         || ClockFunctions.appliesTo(node)
+        || GroupingCalls.appliesTo(node)
         || ImpliedJoinKeys.appliesTo(node)
         || RowCounts.isRowCount(node)
         || SessionValue.find(node).isPresent();

@@ -29,10 +29,19 @@ final class CorrelatedGroupingTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-correlated-grouping-null.md",
-      withExceptions = AssertionError.class)
   void marksTheTotalRow() {
     assertThat(query(TOTAL_QUERY.formatted("is_total"))).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-correlated-repeated-total.md",
+      withExceptions = AssertionError.class)
+  void repeatsTheTotalRow() {
+    assertThat(
+            query(
+                "SELECT n FROM (VALUES (2)) c(id), LATERAL (SELECT count(*) AS n FROM f.orders"
+                    + " WHERE customer = c.id GROUP BY GROUPING SETS ((), ()))"))
+        .isEqualTo("0;0");
   }
 }
