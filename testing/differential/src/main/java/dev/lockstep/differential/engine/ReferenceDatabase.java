@@ -139,7 +139,7 @@ public final class ReferenceDatabase implements AutoCloseable {
     try (PreparedStatement statement = connection.prepareStatement(FLOAT_COLUMNS_QUERY);
         ResultSet result = statement.executeQuery()) {
       while (result.next()) {
-        columns.add(result.getString(1));
+        columns.add(requireNonNull(result.getString(1)));
       }
     }
     return columns;
