@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many writers whose base precedes the sequencer's term, in simulated time. */
 class OldBaseTest {
@@ -100,6 +101,26 @@ class OldBaseTest {
           controller.sleep(Duration.ofSeconds(20));
 
           assertThat(countReads(sequencerIndex)).isZero();
+        });
+  }
+
+  /** Slow reads stand for nodes whose cores are saturated. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-repeated-failovers-on-saturated-cores.md",
+      withExceptions = AssertionError.class)
+  void commitsWithin30SecondsAlthoughEachSequencerStartsCold() {
+    world.runScript(
+        () -> {
+          commitChangesAndRestartNodes();
+          SimulatedProcess sequencer = world.cluster().getProcess(world.findNode(true));
+          readDelay = Duration.ofSeconds(1);
+          CompletableFuture<Outcome> outcome = startWriters(1).getFirst();
+          controller.sleep(Duration.ofSeconds(9));
+          sequencer.killProcess();
+          controller.sleep(Duration.ofSeconds(21));
+
+          assertThat(outcome).isCompleted();
         });
   }
 
