@@ -1,5 +1,8 @@
 package dev.lockstep.storage.s3;
 
+import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
@@ -53,6 +56,12 @@ final class ObjectReader {
   }
 
   byte[] getRange(String key, long offset, int length) {
+    return fetchRange(key, offset, length, _ -> {});
+  }
+
+  /** Passes each response to {@code observer}, before its body is read. */
+  private byte[] fetchRange(
+      String key, long offset, int length, Consumer<GetObjectResponse> observer) {
     Ranges.checkRange(offset, length);
     if (length == 0) {
       // HTTP cannot express an empty range.
@@ -64,6 +73,7 @@ final class ObjectReader {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
     BodyReader<byte[]> reader =
         (response, body) -> {
+          observer.accept(response);
           // A server may ignore Range and send the whole object.
           if (response.contentRange() == null) {
             body.skipNBytes(Math.min(offset, response.contentLength()));
@@ -98,12 +108,20 @@ final class ObjectReader {
 
   void downloadRange(String key, long offset, long length, Path target) {
     Ranges.checkRange(offset, length);
+    // S3 makes one GET atomic, but not a series of them.
+    Set<String> etags = ConcurrentHashMap.newKeySet();
+    Consumer<GetObjectResponse> observer = response -> etags.add(String.valueOf(response.eTag()));
     try {
       try (OutputStream output = Files.newOutputStream(target)) {
         long position = 0;
         do {
           int chunkLength = (int) Math.min(DOWNLOAD_CHUNK_BYTES, length - position);
-          output.write(getRange(key, offset + position, chunkLength));
+          output.write(fetchRange(key, offset + position, chunkLength, observer));
+          if (etags.size() > 1) {
+            throw new LockstepException(
+                ErrorCode.UNAVAILABLE,
+                "object %s was replaced during its download: etags=%s".formatted(key, etags));
+          }
           position += chunkLength;
         } while (position < length);
       } catch (IOException | RuntimeException e) {

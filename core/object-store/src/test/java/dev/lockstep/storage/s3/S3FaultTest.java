@@ -1,5 +1,7 @@
 package dev.lockstep.storage.s3;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static dev.lockstep.storage.s3.ScriptedServer.failWith;
 import static dev.lockstep.storage.s3.ScriptedServer.respondWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -60,6 +62,27 @@ class S3FaultTest {
     store.putIfAbsent("a", CONTENT);
 
     assertThat(server.getMethods()).startsWith("PUT", "PUT").endsWith("GET");
+  }
+
+  @Test
+  void failsADownloadWhoseObjectIsReplacedBetweenRanges(@TempDir Path directory)
+      throws IOException {
+    int length = ObjectReader.DOWNLOAD_CHUNK_BYTES + 1;
+    startServer(respondWithVersion("old", length), respondWithVersion("new", length));
+    Path target = directory.resolve("copy");
+
+    assertThatThrownBy(() -> store.downloadRange("a", 0, length, target))
+        .hasMessageContaining("was replaced");
+    assertThat(target).doesNotExist();
+    store.downloadRange("a", 0, length, target);
+    assertThat(target).hasSize(length);
+  }
+
+  private static HttpHandler respondWithVersion(String etag, int length) {
+    return exchange -> {
+      exchange.getResponseHeaders().add("ETag", etag);
+      respondWith(200, "x".repeat(length)).handle(exchange);
+    };
   }
 
   @Test
