@@ -18,9 +18,6 @@ import java.util.Set;
 
 /** Opens local files as row sources. */
 public final class InputFiles {
-  private static final Set<String> TRANSACTION_LOGS =
-      Set.of("_delta_log", ".hoodie", "_spark_metadata");
-
   private InputFiles() {}
 
   /**
@@ -66,17 +63,11 @@ public final class InputFiles {
    */
   public static boolean isDataFile(String relativePath) {
     List<String> segments = Splitter.on('/').splitToList(relativePath);
-    if (segments.stream().anyMatch(TRANSACTION_LOGS::contains)) {
-      throw new InvalidInputException(
-          "the directory has the transaction log '%s', so not all of its files are current; list the current files instead"
-              .formatted(relativePath));
-    }
+    TransactionLogs.checkSegments(segments);
     return !relativePath.endsWith("_$folder$")
+        && !segments.getLast().isEmpty()
         && segments.stream()
             .noneMatch(
-                name ->
-                    name.isEmpty()
-                        || name.startsWith(".")
-                        || (name.startsWith("_") && !name.contains("=")));
+                name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.input;
 
+import com.google.common.io.Files;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.common.ErrorCode;
@@ -49,6 +50,14 @@ public enum InputFormat {
                         .formatted(
                             contentType,
                             Arrays.stream(values()).map(InputFormat::getContentType).toList())));
+  }
+
+  /** Returns whether {@code fileName} names a format that has bytes even if it has no rows. */
+  public static boolean isNeverEmpty(String fileName) {
+    String extension = Files.getFileExtension(Ascii.toLowerCase(fileName));
+    return extension.equals("gz")
+        || PARQUET.extensions.contains(extension)
+        || ARROW.extensions.contains(extension);
   }
 
   /** Returns the format that the extension of {@code fileName}, before any {@code .gz}, names. */

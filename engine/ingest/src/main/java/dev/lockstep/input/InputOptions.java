@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param encoding the character set of CSV input
  * @param escape the character that precedes a quote or itself in a quoted CSV field
  * @param columns the column names of a CSV file that has no header
+ * @param emptyRows the meaning of a CSV row without any value
  */
 public record InputOptions(
     @Nullable Character delimiter,
@@ -29,9 +30,10 @@ public record InputOptions(
     @Nullable String nullValue,
     Charset encoding,
     @Nullable Character escape,
-    @Nullable List<String> columns) {
+    @Nullable List<String> columns,
+    @Nullable EmptyRows emptyRows) {
   public static final InputOptions DEFAULT =
-      new InputOptions(null, null, null, null, UTF_8, null, null);
+      new InputOptions(null, null, null, null, UTF_8, null, null, null);
 
   private static final List<String> NAMES =
       List.of(
@@ -41,12 +43,19 @@ public record InputOptions(
           "null_value",
           "encoding",
           "escape",
-          "columns");
+          "columns",
+          "empty_rows");
 
   /** The order of day and month in a date that ends with the year. */
   public enum DateOrder {
     DMY,
     MDY
+  }
+
+  /** Whether a CSV row without any value is a row of NULLs. */
+  public enum EmptyRows {
+    NULL,
+    SKIP
   }
 
   public InputOptions {
@@ -72,7 +81,8 @@ public record InputOptions(
           options.get("null_value"),
           parseEncoding(options.getOrDefault("encoding", UTF_8.name())),
           parseCharacter(options, "escape"),
-          parseNames(options.get("columns")));
+          parseNames(options.get("columns")),
+          parseEmptyRows(options.get("empty_rows")));
     } catch (IllegalArgumentException e) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
@@ -98,6 +108,14 @@ public record InputOptions(
     return DateOrder.valueOf(Ascii.toUpperCase(text));
   }
 
+  private static @Nullable EmptyRows parseEmptyRows(@Nullable String text) {
+    if (text == null) {
+      return null;
+    }
+    checkArgument(text.matches("(?i)null|skip"), "empty_rows must be null or skip");
+    return EmptyRows.valueOf(Ascii.toUpperCase(text));
+  }
+
   private static @Nullable List<String> parseNames(@Nullable String text) {
     return text == null ? null : Splitter.on(',').trimResults().splitToList(text);
   }
@@ -109,7 +127,7 @@ public record InputOptions(
 
   public InputOptions withDelimiter(char newDelimiter) {
     return new InputOptions(
-        newDelimiter, decimalSeparator, dateOrder, nullValue, encoding, escape, columns);
+        newDelimiter, decimalSeparator, dateOrder, nullValue, encoding, escape, columns, emptyRows);
   }
 
   /**
@@ -122,6 +140,7 @@ public record InputOptions(
     return "InputOptions[delimiter=%s, decimalSeparator=%s, dateOrder=%s, nullValue=%s, encoding=%s]"
             .formatted(delimiter, decimalSeparator, dateOrder, nullValue, encoding)
         + (escape == null ? "" : "escape=" + escape)
-        + (columns == null ? "" : "columns=" + columns);
+        + (columns == null ? "" : "columns=" + columns)
+        + (emptyRows == null ? "" : "emptyRows=" + emptyRows);
   }
 }

@@ -35,6 +35,11 @@ public final class ColumnMatcher {
     }
   }
 
+  /** Returns the column at {@code index} in the schema. */
+  public Column getColumn(int index) {
+    return schema.columns().get(index);
+  }
+
   public boolean hasColumn(String name) {
     return findIndex(name) != null;
   }

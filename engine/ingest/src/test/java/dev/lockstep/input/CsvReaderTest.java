@@ -1,5 +1,7 @@
 package dev.lockstep.input;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -91,7 +93,70 @@ class CsvReaderTest {
     assertThat(readRows("id,name\n1,\n2,\"\"\n3, a \n4,NULL\n"))
         .map(row -> row.get(1))
         .containsExactly(null, "", " a ", "NULL");
-    assertThat(readRows("name\na\n\nb\n\n")).map(row -> row.get(1)).containsExactly("a", null, "b");
+    assertThat(readRows("name\na\n\nb\n")).map(row -> row.get(1)).containsExactly("a", null, "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,name\n1,a\n,\n,\n", "\"id\",\"name\"\n1,a\n,\n,\n", "id\n1\n\n\n"})
+  void requiresAnOptionForAmbiguousEmptyRows(String text) throws IOException {
+    byte[] content = text.getBytes(UTF_8);
+
+    assertThatThrownBy(() -> readRows(text)).hasMessageContainingAll("line 3", "empty_rows");
+    assertThat(readRows(content, TestInput.SCHEMA, Map.of("empty_rows", "null")))
+        .map(List::getFirst)
+        .containsExactly(1L, null, null);
+    assertThat(readRows(content, TestInput.SCHEMA, Map.of("empty_rows", "skip"))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"id\",name\n,\n1,a\n,\n", "\"id\"\n\n1\n\n"})
+  void readsEmptyRowsBelowAMarkedHeaderAsNulls(String text) throws IOException {
+    assertThat(readRows(text)).map(List::getFirst).containsExactly(null, 1L, null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"id,name\r\n,\r\n1,a\r\n,\r\n", "id\r\n1\r\n\r\n", "Title,\nid,name\n1,a\n,\n"})
+  void skipsEmptyRowsOfSpreadsheets(String text) throws IOException {
+    assertThat(readRows(text)).map(List::getFirst).containsExactly(1L);
+  }
+
+  @Test
+  void skipsEmptyRowsThatTheTableCannotHold() throws IOException {
+    TableSchema schema = TestInput.createKeyedSchema("id BIGINT", "name VARCHAR");
+
+    assertThat(readRows("id,name\n,\n1,a\n,\n".getBytes(UTF_8), schema, Map.of()))
+        .containsExactly(List.of(1L, "a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\uFEFF", "\n"})
+  void refusesEmptyFileWithoutHeader(String text) {
+    assertThatThrownBy(
+            () -> readRows(text.getBytes(UTF_8), TestInput.SCHEMA, Map.of("columns", "id,name")))
+        .hasMessageContaining("the file is empty");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-crlf-null-rows-skipped.md",
+      withExceptions = AssertionError.class)
+  void neverSkipsARowOfNullsWithCarriageReturns() throws IOException {
+    try {
+      assertThat(readRows("id,name\r\n1,a\r\n,\r\n2,b\r\n")).hasSize(3);
+    } catch (InvalidInputException e) {
+      assertThat(e).hasMessageContaining("empty_rows");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-quoted-null-value.md", withExceptions = AssertionError.class)
+  void keepsQuotedTextThatEqualsTheNullValue() throws IOException {
+    byte[] content = "id,name\n1,NA\n2,\"NA\"\n".getBytes(UTF_8);
+
+    assertThat(readRows(content, TestInput.SCHEMA, Map.of("null_value", "NA")))
+        .map(row -> row.get(1))
+        .containsExactly(null, "NA");
   }
 
   @Test

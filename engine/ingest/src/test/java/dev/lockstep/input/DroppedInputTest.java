@@ -1,5 +1,9 @@
 package dev.lockstep.input;
 
+import org.apache.arrow.vector.ipc.ArrowFileWriter;
+import java.nio.channels.Channels;
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +50,69 @@ class DroppedInputTest {
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("the table has no column 'id'");
     assertThat(source.readBatch(otherName)).isEmpty();
+  }
+
+  @Test
+  void refusesConcatenatedArrowFiles() throws IOException {
+    byte[] content = Bytes.concat(encodeArrowFile(), encodeArrowFile());
+
+    for (byte[] file : List.of(content, TestInput.compress(content))) {
+      assertThatThrownBy(() -> TestInput.readRows(openArrow(file), TestInput.SCHEMA))
+          .isInstanceOf(InvalidInputException.class)
+          .hasMessageContaining("concatenated");
+    }
+  }
+
+  @Test
+  void verifiesTheGzipChecksumOfAnArrowFile() throws IOException {
+    byte[] content = TestInput.compress(encodeArrowFile());
+    assertThat(TestInput.readRows(openArrow(content), TestInput.SCHEMA)).hasSize(1);
+
+    content[content.length - Long.BYTES] ^= 1;
+
+    assertThatThrownBy(() -> TestInput.readRows(openArrow(content), TestInput.SCHEMA))
+        .isInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
+  void refusesDamageInALaterGzipMember() throws IOException {
+    byte[] first = TestInput.compress("id\n1\n".getBytes(UTF_8));
+    byte[] content = Bytes.concat(first, TestInput.compress("2\n".getBytes(UTF_8)));
+    assertThat(readCsv(content)).hasSize(2);
+
+    for (int length = first.length + 1; length < content.length; length++) {
+      byte[] truncated = Arrays.copyOf(content, length);
+      assertThatThrownBy(() -> readCsv(truncated)).isInstanceOf(InvalidInputException.class);
+    }
+    content[first.length] ^= 1;
+    assertThatThrownBy(() -> readCsv(content)).isInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
+  void refusesGzipHeaderWithAnEndlessFileName() {
+    byte[] header = {0x1f, (byte) 0x8b, 8, 8, 0, 0, 0, 0, 0, 0};
+    byte[] content = Bytes.concat(header, "n".repeat(4 << 20).getBytes(UTF_8));
+
+    assertThatThrownBy(() -> readCsv(content)).hasMessageContaining("without content");
+  }
+
+  private static List<List<Object>> readCsv(byte[] content) {
+    return TestInput.readRows(
+        InputFiles.open(content, InputFormat.CSV, "a.csv", InputOptions.DEFAULT), TestInput.SCHEMA);
+  }
+
+  private static byte[] encodeArrowFile() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (BufferAllocator allocator = new RootAllocator();
+        BigIntVector ids = new BigIntVector("id", allocator)) {
+      ids.setSafe(0, 1);
+      ids.setValueCount(1);
+      try (VectorSchemaRoot batch = VectorSchemaRoot.of(ids);
+          ArrowFileWriter writer = new ArrowFileWriter(batch, null, Channels.newChannel(output))) {
+        writer.writeBatch();
+      }
+    }
+    return output.toByteArray();
   }
 
   private static RowSource openArrow(byte[] content) {

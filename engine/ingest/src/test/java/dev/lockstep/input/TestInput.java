@@ -67,6 +67,14 @@ final class TestInput {
     return TableSchema.create(columns, List.of(), List.of());
   }
 
+  /** The first column is the primary key. */
+  static TableSchema createKeyedSchema(String... definitions) {
+    List<Column> columns = new ArrayList<>(createSchema(definitions).columns());
+    Column key = columns.getFirst();
+    columns.set(0, new Column(key.id(), key.name(), key.type(), false));
+    return TableSchema.create(columns, List.of(key.id()), List.of());
+  }
+
   static List<List<Object>> readRows(RowSource source, TableSchema schema) {
     List<List<Object>> rows = new ArrayList<>();
     try (RowReader reader = source.openReader(schema)) {

@@ -1,5 +1,9 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.input.TransactionLogs;
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
@@ -39,7 +43,8 @@ final class ImportLoader {
   }
 
   List<StagedFile> loadFiles(BoundTable table, List<String> uris) {
-    Set<String> keys = resolveKeys(table, uris);
+    Map<String, String> urisByKey = resolveKeys(table, uris);
+    Set<String> keys = urisByKey.keySet();
     checkNotImported(table, keys);
     // Extends that check to the commits after the snapshot.
     workspace.getReads().recordKeyRead(table);
@@ -49,7 +54,7 @@ final class ImportLoader {
       dependencies
           .config()
           .scheduler()
-          .mapConcurrently(batch, key -> importer.importFile(key, table.schema()))
+          .mapConcurrently(batch, key -> importer.importFile(key, requireNonNull(urisByKey.get(key)).length(), table.schema()))
           .stream()
           .flatMap(List::stream)
           .forEach(file -> files.add(new StagedFile(file, Optional.empty())));
@@ -57,14 +62,21 @@ final class ImportLoader {
     return files;
   }
 
-  private Set<String> resolveKeys(BoundTable table, List<String> uris) {
-    Set<String> keys = new LinkedHashSet<>();
+  /** Returns the key of each file, and the normalized URI that names it or its directory. */
+  private Map<String, String> resolveKeys(BoundTable table, List<String> uris) {
+    Map<String, String> keys = new LinkedHashMap<>();
+    // The node's credentials may not reach beyond the import prefixes.
+    TransactionLogs logs =
+        new TransactionLogs(prefix -> isImportAllowed(prefix) ? listKeys(prefix) : Stream.empty());
     for (String uri : uris) {
       checkImportAllowed(uri);
       ParquetImporter.checkImportable(dependencies.store().getLocation(), uri, table.schema());
       String normalized = dependencies.store().getLocation().toAbsoluteKey(uri);
+      if (uri.endsWith("/")) {
+        logs.checkAncestors(normalized);
+      }
       for (String key : uri.endsWith("/") ? listDataFiles(normalized) : List.of(normalized)) {
-        if (!keys.add(key)) {
+        if (keys.put(key, normalized) != null) {
           throw new LockstepException(
               ErrorCode.INVALID_REQUEST, "'%s' is listed twice".formatted(key));
         }
@@ -78,12 +90,13 @@ final class ImportLoader {
     return keys;
   }
 
+  private Stream<String> listKeys(String prefix) {
+    return dependencies.store().streamObjects(prefix).map(ObjectSummary::key);
+  }
+
   private List<String> listDataFiles(String prefix) {
     List<String> keys =
-        dependencies
-            .store()
-            .streamObjects(prefix)
-            .map(ObjectSummary::key)
+        listKeys(prefix)
             .filter(key -> InputFiles.isDataFile(key.substring(prefix.length())))
             .limit(MAX_FILE_COUNT + 1)
             .toList();
@@ -123,13 +136,16 @@ final class ImportLoader {
     }
   }
 
-  private void checkImportAllowed(String uri) {
+  private boolean isImportAllowed(String uri) {
     // Some S3 gateways resolve dot segments, which would lead out of an allowed prefix.
-    boolean isAllowed =
+    return
         Splitter.on('/').splitToStream(uri).noneMatch(Set.of(".", "..")::contains)
             && dependencies.config().importPrefixes().stream()
                 .anyMatch(prefix -> uri.startsWith(prefix.endsWith("/") ? prefix : prefix + "/"));
-    if (!isAllowed) {
+  }
+
+  private void checkImportAllowed(String uri) {
+    if (!isImportAllowed(uri)) {
       throw new LockstepException(
           ErrorCode.PERMISSION_DENIED,
           "cannot import '%s': it is not under an import prefix that the operator has allowed"

@@ -77,6 +77,30 @@ class BulkParquetTest extends WarehouseTestBase {
   }
 
   @Test
+  void keepsTheBytesOfAGeoParquetColumn() throws SQLException {
+    String bigEndianPoint = "00000000013FF00000000000004000000000000000";
+    Path file = directory.resolve("points.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          COPY (SELECT range AS id, unhex('%s') AS point FROM range(20000)) TO '%s'
+          (KV_METADATA {geo: '{"version": "1.0.0", "primary_column": "point",
+            "columns": {"point": {"encoding": "WKB", "geometry_types": []}}}'})
+          """
+              .formatted(bigEndianPoint, file));
+    }
+    warehouse.execute("CREATE TABLE fleet.points (id BIGINT PRIMARY KEY, point BLOB)");
+
+    warehouse.commit(
+        BaseVersion.LATEST,
+        new Operation.Upsert(TableName.parse("fleet.points"), RowInput.of(InputFiles.open(file))));
+
+    assertThat(warehouse.query("SELECT DISTINCT hex(point) FROM fleet.points"))
+        .containsExactly(bigEndianPoint);
+  }
+
+  @Test
   void namesTheRowOfAMissingKey() throws SQLException {
     RowInput rows = writeParquet("SELECT nullif(range, 30000) AS id FROM range(40000)");
 

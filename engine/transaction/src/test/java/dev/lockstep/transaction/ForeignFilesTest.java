@@ -130,6 +130,56 @@ class ForeignFilesTest extends WarehouseTestBase {
   }
 
   @Test
+  void importsKeysWithAdjacentSlashesFromADirectory() throws Exception {
+    createTables("id BIGINT");
+    putObjects("year/a.parquet", "year//b.parquet", "year/month//c.parquet");
+    warehouse.putExternalObject(TestWarehouse.IMPORT_PREFIX + "year/month/", new byte[0]);
+
+    warehouse.commit(BaseVersion.OMITTED, createImport("year/"));
+
+    assertThat(readTable(IMPORTED.toString())).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "orders/_delta_log/0.json, orders/day=1/",
+    "orders/.hoodie/hoodie.properties, orders/2027/01/",
+    "orders/metadata/v1.metadata.json, orders/data/"
+  })
+  void refusesDirectoryBelowATransactionLog(String log, String directory) throws Exception {
+    createTables("id BIGINT");
+    putObjects(log, directory + "a.parquet");
+
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_DATA,
+            () -> warehouse.commit(BaseVersion.OMITTED, createImport(directory)))
+        .contains("transaction log");
+    warehouse.commit(BaseVersion.OMITTED, createImport(directory + "a.parquet"));
+  }
+
+  @Test
+  void refusesUnknownPartitionColumnOnlyBelowTheImportedDirectory() throws Exception {
+    createTables("id BIGINT, region_name TEXT");
+    putObjects("run=5/region=EU/a.parquet");
+
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_DATA,
+            () -> warehouse.commit(BaseVersion.OMITTED, createImport("run=5/")))
+        .contains("no column 'region'");
+    warehouse.commit(BaseVersion.OMITTED, createImport("run=5/region=EU/"));
+    assertThat(readTable(IMPORTED.toString())).containsExactly("1|null");
+  }
+
+  private void putObjects(String... paths) throws Exception {
+    byte[] content = writeParquet("SELECT 1 AS id", "");
+    for (String path : paths) {
+      warehouse.putExternalObject(TestWarehouse.IMPORT_PREFIX + path, content);
+    }
+  }
+
+  @Test
   void rebasesLegacyCalendarOfSpark() throws Exception {
     createTables("day DATE, time TIMESTAMPTZ");
     // The Julian 0001-01-01 is 719,164 days before the epoch.

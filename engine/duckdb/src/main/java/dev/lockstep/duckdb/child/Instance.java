@@ -54,12 +54,14 @@ final class Instance implements AutoCloseable {
       // Encryption is the only integrity check that spill files can have. It protects no secret,
       // so the weak random generator of the built-in Mbed TLS suffices; see
       // journal/local-file-integrity.md.
+      // The GeoParquet conversion would encode the bytes of a BLOB column anew.
       Jdbc.execute(
           root,
           """
           SET GLOBAL TimeZone = 'UTC';
           SET GLOBAL Calendar = 'gregorian';
           SET async_threads = 0;
+          SET GLOBAL enable_geoparquet_conversion = false;
           SET max_temp_directory_size = '%dB';
           SET force_mbedtls_unsafe = true;
           SET temp_file_encryption = true;

@@ -62,7 +62,7 @@ public final class ArrowColumnReader implements ColumnReader {
     var columnsByIndex = new ColumnMatcher(schema).getColumns(firstBatch.getNames());
     this.columns = columnsByIndex.values().asList();
     this.vectorIndexes = columnsByIndex.keySet().asList();
-    this.converter = new ValueConverter(options);
+    this.converter = new ValueConverter(schema, options);
     this.laterBatches = laterBatches;
     this.batch = firstBatch;
     this.copiedCounts = new int[columns.size()];

@@ -1,5 +1,6 @@
 package dev.lockstep.input.arrow;
 
+import com.google.common.collect.Range;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -29,6 +30,9 @@ final class ArrowFiles {
   private static final ByteSource END_OF_STREAM =
       ByteSource.wrap(new byte[] {-1, -1, -1, -1, 0, 0, 0, 0});
 
+  /** Room for the end marker and alignment, but not for another file. */
+  private static final int MAX_BYTES_BEFORE_FOOTER = 128;
+
   private ArrowFiles() {}
 
   /** The result supports {@link InputStream#mark}. */
@@ -44,6 +48,7 @@ final class ArrowFiles {
         new WriteChannel(Channels.newChannel(schema)), Schema.convertSchema(footer.schema()));
     List<ByteSource> messages = new ArrayList<>(List.of(ByteSource.wrap(schema.toByteArray())));
     long unusedBytes = content.size();
+    long messagesEnd = 0;
     int dictionaryCount = footer.dictionariesLength();
     for (int i = 0; i < dictionaryCount + footer.recordBatchesLength(); i++) {
       Block block =
@@ -52,12 +57,30 @@ final class ArrowFiles {
       unusedBytes -= length;
       checkState(length > 0 && unusedBytes >= 0, "block %s has the invalid length %s", i, length);
       messages.add(content.slice(block.offset(), length));
+      messagesEnd = Math.max(messagesEnd, block.offset() + length);
+    }
+    if (messagesEnd > 0) {
+      checkFooterFollows(content, messagesEnd);
     }
     messages.add(END_OF_STREAM);
     return ByteSource.concat(messages).openBufferedStream();
   }
 
+  /** The last footer of concatenated files would otherwise be applied to the first file. */
+  static void checkFooterFollows(ByteSource content, long messagesEnd) throws IOException {
+    if (locateFooter(content).lowerEndpoint() - messagesEnd > MAX_BYTES_BEFORE_FOOTER) {
+      throw ArrowMessageReader.createTrailingDataError();
+    }
+  }
+
   private static Footer readFooter(ByteSource content) throws IOException {
+    Range<Long> range = locateFooter(content);
+    long length = range.upperEndpoint() - range.lowerEndpoint();
+    return Footer.getRootAsFooter(
+        ByteBuffer.wrap(content.slice(range.lowerEndpoint(), length).read()));
+  }
+
+  private static Range<Long> locateFooter(ByteSource content) throws IOException {
     long footerEnd = content.size() - MAGIC.size() - Integer.BYTES;
     checkState(
         footerEnd > 0
@@ -71,7 +94,6 @@ final class ArrowFiles {
         length <= ArrowMessageReader.MAX_METADATA_BYTES,
         "a footer of %s bytes exceeds the limit",
         length);
-    return Footer.getRootAsFooter(
-        ByteBuffer.wrap(content.slice(footerEnd - length, length).read()));
+    return Range.closedOpen(footerEnd - length, footerEnd);
   }
 }

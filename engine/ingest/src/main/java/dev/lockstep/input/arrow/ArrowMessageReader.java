@@ -1,5 +1,6 @@
 package dev.lockstep.input.arrow;
 
+import com.google.common.io.ByteSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.parquet.InvalidInputException;
@@ -63,9 +64,8 @@ final class ArrowMessageReader extends MessageChannelReader {
               : "the Arrow stream is damaged, or its writer was not closed");
     }
     MessageResult result = super.readNext();
-    if (result == null && !hasFooter && input.read() >= 0) {
-      throw new InvalidInputException(
-          "data follows the end of the Arrow stream; load concatenated streams one by one");
+    if (result == null) {
+      checkRemainder();
     }
     try {
       if (result != null) {
@@ -78,6 +78,22 @@ final class ArrowMessageReader extends MessageChannelReader {
       }
       throw e;
     }
+  }
+
+  /** Reads to the end of the input, which also verifies the checksum of gzip. */
+  private void checkRemainder() throws IOException {
+    if (hasFooter) {
+      ByteSource remainder = ByteSource.wrap(input.readNBytes(MAX_METADATA_BYTES));
+      ArrowFiles.checkFooterFollows(remainder, /* messagesEnd= */ 0);
+    }
+    if (input.read() >= 0) {
+      throw createTrailingDataError();
+    }
+  }
+
+  static InvalidInputException createTrailingDataError() {
+    return new InvalidInputException(
+        "data follows the end of the Arrow stream; load concatenated streams one by one");
   }
 
   private byte[] peekBytes(int count) throws IOException {

@@ -108,6 +108,18 @@ record CsvHeader(
     return names.stream().filter(name -> !name.isEmpty()).toList();
   }
 
+  /**
+   * Returns whether {@code text} starts with this header, with needless quotes around only its first
+   * name. That is how {@code lockstep sql} marks a result that has a row of NULLs.
+   */
+  boolean marksNullRows(String text) {
+    String quotedName = '"' + names.getFirst() + '"';
+    return recordIndex == 0
+        && CharMatcher.anyOf(delimiter + "\r\n").matchesNoneOf(quotedName)
+        && text.startsWith(quotedName)
+        && (names.size() == 1 || !text.startsWith("\"", quotedName.length() + 1));
+  }
+
   private long countMatches(ColumnMatcher matcher) {
     return names.stream().filter(matcher::hasColumn).count();
   }

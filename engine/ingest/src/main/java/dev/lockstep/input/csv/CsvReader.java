@@ -1,5 +1,7 @@
 package dev.lockstep.input.csv;
 
+import dev.lockstep.input.InputOptions.EmptyRows;
+import java.util.stream.IntStream;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
@@ -22,6 +24,9 @@ final class CsvReader extends ConvertingReader {
   private List<String> names = List.of();
   private int columnCount;
   private long lineNumber = 1;
+  private boolean hasRows;
+  private boolean marksNullRows;
+  private boolean hasSpreadsheetLayout;
 
   /** In a file of one column: the NULLs, and the record after them, that are not yet returned. */
   private long pendingNullCount;
@@ -40,14 +45,19 @@ final class CsvReader extends ConvertingReader {
     if (records == null) {
       records = openRecords();
     }
-    if (pendingFields == null) {
-      pendingFields = readNonBlankRecord(records);
-      if (pendingFields == null) {
-        return null;
-      }
+    if (pendingFields == null && pendingNullCount == 0) {
+      pendingFields = readNextRecord(records);
     }
     lineNumber = records.getLineNumber() - pendingNullCount;
-    if (pendingNullCount > 0) {
+    if (pendingFields == null && pendingNullCount == 0) {
+      // A failed export leaves an empty file, with which an overwrite would empty the table.
+      if (options.columns() != null && !hasRows) {
+        throw new InvalidInputException("the file is empty");
+      }
+      return null;
+    }
+    hasRows = true;
+    if (pendingFields == null || pendingNullCount > 0) {
       pendingNullCount--;
       return convertRow(new Object[1]);
     }
@@ -76,6 +86,9 @@ final class CsvReader extends ConvertingReader {
     for (int i = 0; i <= header.recordIndex(); i++) {
       opened.readRecord();
     }
+    marksNullRows = header.marksNullRows(opened.getPrefix());
+    hasSpreadsheetLayout =
+        header.recordIndex() > 0 || names.contains("") || opened.hasCarriageReturns();
     return opened;
   }
 
@@ -85,18 +98,51 @@ final class CsvReader extends ConvertingReader {
     setColumnNames(columnNames);
   }
 
-  /** Skips blank rows. With a single column, those that precede another row stand for NULL. */
-  private @Nullable String @Nullable [] readNonBlankRecord(CsvRecords source) throws IOException {
-    try {
-      @Nullable String[] fields = source.readRecord();
-      while (fields != null && isBlankRecord(fields)) {
-        pendingNullCount += names.size() == 1 ? 1 : 0;
+  /** Returns the next row, or null at the end. Counts the NULLs of a single column before it. */
+  private @Nullable String @Nullable [] readNextRecord(CsvRecords source) throws IOException {
+    while (true) {
+      @Nullable String[] fields;
+      try {
         fields = source.readRecord();
+      } finally {
+        lineNumber = source.getLineNumber();
       }
-      return fields;
-    } finally {
-      lineNumber = source.getLineNumber();
+      if (fields == null) {
+        lineNumber -= pendingNullCount;
+        if (pendingNullCount > 0 && !isEmptyRowNull()) {
+          pendingNullCount = 0;
+        }
+        return null;
+      }
+      if (!isBlankRecord(fields)) {
+        return fields;
+      }
+      if (names.size() == 1) {
+        pendingNullCount += options.emptyRows() == EmptyRows.SKIP ? 0 : 1;
+      } else if (fields.length != names.size()) {
+        hasSpreadsheetLayout = true;
+      } else if (isEmptyRowNull()) {
+        return fields;
+      }
     }
+  }
+
+  /** Programs write a row of NULLs exactly as spreadsheets write an unused row. */
+  private boolean isEmptyRowNull() {
+    if (options.emptyRows() != null) {
+      return options.emptyRows() == EmptyRows.NULL;
+    }
+    if (marksNullRows) {
+      return true;
+    }
+    if (hasSpreadsheetLayout
+        || IntStream.range(0, columnCount)
+            .mapToObj(this::findColumn)
+            .anyMatch(column -> column != null && !column.nullable())) {
+      return false;
+    }
+    throw new InvalidInputException(
+        "the row has no value, so it may be a row of NULLs or padding; set the option empty_rows to null or skip");
   }
 
   private boolean isBlankRecord(@Nullable String[] fields) {

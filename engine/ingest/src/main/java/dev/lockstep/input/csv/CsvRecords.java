@@ -1,5 +1,7 @@
 package dev.lockstep.input.csv;
 
+import static java.util.Objects.requireNonNullElse;
+import java.nio.CharBuffer;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.input.InputOptions;
@@ -27,6 +29,9 @@ final class CsvRecords implements Closeable {
 
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
+  private static final int PREFIX_CHARS = 1 << 10;
+
+  private final String prefix;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private long recordChars;
@@ -43,6 +48,11 @@ final class CsvRecords implements Closeable {
       if (text.read() != BYTE_ORDER_MARK) {
         text.reset();
       }
+      CharBuffer start = CharBuffer.allocate(PREFIX_CHARS);
+      text.mark(PREFIX_CHARS);
+      text.read(start);
+      text.reset();
+      prefix = start.flip().toString();
     } catch (IOException e) {
       text.close();
       throw e;
@@ -80,6 +90,16 @@ final class CsvRecords implements Closeable {
   /** Returns the line on which the last record starts. */
   long getLineNumber() {
     return lineNumber;
+  }
+
+  /** Returns the start of the text, with its quotes. */
+  String getPrefix() {
+    return prefix;
+  }
+
+  /** Returns whether the first line ends with CRLF or CR. */
+  boolean hasCarriageReturns() {
+    return requireNonNullElse(parser.getFirstEndOfLine(), "").startsWith("\r");
   }
 
   static boolean isBlank(@Nullable String field) {

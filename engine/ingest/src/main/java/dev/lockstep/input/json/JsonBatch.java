@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** The JSON rows of one operation, held in memory until the schema of their table is known. */
 public final class JsonBatch implements RowSource {
 
-  private static final ValueConverter CONVERTER = new ValueConverter(InputOptions.DEFAULT);
   private static final int INITIAL_CAPACITY = 128;
 
   // Many small pages, because one growing array would be copied again and again.
@@ -74,11 +73,13 @@ public final class JsonBatch implements RowSource {
   @Override
   public Optional<ColumnBatch> readBatch(TableSchema schema) {
     Optional<ColumnBatch> batch = ColumnBatch.allocate(schema, rowCount);
-    batch.ifPresent(target -> copyValues(new ColumnMatcher(schema), target.getBuffers()));
+    batch.ifPresent(target -> copyValues(schema, target.getBuffers()));
     return batch;
   }
 
-  private void copyValues(ColumnMatcher matcher, List<ColumnBuffer> buffers) {
+  private void copyValues(TableSchema schema, List<ColumnBuffer> buffers) {
+    ColumnMatcher matcher = new ColumnMatcher(schema);
+    ValueConverter converter = new ValueConverter(schema, InputOptions.DEFAULT);
     List<String> matchedNames = List.of();
     int[] columnIndexes = {};
     int rowIndex = 0;
@@ -93,7 +94,7 @@ public final class JsonBatch implements RowSource {
           if (columnIndex != ColumnMatcher.IGNORED) {
             ColumnBuffer buffer = buffers.get(columnIndex);
             buffer.padWithNulls(rowIndex);
-            page.copyValue(valueIndex, CONVERTER, buffer);
+            page.copyValue(valueIndex, converter, buffer);
           }
           valueIndex++;
         }

@@ -39,6 +39,8 @@ final class JsonPage implements RowFingerprint.Values {
   /** The slot is 1 for true. */
   private static final byte BOOLEAN = 5;
 
+  private static final int MICROS_TEXT_LENGTH = "2027-01-07T12:30:00.123456".length();
+
   private final List<List<String>> namesByRow = new ArrayList<>();
   private final List<@Nullable Object> objects = new ArrayList<>();
   private byte[] kinds;
@@ -127,7 +129,9 @@ final class JsonPage implements RowFingerprint.Values {
   }
 
   void copyValue(int index, ValueConverter converter, ColumnBuffer target) {
-    if (!tryCopyValue(index, target)) {
+    boolean mayBeInexactKey =
+        (int) slots[index] > MICROS_TEXT_LENGTH && converter.isTimestampKey(target.getColumn());
+    if (mayBeInexactKey || !tryCopyValue(index, target)) {
       Object value = getValue(index);
       target.addObject(value == null ? null : converter.convertValue(value, target.getColumn()));
     }

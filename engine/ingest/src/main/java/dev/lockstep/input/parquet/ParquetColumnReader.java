@@ -33,7 +33,7 @@ final class ParquetColumnReader implements ColumnReader {
     ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
     this.columns = mapping.columns().values().asList();
     this.channel = FileChannel.open(file.getPath());
-    ValueConverter valueConverter = new ValueConverter(options);
+    ValueConverter valueConverter = new ValueConverter(schema, options);
     List<ParquetColumn> stored = footer.getColumns();
     for (int index : mapping.columns().keySet()) {
       Column column = columns.get(copiers.size());

@@ -1,5 +1,6 @@
 package dev.lockstep.input.parquet;
 
+import dev.lockstep.input.reader.PartitionPaths;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ParquetTail;
@@ -42,6 +43,11 @@ public final class ParquetImporter {
    * @throws InvalidInputException if an upload of the file would be refused
    */
   public List<DataFile> importFile(String uri, TableSchema schema) {
+    return importFile(uri, /* directoryLength= */ uri.length(), schema);
+  }
+
+  /** Imports a file of the directory that the first {@code directoryLength} characters name. */
+  public List<DataFile> importFile(String uri, int directoryLength, TableSchema schema) {
     checkImportable(store.getLocation(), uri, schema);
     String key = store.getLocation().toAbsoluteKey(uri);
     try {
@@ -49,7 +55,8 @@ public final class ParquetImporter {
       try {
         store.downloadRange(
             key, 0, store.findSize(key).orElseThrow(() -> new ObjectNotFoundException(key)), copy);
-        return importCopy(copy, key, schema);
+        String displayName = PartitionPaths.markLoadedDirectory(uri, directoryLength);
+        return importCopy(new InputFile(copy, displayName), key, schema);
       } finally {
         Files.deleteIfExists(copy);
       }
@@ -61,8 +68,8 @@ public final class ParquetImporter {
     }
   }
 
-  private List<DataFile> importCopy(Path copy, String key, TableSchema schema) throws IOException {
-    ParquetRows rows = new ParquetRows(new InputFile(copy, key), InputOptions.DEFAULT);
+  private List<DataFile> importCopy(InputFile copy, String key, TableSchema schema) throws IOException {
+    ParquetRows rows = new ParquetRows(copy, InputOptions.DEFAULT);
     Optional<LocalParquet> inspected = rows.inspectFile(schema, /* minRowCount= */ 1);
     if (inspected.isEmpty()) {
       return stager.stageRows(schema, rows).stream()
@@ -72,7 +79,7 @@ public final class ParquetImporter {
     LocalParquet file = inspected.get();
     return List.of(
         new DataFile(
-            ParquetTail.describeImport(copy, key),
+            ParquetTail.describeImport(copy.getPath(), key),
             file.rowCount(),
             schema.id(),
             List.copyOf(file.columnNames().keySet()),

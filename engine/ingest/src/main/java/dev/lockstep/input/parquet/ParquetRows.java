@@ -82,7 +82,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
           || omitsRequiredColumn) {
         return Optional.empty();
       }
-      ValueConverter converter = new ValueConverter(options);
+      ValueConverter converter = new ValueConverter(schema, options);
       Map<Integer, ColumnBounds> bounds = new ConcurrentHashMap<>();
       ColumnTasks.runAll(
           mapping.columns().keySet().parallelStream().mapToInt(Integer::intValue),

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The part that all readers share: conversion to column types, and positions in errors. */
 public abstract class ConvertingReader implements RowReader {
+  private final TableSchema schema;
   private final List<Column> columns;
   private final ColumnMatcher matcher;
   private final List<Closeable> resources = new ArrayList<>();
@@ -31,9 +32,10 @@ public abstract class ConvertingReader implements RowReader {
   private ValueConverter converter;
 
   protected ConvertingReader(TableSchema schema, InputOptions options) {
+    this.schema = schema;
     this.columns = schema.columns();
     this.matcher = new ColumnMatcher(schema);
-    this.converter = new ValueConverter(options);
+    this.converter = new ValueConverter(schema, options);
   }
 
   /** Returns the next result of {@link #convertRow}, or null at the end. Opens input lazily. */
@@ -72,7 +74,7 @@ public abstract class ConvertingReader implements RowReader {
   }
 
   protected final void setOptions(InputOptions options) {
-    converter = new ValueConverter(options);
+    converter = new ValueConverter(schema, options);
   }
 
   /** Returns a row of the table, given {@code values} in the order of {@link #setColumnNames}. */

@@ -1,5 +1,7 @@
 package dev.lockstep.input.reader;
 
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.ColumnMatcher;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A column whose values are in a file's path or metadata instead of its rows.
  *
  * @param values maps a row index to the unconverted value
- * @param isOptional whether it is ignored if the table lacks it, as any directory of a path is
+ * @param isOptional whether it is ignored if the table lacks it, as a directory above the loaded one is
  */
 public record ImpliedColumn(
     String name, LongFunction<@Nullable Object> values, boolean isOptional) {
@@ -31,6 +33,11 @@ public record ImpliedColumn(
     for (ImpliedColumn candidate : candidates) {
       Integer index = matcher.findIndex(candidate.name);
       if (index == null ? !candidate.isOptional : suppliedIndexes.add(index)) {
+        if (index != null && matcher.getColumn(index).type().kind() == TypeKind.BLOB) {
+          throw new InvalidInputException(
+              "column '%s' is a BLOB, which writers encode in different ways in a directory name; store it in the file instead"
+                  .formatted(candidate.name));
+        }
         selected.add(candidate);
       }
     }

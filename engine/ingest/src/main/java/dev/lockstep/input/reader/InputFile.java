@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * @param displayName its original path, for error messages and partition values
  */
 public record InputFile(@Nullable Path localPath, ByteSource content, String displayName) {
-  /** Bounds the work that a small compressed upload can cause. */
-  private static final long MAX_DECOMPRESSED_BYTES = 64L << 30;
-
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -77,35 +74,11 @@ public record InputFile(@Nullable Path localPath, ByteSource content, String dis
     boolean isCompressed = isCompressed();
     InputStream input = content.openStream();
     try {
-      return new BufferedInputStream(isCompressed ? decompress(input) : input, getBufferSize());
+      return new BufferedInputStream(isCompressed ? new GzipStream(input, displayName) : input, getBufferSize());
     } catch (IOException e) {
       input.close();
       throw e;
     }
-  }
-
-  private InputStream decompress(InputStream input) throws IOException {
-    return new GZIPInputStream(input, BUFFER_BYTES) {
-      private long byteCount;
-
-      @Override
-      public int read(byte[] buffer, int offset, int length) throws IOException {
-        if (byteCount > MAX_DECOMPRESSED_BYTES) {
-          throw new LockstepException(
-              ErrorCode.LIMIT_EXCEEDED,
-              "%s: the decompressed size exceeds the limit of %d bytes"
-                  .formatted(displayName, MAX_DECOMPRESSED_BYTES));
-        }
-        try {
-          int readCount = super.read(buffer, offset, length);
-          byteCount += readCount;
-          return readCount;
-        } catch (EOFException e) {
-          // Some parsers take an EOFException for the regular end of their input.
-          throw new IOException("the gzip stream is truncated", e);
-        }
-      }
-    };
   }
 
   /** Adds the decompressed bytes, since gzip headers hold a name and a time that vary. */

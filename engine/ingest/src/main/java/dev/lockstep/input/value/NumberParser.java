@@ -41,13 +41,14 @@ final class NumberParser {
     if (integer != null) {
       return Numbers.toInteger(integer, kind);
     }
-    BigDecimal number = Numbers.parseBigDecimal(normalize(text, /* mayBeGrouped= */ true));
+    String plain = normalize(text, /* mayBeGrouped= */ true);
+    BigDecimal number = Numbers.parseBigDecimal(plain);
     // Spreadsheets shorten long ids to forms such as 1.23457E+17.
     if (number.scale() < 0 && number.precision() > 1) {
       throw new InvalidInputException(
           "its scientific notation omits digits; export the column as text");
     }
-    return Numbers.toInteger(number, kind);
+    return Numbers.parseInteger(plain, kind);
   }
 
   BigDecimal parseDecimal(String text, ColumnType type) {

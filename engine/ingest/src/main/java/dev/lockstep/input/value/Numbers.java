@@ -9,6 +9,9 @@ import java.math.BigInteger;
 
 /** Exact conversions between numeric types. */
 final class Numbers {
+  /** From here on, a double may be a rounded version of the integer that the writer had. */
+  static final double MAX_EXACT_DOUBLE = 0x1p53;
+
   private static final int MAX_LONG_DIGITS = 19;
 
   private Numbers() {}
@@ -32,6 +35,21 @@ final class Numbers {
       throw createRangeError();
     }
     return toInteger(integer.longValue(), kind);
+  }
+
+  /** Parses a number in JSON or Java syntax. A double is printed with an exponent or with ".0". */
+  static Object parseInteger(String text, TypeKind kind) {
+    BigDecimal number = parseBigDecimal(text);
+    Object integer = toInteger(number, kind);
+    boolean isDouble = text.contains("e") || text.contains("E") || text.endsWith(".0");
+    if (isDouble && Math.abs(number.doubleValue()) >= MAX_EXACT_DOUBLE) {
+      throw createInexactError();
+    }
+    return integer;
+  }
+
+  static InvalidInputException createInexactError() {
+    return new InvalidInputException("a floating-point number this large may have lost digits");
   }
 
   static BigDecimal toDecimal(BigDecimal value, ColumnType type) {

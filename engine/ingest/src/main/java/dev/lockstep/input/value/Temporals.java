@@ -1,5 +1,7 @@
 package dev.lockstep.input.value;
 
+import java.time.temporal.TemporalAccessor;
+import java.util.regex.Pattern;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.InvalidInputException;
@@ -32,7 +34,19 @@ public final class Temporals {
   private static final List<Object> MAX_VALUES =
       List.of(LocalDate.MAX, LocalDateTime.MAX, Instant.MAX);
 
+  private static final Pattern MICROSECOND_FRACTION = Pattern.compile(":\\d\\d[.,]\\d{6}0*+[1-9]");
+
   private Temporals() {}
+
+  /** Returns whether a timestamp, or its text, has digits that a conversion drops. */
+  static boolean hasMicrosecondFraction(Object value) {
+    return switch (value) {
+      case String text -> MICROSECOND_FRACTION.matcher(text).find();
+      case TemporalAccessor time when time.isSupported(ChronoField.NANO_OF_SECOND) ->
+          time.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO != 0 && !MAX_VALUES.contains(time);
+      default -> false;
+    };
+  }
 
   /** Returns the value of {@code kind} that is stored as '-infinity' or 'infinity'. */
   static Object getInfinity(boolean isNegative, TypeKind kind) {

@@ -1,5 +1,7 @@
 package dev.lockstep.input.value;
 
+import dev.lockstep.format.schema.TableSchema;
+import java.util.List;
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -19,19 +21,29 @@ import org.jspecify.annotations.Nullable;
 public final class ValueConverter {
   private static final int MAX_QUOTED_LENGTH = 100;
 
-  /** Above this, a double may be a rounded version of the integer that the writer had. */
-  private static final double MAX_EXACT_DOUBLE = 0x1p53;
-
   private static final float MAX_EXACT_FLOAT = 0x1p24f;
 
   private final TextValues textValues;
+  private final List<Integer> primaryKey;
 
-  public ValueConverter(InputOptions options) {
+  public ValueConverter(TableSchema schema, InputOptions options) {
     this.textValues = new TextValues(options);
+    this.primaryKey = schema.primaryKey();
+  }
+
+  /** Such a column refuses fractions of a microsecond, because dropping them would merge rows. */
+  public boolean isTimestampKey(Column column) {
+    TypeKind kind = column.type().kind();
+    return (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
+        && primaryKey.contains(column.id());
   }
 
   public Object convertValue(Object value, Column column) {
     try {
+      if (isTimestampKey(column) && Temporals.hasMicrosecondFraction(value)) {
+        throw new InvalidInputException(
+            "a primary key cannot drop a fraction of a microsecond; truncate it to microseconds first");
+      }
       return value instanceof String text
           ? textValues.parseText(text, column.type())
           : convertTypedValue(value, column.type());
@@ -64,7 +76,8 @@ public final class ValueConverter {
               value instanceof JsonText || value instanceof Number || value instanceof Boolean
                   ? textValues.parseText(value.toString(), type)
                   : null;
-          case BLOB -> value instanceof byte[] ? value : null;
+          // A producer of rows may reuse its array.
+          case BLOB -> value instanceof byte[] bytes ? bytes.clone() : null;
           case UUID -> toUuid(value);
           case DATE, TIMESTAMP, TIMESTAMPTZ -> Temporals.convertValue(value, kind);
         };
@@ -116,9 +129,12 @@ public final class ValueConverter {
       return Numbers.toInteger(((Number) value).longValue(), kind);
     }
     // pandas stores an integer column that has NULLs as doubles.
-    if ((value instanceof Double wide && Math.abs(wide) >= MAX_EXACT_DOUBLE)
+    if ((value instanceof Double wide && Math.abs(wide) >= Numbers.MAX_EXACT_DOUBLE)
         || (value instanceof Float narrow && Math.abs(narrow) >= MAX_EXACT_FLOAT)) {
-      throw new InvalidInputException("a floating-point number this large may have lost digits");
+      throw Numbers.createInexactError();
+    }
+    if (value instanceof JsonText json && json.isNumber()) {
+      return Numbers.parseInteger(json.text(), kind);
     }
     BigDecimal number = toBigDecimal(value);
     return number == null ? null : Numbers.toInteger(number, kind);
