@@ -34,4 +34,5 @@ if [[ $command == node ]]; then
     java_options+=(-XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=60000)
   fi
 fi
-exec "$java" "${java_options[@]}" "$@"
+# The JVM decodes arguments and file names by the locale, which is ASCII if none is set.
+exec env LC_ALL=C.UTF-8 "$java" "${java_options[@]}" "$@"

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the operator's tools and the clients
-- Known issue: If a response is lost, `lockstep tag delete` can also delete a tag that another client has since created under that name, `token create` issues a second token, and `tag create`, `tag delete` and `token revoke` can report a failure although they took effect.
 
 ## Symptom
 
@@ -19,11 +18,11 @@ A proxy dropped the first response to each command.
 
 ## Cause
 
-`ApiClient.sendWithRetries` repeats every request, but these are not idempotent. `tag create` without a selector resolves the latest version anew each time.
+`ApiClient.sendWithRetries` repeated every request, but these are not idempotent. `tag create` without a selector resolves the latest version anew each time.
 
 ## Fix
 
-`tag create` should resolve its version first, and send that number. A deletion should name the tag's version, and count as done if a repetition finds nothing. `token create` needs an id chosen by the client, or must report an unknown outcome instead of repeating.
+`ApiClient.sendOnce` finds a working node with `GET /v1/status`, which may be repeated, and sends the change to it once. A failure that could have followed the change is `OUTCOME_UNKNOWN`, and names the command that shows the result.
 
 ## Failed attempts
 
@@ -31,8 +30,8 @@ None.
 
 ## Cost
 
-Not measured.
+One more request. A node that fails between the two requests fails the command.
 
 ## Tests
 
-`CommandEffectsTest.tagDeleteKeepsTheTagThatAnotherClientCreatedAfterIt` and `tokenCreateIssuesOneTokenAfterALostResponse` are expected to fail.
+`CommandEffectsTest.tagDeleteKeepsTheTagThatAnotherClientCreatedAfterIt` and `tokenCreateIssuesOneTokenAfterALostResponse` failed without the fix. Their proxy now drops the response to the change, not to the first request, and they also assert the error code.

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the operator's tools and the clients
-- Known issue: Loading a directory that is partitioned by a column the table lacks, such as `region=EU/` for a table with `region_name`, succeeds and drops that column instead of refusing it.
 
 ## Symptom
 
@@ -16,7 +15,7 @@ A DataFrame with the column `region` was loaded into a table with `region_name`.
 
 ## Fix
 
-The directories below the loaded one must match columns. `ImportLoader` knows which they are; the CLI must tell the node, for example with an input option.
+The CLI and the importer end the loaded directory with the segment `.` in a file's path, and `PartitionPaths` makes the columns below it required. Unlike an input option, that changes no fingerprint, and an older node ignores it.
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-Not measured.
+A directory with partition columns that the table lacks on purpose must be loaded partition by partition.
 
 ## Tests
 
-`CommandEffectsTest.commitRefusesAPartitionColumnThatTheTableLacks` is expected to fail.
+`CommandEffectsTest.commitRefusesAPartitionColumnThatTheTableLacks` and `ForeignFilesTest.refusesUnknownPartitionColumnOnlyBelowTheImportedDirectory` failed without the fix.

@@ -14,7 +14,6 @@ import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowSource;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 
 /** Opens local files as row sources. */
 public final class InputFiles {

@@ -1,8 +1,8 @@
 package dev.lockstep.input;
 
-import com.google.common.io.Files;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
+import com.google.common.io.Files;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.util.Arrays;

@@ -61,11 +61,14 @@ class AlteredValuesTest {
   @Test
   void refusesTypedKeyWithAFractionOfAMicrosecond(@TempDir Path directory) throws Exception {
     Path file =
-        TestInput.writeParquet(directory, "SELECT TIMESTAMP_NS '2027-01-07 12:00:00.0000001' AS time");
+        TestInput.writeParquet(
+            directory, "SELECT TIMESTAMP_NS '2027-01-07 12:00:00.0000001' AS time");
 
     assertRefused(InputFiles.open(file), TIME_KEY, "primary key");
     assertRefused(
-        MemoryRows.of(List.of(Map.of("time", Instant.ofEpochSecond(0, 1)))), TIME_KEY, "primary key");
+        MemoryRows.of(List.of(Map.of("time", Instant.ofEpochSecond(0, 1)))),
+        TIME_KEY,
+        "primary key");
   }
 
   @Test

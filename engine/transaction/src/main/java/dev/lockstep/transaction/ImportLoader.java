@@ -1,9 +1,7 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.input.TransactionLogs;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
@@ -14,6 +12,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.InputFiles;
+import dev.lockstep.input.TransactionLogs;
 import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.staging.StagedFile;
@@ -21,11 +20,12 @@ import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Turns the URIs of an import into files that a commit may reference. */
 final class ImportLoader {
@@ -54,7 +54,11 @@ final class ImportLoader {
       dependencies
           .config()
           .scheduler()
-          .mapConcurrently(batch, key -> importer.importFile(key, requireNonNull(urisByKey.get(key)).length(), table.schema()))
+          .mapConcurrently(
+              batch,
+              key ->
+                  importer.importFile(
+                      key, requireNonNull(urisByKey.get(key)).length(), table.schema()))
           .stream()
           .flatMap(List::stream)
           .forEach(file -> files.add(new StagedFile(file, Optional.empty())));
@@ -138,10 +142,9 @@ final class ImportLoader {
 
   private boolean isImportAllowed(String uri) {
     // Some S3 gateways resolve dot segments, which would lead out of an allowed prefix.
-    return
-        Splitter.on('/').splitToStream(uri).noneMatch(Set.of(".", "..")::contains)
-            && dependencies.config().importPrefixes().stream()
-                .anyMatch(prefix -> uri.startsWith(prefix.endsWith("/") ? prefix : prefix + "/"));
+    return Splitter.on('/').splitToStream(uri).noneMatch(Set.of(".", "..")::contains)
+        && dependencies.config().importPrefixes().stream()
+            .anyMatch(prefix -> uri.startsWith(prefix.endsWith("/") ? prefix : prefix + "/"));
   }
 
   private void checkImportAllowed(String uri) {

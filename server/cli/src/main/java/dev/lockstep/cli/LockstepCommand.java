@@ -26,6 +26,7 @@ import dev.lockstep.cli.role.StoreCommand;
 import dev.lockstep.common.LockstepException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code lockstep} command. Exits with 0 on success, 1 on failure and 2 on wrong usage. */
@@ -108,8 +110,28 @@ public final class LockstepCommand {
         // An argument that starts with '@' is the user's text, not a file to expand.
         .setExpandAtFiles(false)
         .setUsageHelpAutoWidth(true)
+        .setExecutionStrategy(LockstepCommand::executeCommand)
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command));
+  }
+
+  private static int executeCommand(ParseResult parseResult) {
+    CommandLine command = parseResult.asCommandLineList().getLast();
+    // The JVM replaces the bytes of an argument that it cannot decode.
+    if (parseResult.originalArgs().stream().anyMatch(argument -> argument.contains("\uFFFD"))) {
+      throw new ParameterException(
+          command, "An argument is not valid UTF-8, or contains the replacement character U+FFFD.");
+    }
+    int exitCode = new CommandLine.RunLast().execute(parseResult);
+    // Both streams swallow an IOException.
+    if (command.getOut().checkError() || System.out.checkError()) {
+      command
+          .getErr()
+          .println(
+              "error: cannot write to standard output; the command's changes remain in effect");
+      return ExitCode.SOFTWARE;
+    }
+    return exitCode;
   }
 
   private static void addHelpOptions(CommandLine command) {
@@ -143,6 +165,7 @@ public final class LockstepCommand {
           case LockstepException e -> e.getCode() + ": " + e.getMessage();
           case IllegalArgumentException e -> e.getMessage();
           case UncheckedIOException e -> String.valueOf(e.getCause());
+          case CharacterCodingException _ -> "the input is not valid UTF-8; save it as UTF-8";
           case IOException e -> e.toString();
           default -> throw error;
         };

@@ -1,7 +1,5 @@
 package dev.lockstep.storage.s3;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static dev.lockstep.storage.s3.ScriptedServer.failWith;
 import static dev.lockstep.storage.s3.ScriptedServer.respondWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -20,11 +18,13 @@ import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,9 +1,9 @@
 package dev.lockstep.input.arrow;
 
-import com.google.common.collect.Range;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Range;
 import com.google.common.io.ByteSource;
 import dev.lockstep.input.reader.InputFile;
 import java.io.ByteArrayOutputStream;

@@ -1,8 +1,8 @@
 package dev.lockstep.input.arrow;
 
-import com.google.common.io.ByteSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.ByteSource;
 import dev.lockstep.parquet.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -109,8 +109,8 @@ record CsvHeader(
   }
 
   /**
-   * Returns whether {@code text} starts with this header, with needless quotes around only its first
-   * name. That is how {@code lockstep sql} marks a result that has a row of NULLs.
+   * Returns whether {@code text} starts with this header, with needless quotes around only its
+   * first name. That is how {@code lockstep sql} marks a result that has a row of NULLs.
    */
   boolean marksNullRows(String text) {
     String quotedName = '"' + names.getFirst() + '"';

@@ -1,12 +1,11 @@
 package dev.lockstep.input.csv;
 
-import dev.lockstep.input.InputOptions.EmptyRows;
-import java.util.stream.IntStream;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.InputOptions.EmptyRows;
 import dev.lockstep.input.reader.ConvertingReader;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.parquet.InvalidInputException;
@@ -14,6 +13,7 @@ import dev.lockstep.staging.ColumnMatcher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows below the header of a CSV file. */
@@ -135,14 +135,16 @@ final class CsvReader extends ConvertingReader {
     if (marksNullRows) {
       return true;
     }
-    if (hasSpreadsheetLayout
-        || IntStream.range(0, columnCount)
-            .mapToObj(this::findColumn)
-            .anyMatch(column -> column != null && !column.nullable())) {
+    if (hasSpreadsheetLayout || IntStream.range(0, columnCount).anyMatch(this::isRequired)) {
       return false;
     }
     throw new InvalidInputException(
         "the row has no value, so it may be a row of NULLs or padding; set the option empty_rows to null or skip");
+  }
+
+  private boolean isRequired(int valueIndex) {
+    Column column = findColumn(valueIndex);
+    return column != null && !column.nullable();
   }
 
   private boolean isBlankRecord(@Nullable String[] fields) {

@@ -1,8 +1,7 @@
 package dev.lockstep.input.csv;
 
-import static java.util.Objects.requireNonNullElse;
-import java.nio.CharBuffer;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.InputFile;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.nio.CharBuffer;
 import java.util.Iterator;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;

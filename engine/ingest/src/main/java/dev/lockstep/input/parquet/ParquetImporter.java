@@ -1,6 +1,5 @@
 package dev.lockstep.input.parquet;
 
-import dev.lockstep.input.reader.PartitionPaths;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ParquetTail;
@@ -8,6 +7,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.input.reader.PartitionPaths;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.Stager;
@@ -68,7 +68,8 @@ public final class ParquetImporter {
     }
   }
 
-  private List<DataFile> importCopy(InputFile copy, String key, TableSchema schema) throws IOException {
+  private List<DataFile> importCopy(InputFile copy, String key, TableSchema schema)
+      throws IOException {
     ParquetRows rows = new ParquetRows(copy, InputOptions.DEFAULT);
     Optional<LocalParquet> inspected = rows.inspectFile(schema, /* minRowCount= */ 1);
     if (inspected.isEmpty()) {

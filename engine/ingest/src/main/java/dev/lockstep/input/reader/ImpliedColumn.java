@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A column whose values are in a file's path or metadata instead of its rows.
  *
  * @param values maps a row index to the unconverted value
- * @param isOptional whether it is ignored if the table lacks it, as a directory above the loaded one is
+ * @param isOptional whether it is ignored if the table lacks it, as a directory above the loaded
+ *     one is
  */
 public record ImpliedColumn(
     String name, LongFunction<@Nullable Object> values, boolean isOptional) {

@@ -6,12 +6,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hasher;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.value.InputFailures;
 import java.io.BufferedInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -19,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +70,8 @@ public record InputFile(@Nullable Path localPath, ByteSource content, String dis
     boolean isCompressed = isCompressed();
     InputStream input = content.openStream();
     try {
-      return new BufferedInputStream(isCompressed ? new GzipStream(input, displayName) : input, getBufferSize());
+      return new BufferedInputStream(
+          isCompressed ? new GzipStream(input, displayName) : input, getBufferSize());
     } catch (IOException e) {
       input.close();
       throw e;

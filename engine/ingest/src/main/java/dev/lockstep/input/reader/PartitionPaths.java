@@ -1,11 +1,11 @@
 package dev.lockstep.input.reader;
 
-import dev.lockstep.parquet.InvalidInputException;
-import com.google.common.base.Utf8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
+import dev.lockstep.parquet.InvalidInputException;
 import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package dev.lockstep.input.value;
 
-import java.time.temporal.TemporalAccessor;
-import java.util.regex.Pattern;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.InvalidInputException;
@@ -14,7 +12,9 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.TemporalAccessor;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Conversions between dates and timestamps. A timestamp without an offset is in UTC. */

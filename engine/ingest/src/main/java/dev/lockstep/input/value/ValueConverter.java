@@ -1,10 +1,9 @@
 package dev.lockstep.input.value;
 
-import dev.lockstep.format.schema.TableSchema;
-import java.util.List;
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.parquet.InvalidInputException;
@@ -14,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.Temporal;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

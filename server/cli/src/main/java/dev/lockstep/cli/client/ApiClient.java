@@ -2,6 +2,8 @@ package dev.lockstep.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -18,31 +20,44 @@ import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the HTTP API, and moves to the next node when one is unavailable. */
 final class ApiClient implements AutoCloseable {
-  static final ObjectMapper JSON = new ObjectMapper();
+  static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder()
+              // The node limits the size of a result.
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+              .build());
 
+  private static final String STATUS_PATH = "/v1/status";
   private static final int MAX_ATTEMPTS_PER_NODE = 8;
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2));
 
   /** A query or a load may take any time, as long as its node answers health checks. */
   private static final Duration NO_TIMEOUT = Duration.ofDays(365);
 
+  private final Function<List<URI>, ClusterHttpClient> httpFactory;
   private final ClusterHttpClient http;
   private final ClusterHttpClient.RetryPolicy policy;
 
   ApiClient(List<URI> urls, String token, @Nullable Path trustedCertificate, Duration nodeTimeout) {
-    this.http =
-        new ClusterHttpClient(urls, token, trustedCertificate, MonotonicClock.SYSTEM, new Random());
+    this.httpFactory =
+        nodes ->
+            new ClusterHttpClient(
+                nodes, token, trustedCertificate, MonotonicClock.SYSTEM, new Random());
+    this.http = httpFactory.apply(urls);
     this.policy =
         new ClusterHttpClient.RetryPolicy(
             NO_TIMEOUT, nodeTimeout, NO_TIMEOUT, MAX_ATTEMPTS_PER_NODE * urls.size(), BACKOFF);
@@ -61,11 +76,53 @@ final class ApiClient implements AutoCloseable {
   }
 
   JsonNode get(String path) {
-    return readJson(sendWithRetries(HttpRequest.newBuilder(), path, ""));
+    return readJson(sendWithRetries(HttpRequest.newBuilder(), path, "").body());
   }
 
   void delete(String path) {
-    readJson(sendWithRetries(HttpRequest.newBuilder().DELETE(), path, ""));
+    readJson(sendWithRetries(HttpRequest.newBuilder().DELETE(), path, "").body());
+  }
+
+  /**
+   * Sends a request that is not safe to repeat, once, to a node that has just answered.
+   *
+   * @param listCommand shows whether the request took effect
+   */
+  JsonNode sendOnce(String method, String path, @Nullable JsonNode body, String listCommand) {
+    HttpResponse<InputStream> status = sendWithRetries(HttpRequest.newBuilder(), STATUS_PATH, "");
+    readJson(status.body());
+    String statusUrl = status.uri().toString();
+    URI node = URI.create(statusUrl.substring(0, statusUrl.length() - STATUS_PATH.length()));
+    var singleAttempt =
+        new ClusterHttpClient.RetryPolicy(
+            NO_TIMEOUT, policy.healthTimeout(), NO_TIMEOUT, 1, BACKOFF);
+    try (ClusterHttpClient nodeClient = httpFactory.apply(List.of(node))) {
+      return readJson(
+          nodeClient
+              .sendRequest(
+                  createRequest(method, body),
+                  path,
+                  "",
+                  BodyHandlers.ofInputStream(),
+                  singleAttempt)
+              .body());
+    } catch (LockstepException e) {
+      if (!e.getCode().isRetryable()) {
+        throw e;
+      }
+      throw new LockstepException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "%s; 'lockstep %s' shows whether it took effect".formatted(e.getMessage(), listCommand),
+          e);
+    }
+  }
+
+  private static HttpRequest.Builder createRequest(String method, @Nullable JsonNode body) {
+    return body == null
+        ? HttpRequest.newBuilder().method(method, BodyPublishers.noBody())
+        : HttpRequest.newBuilder()
+            .method(method, BodyPublishers.ofString(body.toString()))
+            .header("Content-Type", "application/json");
   }
 
   /** Sends a request that is safe to repeat. */
@@ -75,12 +132,8 @@ final class ApiClient implements AutoCloseable {
 
   /** Like {@link #send}, but returns the body of a successful response as it arrives. */
   InputStream openStream(String method, String path, JsonNode body) {
-    return sendWithRetries(
-        HttpRequest.newBuilder()
-            .method(method, BodyPublishers.ofString(body.toString()))
-            .header("Content-Type", "application/json"),
-        path,
-        body.at("/statements/0/sql").asText());
+    return sendWithRetries(createRequest(method, body), path, body.at("/statements/0/sql").asText())
+        .body();
   }
 
   /** Sends a commit. Every attempt carries {@code key}, so it takes effect at most once. */
@@ -88,11 +141,12 @@ final class ApiClient implements AutoCloseable {
     try {
       return readJson(
           sendWithRetries(
-              HttpRequest.newBuilder()
-                  .POST(body)
-                  .headers("Idempotency-Key", key, "Content-Type", contentType),
-              "/v1/commits",
-              ""));
+                  HttpRequest.newBuilder()
+                      .POST(body)
+                      .headers("Idempotency-Key", key, "Content-Type", contentType),
+                  "/v1/commits",
+                  "")
+              .body());
     } catch (LockstepException e) {
       if (!e.getCode().isRetryable()) {
         throw e;
@@ -110,9 +164,10 @@ final class ApiClient implements AutoCloseable {
     http.close();
   }
 
-  private InputStream sendWithRetries(HttpRequest.Builder request, String path, String querySql) {
+  private HttpResponse<InputStream> sendWithRetries(
+      HttpRequest.Builder request, String path, String querySql) {
     try {
-      return http.sendRequest(request, path, querySql, BodyHandlers.ofInputStream(), policy).body();
+      return http.sendRequest(request, path, querySql, BodyHandlers.ofInputStream(), policy);
     } catch (LockstepException e) {
       // The node's own error says more than the number of attempts.
       throw e.getCause() instanceof LockstepException cause && cause.getCode().isRetryable()

@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.InputFormat;
+import dev.lockstep.input.TransactionLogs;
+import dev.lockstep.input.reader.PartitionPaths;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -80,6 +83,12 @@ public final class CommitCommand extends ClientCommand {
 
   @Override
   void runCommand(ApiClient client) throws IOException {
+    if (!commit.hasBaseVersion()
+        && !(upsertValues.isEmpty() && overwriteValues.isEmpty() && deleteValues.isEmpty())) {
+      throw createUsageError(
+          "--upsert, --overwrite and --delete need --base-version: the version that you read, or"
+              + " 'latest' if you read nothing.");
+    }
     ObjectNode request = commit.createRequest();
     ArrayNode operations = request.putArray("operations");
     // Each list merges all occurrences of its option; only the parser knows their order.
@@ -87,11 +96,13 @@ public final class CommitCommand extends ClientCommand {
       switch (option.longestName()) {
         case "--append" -> addLoads(operations, "append", appendValues);
         case "--upsert" -> addLoads(operations, "upsert", upsertValues);
-        case "--overwrite" ->
-            attachFile(
-                addOperation(operations, "overwrite", overwriteValues)
-                    .put("where", overwriteValues.removeFirst()),
-                Path.of(overwriteValues.removeFirst()));
+        case "--overwrite" -> {
+          ObjectNode operation =
+              addOperation(operations, "overwrite", overwriteValues)
+                  .put("where", overwriteValues.removeFirst());
+          Path file = Path.of(overwriteValues.removeFirst());
+          attachFile(operation, file, /* root= */ file);
+        }
         case "--delete" ->
             addOperation(operations, "delete", deleteValues)
                 .put("where", deleteValues.removeFirst());
@@ -123,12 +134,13 @@ public final class CommitCommand extends ClientCommand {
     String table = values.removeFirst();
     Path path = Path.of(values.removeFirst());
     for (Path file : Files.isDirectory(path) ? listDataFiles(path) : List.of(path)) {
-      attachFile(operations.addObject().put("op", name).put("table", table), file);
+      attachFile(operations.addObject().put("op", name).put("table", table), file, path);
     }
   }
 
   private List<Path> listDataFiles(Path directory) throws IOException {
-    // Spark writes an empty file for a task without rows.
+    new TransactionLogs(CommitCommand::listEntries).checkAncestors(directory.toRealPath() + "/");
+    // Spark writes an empty text file for a task without rows.
     try (Stream<Path> paths =
         Files.find(
             directory,
@@ -136,7 +148,7 @@ public final class CommitCommand extends ClientCommand {
             (file, attributes) ->
                 !attributes.isDirectory()
                     && InputFiles.isDataFile(directory.relativize(file).toString())
-                    && attributes.size() > 0,
+                    && (attributes.size() > 0 || InputFormat.isNeverEmpty(file.toString())),
             FileVisitOption.FOLLOW_LINKS)) {
       List<Path> files = paths.sorted().toList();
       if (files.isEmpty()) {
@@ -146,12 +158,19 @@ public final class CommitCommand extends ClientCommand {
     }
   }
 
-  private void attachFile(ObjectNode operation, Path file) throws IOException {
+  private static Stream<String> listEntries(String directory) {
+    return Stream.ofNullable(new File(directory).list()).flatMap(Stream::of);
+  }
+
+  private void attachFile(ObjectNode operation, Path file, Path root) throws IOException {
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
       throw createUsageError("%s is not a readable file.".formatted(file));
     }
     String partName =
-        body.addFile(file, InputFormat.fromFileName(file.toString()).getContentType());
+        body.addFile(
+            file,
+            PartitionPaths.getPartitionedName(file, root),
+            InputFormat.fromFileName(file.toString()).getContentType());
     operation.put("part", partName).putPOJO("options", inputOptions);
   }
 }

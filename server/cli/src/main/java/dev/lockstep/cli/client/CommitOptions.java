@@ -1,11 +1,16 @@
 package dev.lockstep.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.primitives.Longs;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The options of every command that commits. */
 final class CommitOptions {
@@ -14,6 +19,7 @@ final class CommitOptions {
   @Option(
       names = "--key",
       paramLabel = "KEY",
+      converter = KeyConverter.class,
       description = "The idempotency key. Rerunning with the same key commits at most once.")
   private @Nullable String key;
 
@@ -25,16 +31,46 @@ final class CommitOptions {
 
   @Option(
       names = "--base-version",
-      paramLabel = "N",
-      description = "Refuse the commit if a later version changed the same rows.")
-  private @Nullable Long baseVersion;
+      paramLabel = "N|latest",
+      converter = BaseVersionConverter.class,
+      description =
+          "The version that you read: refuse the commit if a later one changed the same rows."
+              + " With 'latest', the last writer wins.")
+  private @Nullable JsonNode baseVersion;
+
+  /** An HTTP header would alter other characters, and so map different keys to one. */
+  static final class KeyConverter implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      if (!text.matches("[!-~]([ -~]*[!-~])?")) {
+        throw new TypeConversionException(
+            "'%s' must be printable ASCII, without a space at either end".formatted(text));
+      }
+      return text;
+    }
+  }
+
+  static final class BaseVersionConverter implements ITypeConverter<JsonNode> {
+    @Override
+    public JsonNode convert(String text) {
+      Long version = Longs.tryParse(text);
+      if (version == null && !text.equals(LATEST)) {
+        throw new TypeConversionException("'%s' is neither a version nor latest".formatted(text));
+      }
+      return version == null ? TextNode.valueOf(LATEST) : LongNode.valueOf(version);
+    }
+  }
+
+  boolean hasBaseVersion() {
+    return baseVersion != null;
+  }
 
   /** Returns a commit request with no operations yet. */
   ObjectNode createRequest() {
     ObjectNode request = ApiClient.JSON.createObjectNode().put("message", message);
     return baseVersion == null
         ? request.put("base_version", LATEST)
-        : request.put("base_version", baseVersion);
+        : request.set("base_version", baseVersion);
   }
 
   String getKey() {

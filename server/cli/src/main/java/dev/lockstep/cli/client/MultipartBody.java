@@ -1,7 +1,6 @@
 package dev.lockstep.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.lockstep.input.reader.PartitionPaths;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,15 +30,15 @@ final class MultipartBody {
     return "multipart/form-data; boundary=" + boundary;
   }
 
-  /** Adds {@code file} and returns the name of its part. */
-  String addFile(Path file, String contentType) throws IOException {
+  /** Adds {@code file} under {@code displayName}, and returns the name of its part. */
+  String addFile(Path file, String displayName, String contentType) throws IOException {
     String partName = "file" + ++fileCount;
     long offset = totalFileBytes;
     long size = Files.size(file);
     totalFileBytes += size;
     String fileName =
         UNSAFE_CHARACTER
-            .matcher(PartitionPaths.getPartitionedName(file))
+            .matcher(displayName)
             .replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.UTF_8));
     segments.add(
         formatHeaders("name=\"%s\"; filename=\"%s\"".formatted(partName, fileName), contentType));

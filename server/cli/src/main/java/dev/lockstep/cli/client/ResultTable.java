@@ -71,8 +71,15 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
   }
 
   private void printCsv(PrintWriter output) {
-    output.println(
-        columnNames.stream().map(ResultTable::quoteCsv).collect(Collectors.joining(",")));
+    List<String> header = new ArrayList<>(columnNames.stream().map(ResultTable::quoteCsv).toList());
+    // These quotes tell a load that an empty row is a row of NULLs, and not a spreadsheet's
+    // padding.
+    if (!header.isEmpty()
+        && !header.getFirst().startsWith("\"")
+        && rows.stream().anyMatch(row -> row.stream().allMatch(ResultTable::isNull))) {
+      header.set(0, '"' + header.getFirst() + '"');
+    }
+    output.println(String.join(",", header));
     for (List<JsonNode> row : rows) {
       output.println(
           row.stream()

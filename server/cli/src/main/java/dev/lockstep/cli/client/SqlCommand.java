@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.cli.option.TextFiles;
+import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.transaction.sql.SqlStatements;
 import dev.lockstep.transaction.sql.StatementKind;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -82,12 +84,23 @@ public final class SqlCommand extends ClientCommand {
       texts.add(Files.readString(file));
     }
     if (texts.isEmpty()) {
-      texts.add(new String(System.in.readAllBytes(), UTF_8));
+      texts.add(UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString());
     }
     return texts.stream()
         .map(TextFiles::stripByteOrderMark)
-        .flatMap(text -> SqlStatements.split(text).stream())
+        // A comment may hold a selector.
+        .flatMap(text -> SqlStatements.splitWithComments(text).stream())
+        .map(SqlCommand::removeSemicolons)
+        .filter(sql -> SqlStatements.classify(sql) != StatementKind.EMPTY)
         .toList();
+  }
+
+  private static String removeSemicolons(String sql) {
+    StringBuilder text = new StringBuilder(sql);
+    Lexer.tokenize(sql).stream()
+        .filter(token -> token.matches(";"))
+        .forEach(token -> text.setCharAt(token.offset(), ' '));
+    return text.toString().strip();
   }
 
   private List<Batch> groupStatements(List<String> statements) {

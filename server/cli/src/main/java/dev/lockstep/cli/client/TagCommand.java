@@ -25,7 +25,7 @@ public final class TagCommand {
 
     @Override
     void runCommand(ApiClient client) {
-      printObject(client.send("PUT", getPath(name), selector.toJson()));
+      printObject(client.sendOnce("PUT", getPath(name), selector.toJson(), "tag list"));
     }
   }
 
@@ -44,7 +44,7 @@ public final class TagCommand {
 
     @Override
     void runCommand(ApiClient client) {
-      client.delete(getPath(name));
+      client.sendOnce("DELETE", getPath(name), /* body= */ null, "tag list");
     }
   }
 }

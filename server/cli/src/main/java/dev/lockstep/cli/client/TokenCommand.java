@@ -41,7 +41,7 @@ public final class TokenCommand {
           ApiClient.JSON.createObjectNode().put("name", name).put("admin", isAdmin);
       readDatasets.forEach(request.putArray("read")::add);
       writeDatasets.forEach(request.putArray("write")::add);
-      printObject(client.send("POST", PATH, request));
+      printObject(client.sendOnce("POST", PATH, request, "token list"));
     }
   }
 
@@ -60,7 +60,8 @@ public final class TokenCommand {
 
     @Override
     void runCommand(ApiClient client) {
-      client.delete(PATH + "/" + ApiClient.encodeSegment(id));
+      client.sendOnce(
+          "DELETE", PATH + "/" + ApiClient.encodeSegment(id), /* body= */ null, "token list");
     }
   }
 }

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the commands against a cluster of real processes. */
 class ClientCommandsTest {
@@ -106,6 +108,7 @@ class ClientCommandsTest {
       "commit",
       "--key",
       "load",
+      "--base-version=latest",
       "--sql",
       "CREATE TABLE fleet.trips (id BIGINT)",
       "--append",
@@ -235,6 +238,72 @@ class ClientCommandsTest {
         .content()
         .containsPattern("outcome=CANCELLED .* FROM range\\(\\?\\)");
     assertThat(run("cancel", query.path("id").asText()).errors()).contains("no running statement");
+  }
+
+  @Test
+  void requiresABaseVersionToReplaceOrDeleteRows() throws IOException {
+    runSuccessfully("sql", "CREATE TABLE fleet.counts (id BIGINT PRIMARY KEY, n BIGINT)");
+    String base = "--base-version=" + queryCsv("SELECT lockstep_version()").lines().toList().get(1);
+    runSuccessfully("sql", "INSERT INTO fleet.counts VALUES (1, 101)");
+    String file = writeFile("counts.csv", "id,n\n1,110\n");
+
+    for (Result result :
+        List.of(
+            run("commit", "--upsert", "fleet.counts", file),
+            run("commit", "--overwrite", "fleet.counts", "id = 1", file),
+            run("commit", "--delete", "fleet.counts", "id = 1"))) {
+      assertThat(result.exitCode()).isEqualTo(2);
+      assertThat(result.errors()).contains("--base-version");
+    }
+    assertThat(run("commit", base, "--upsert", "fleet.counts", file).errors()).contains("CONFLICT");
+    assertThat(queryCsv("SELECT n FROM fleet.counts")).isEqualTo("n\n101\n");
+    runSuccessfully("commit", "--base-version=latest", "--upsert", "fleet.counts", file);
+    assertThat(queryCsv("SELECT n FROM fleet.counts")).isEqualTo("n\n110\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s %s", "%2$s %1$s;", "; %s %s;; -- end", "%2$s; %1$s"})
+  void keepsASelectorCommentAroundAStatement(String template) {
+    String script =
+        template.formatted("/* lockstep version=1 */", "SELECT lockstep_version() AS v");
+    runSuccessfully("sql", "/* a comment */ CREATE OR REPLACE TABLE fleet.later (id INT); -- end");
+
+    assertThat(queryCsv(script)).isEqualTo("v\n1\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"müller/7", " padded"})
+  void refusesAKeyThatAHeaderWouldAlter(String key) {
+    Result result = run("sql", "--key", key, "CREATE OR REPLACE TABLE fleet.keyed (id INT)");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errors()).contains("printable ASCII");
+  }
+
+  @Test
+  void refusesAnEmptyParquetFileInADirectory(@TempDir Path outputDirectory) throws IOException {
+    runSuccessfully("sql", "CREATE TABLE fleet.parts (id BIGINT)");
+    Files.writeString(outputDirectory.resolve("part-0.csv"), "id\n1\n");
+    Files.createFile(outputDirectory.resolve("part-1.parquet"));
+
+    assertThat(run("commit", "--append", "fleet.parts", outputDirectory.toString()).errors())
+        .contains("INVALID_DATA", "part-1.parquet");
+  }
+
+  @Test
+  void refusesAPartitionOfADeltaTable(@TempDir Path tableDirectory) throws IOException {
+    runSuccessfully("sql", "CREATE TABLE fleet.orders (id BIGINT, day INT)");
+    Files.createFile(Files.createDirectory(tableDirectory.resolve("_delta_log")).resolve("0.json"));
+    Path partition = Files.createDirectory(tableDirectory.resolve("day=1"));
+    Files.writeString(partition.resolve("part-0.csv"), "id\n1\n");
+
+    assertThat(run("commit", "--append", "fleet.orders", partition.toString()).errors())
+        .contains("transaction log");
+  }
+
+  @Test
+  void printsAStringBeyondJacksonsDefaultLimit() {
+    assertThat(queryCsv("SELECT repeat('x', 20000001) AS s").length()).isEqualTo(20_000_004);
   }
 
   @Test

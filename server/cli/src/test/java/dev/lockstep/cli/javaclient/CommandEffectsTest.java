@@ -12,16 +12,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Runs client commands, directly or through a proxy that loses the first response. */
+/** Runs client commands, directly or through a proxy that loses the response to a change. */
 class CommandEffectsTest extends JavaClientTestBase {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-cli-repeats-admin-request.md",
-      withExceptions = AssertionError.class)
   void tagDeleteKeepsTheTagThatAnotherClientCreatedAfterIt() throws IOException {
     Runnable createTag =
         () -> CommandResult.runSuccessfully(getClusterDirectory(), "tag", "create", "nightly");
@@ -34,9 +30,6 @@ class CommandEffectsTest extends JavaClientTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-cli-repeats-admin-request.md",
-      withExceptions = AssertionError.class)
   void tokenCreateIssuesOneTokenAfterALostResponse() throws IOException {
     runWithLostResponse(() -> {}, "token", "create", "grafana");
 
@@ -45,9 +38,6 @@ class CommandEffectsTest extends JavaClientTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-unknown-partition-column-dropped.md",
-      withExceptions = AssertionError.class)
   void commitRefusesAPartitionColumnThatTheTableLacks() throws IOException {
     String table = createTable("id BIGINT, region_name VARCHAR");
     Path partition = Files.createDirectory(directory.resolve("region=EU"));
@@ -65,13 +55,13 @@ class CommandEffectsTest extends JavaClientTestBase {
     return cluster.getLogFile("node-0").getParent().getParent();
   }
 
-  /** Runs {@code concurrentAction} after the node has answered the command's first request. */
+  /** Runs {@code concurrentAction} after the node has answered the command's first change. */
   private void runWithLostResponse(Runnable concurrentAction, String... arguments)
       throws IOException {
     AtomicBoolean hasDropped = new AtomicBoolean();
     FaultyProxy.Fault fault =
-        (_, isResponse) -> {
-          boolean drops = isResponse && !hasDropped.getAndSet(true);
+        (request, isResponse) -> {
+          boolean drops = isResponse && !request.startsWith("GET") && !hasDropped.getAndSet(true);
           if (drops) {
             concurrentAction.run();
           }
@@ -83,9 +73,10 @@ class CommandEffectsTest extends JavaClientTestBase {
         description = description.replace("\"" + url + "\"", "\"" + proxy.getUrl() + "\"");
       }
       Files.writeString(directory.resolve("cluster.json"), description);
-      var _ =
+      CommandResult result =
           CommandResult.runCommand(
               Stream.concat(Stream.of(arguments), Stream.of("--dir=" + directory)).toArray());
+      assertThat(result.output()).contains("OUTCOME_UNKNOWN");
     }
     checkState(hasDropped.get(), "the command sent no request through the proxy");
   }
