@@ -40,7 +40,13 @@ forced fallback, as the source of DML, and through the Parquet reader.
 
 ## Cost
 
-Fallbacks and DML are slower; not measured.
+Some fallbacks and DML are slower. Plain DuckDB on two threads of a busy machine, over 3 million rows of Parquet, with the old and new passes alternating (ms):
+
+| Statement | Before | After |
+|---|---|---|
+| Filter and GROUP BY | 51, 36, 25 | 31, 39, 39 |
+| Join with 10 keys, without the scan filter that Java derives for queries | 8, 9, 6 | 27, 42, 35 |
+| `QUALIFY row_number() = 1` | 42, 57, 43 | 496, 556, 495 |
 
 A join whose equality is spelled `NOT (a <> b)` or `a IN (b)` compares all pairs of rows in DuckDB. The last digit of some averages changes.
 
@@ -48,3 +54,6 @@ A join whose equality is spelled `NOT (a <> b)` or `a IN (b)` compares all pairs
 
 These failed without the fix: `DuckDbDefectsTest.joinsOnlyTheRowsThatDistinctOnKeeps`, `comparesTheTruncatedHourOfADate`, `ordersANegatedNumberBeforeNan`, `samplesBeforeAJoin` and
 `deduplicatesAFilteredFullJoin`, and `ExecutorDifferentialTest`. `findsTheJoinKeyInADisjunction` checks the plan. The reproductions hold.
+
+`ExecutorDifferentialTest` finds the old defects through fixed templates; its 250 generated shapes of seed 1 found none. With the fix, 12 new seeds (about 20 minutes) had no difference,
+and neither had 24 new histories of the cluster differential (150 s).

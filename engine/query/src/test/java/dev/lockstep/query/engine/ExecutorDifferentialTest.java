@@ -75,6 +75,7 @@ final class ExecutorDifferentialTest {
       SELECT count(*) FROM (SELECT DISTINCT ON (code_) quantity_ FROM large WHERE id >= (SELECT min(id) FROM large WHERE amount_ > 0) ORDER BY code_, id DESC) JOIN tiny ON quantity_ = tiny.id
       SELECT id FROM small WHERE date_trunc('hour', date_) <> '2024-02-28' AND -double_ < 'NaN' ORDER BY 1
       SELECT DISTINCT b.id FROM tiny a FULL JOIN small b ON a.code_ = b.code_ JOIN unkeyed c ON a.integer_ IS NOT DISTINCT FROM c.integer_ WHERE b.id >= 4 ORDER BY 1
+      SELECT count(*) FROM (SELECT DISTINCT ON (code_) quantity_ FROM large WHERE id >= (SELECT min(id) FROM large) ORDER BY code_, id DESC) SEMI JOIN (VALUES (3), (4)) v(quantity_) USING (quantity_)
       SELECT id, split_part(varchar_, ' ', code_), timestamptz_ - INTERVAL '0 months 0 days 3600000000 microseconds' FROM small ORDER BY 1
       """
           .lines()
