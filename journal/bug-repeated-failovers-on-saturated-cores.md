@@ -9,7 +9,7 @@
 ## Symptom
 
 Three nodes, the store and the catalog shared four cores of a busy machine, which often could not hold 100 commits a second even before the
-first fault. With three or four sequencer kills, 25 s apart, the slowest commit took 19, 29, 37 and 45 s in four runs. With ten kills, and 100
+first fault. With three or four sequencer kills, 25 s apart, the slowest commit took 19, 29, 37, 43 and 45 s in five runs. With ten kills, and 100
 writers that returned with a base of 2 minutes, it took 165 s; 35 s after the last kill, throughput was rising but the backlog had not cleared.
 Either trigger alone is milder: the idle period without kills gave 5 s, and the first five kills, at half the rate, built no backlog.
 
