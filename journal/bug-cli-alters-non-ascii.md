@@ -27,4 +27,4 @@ Non-ASCII arguments in a Latin-1 locale are refused. SQL with a literal U+FFFD m
 
 ## Tests
 
-`CommandProcessTest.keepsNonAsciiTextOfArgumentsAndDirectories` and `refusesTextThatIsNotUtf8`, `AlteredValuesTest.refusesPartitionValueThatIsNotUtf8` and `ClientCommandsTest.refusesAKeyThatAHeaderWouldAlter` failed without the fix. `clients_cli_keys_collide.py` holds, and so does `clients_cli_corrupts_non_ascii.py` with `--base-version latest` added.
+`CommandProcessTest.keepsNonAsciiTextOfArgumentsAndDirectories` and `refusesTextThatIsNotUtf8`, `AlteredValuesTest.refusesPartitionValueThatIsNotUtf8` and `ClientCommandsTest.refusesAKeyThatAHeaderWouldAlter` failed without the fix. `clients_cli_keys_collide.py` holds, and so does `clients_cli_corrupts_non_ascii.py`, also with `--base-version latest` added to its delete.

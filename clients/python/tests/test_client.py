@@ -143,15 +143,18 @@ def test_does_not_retry_conflict(node: ScriptedNode) -> None:
     assert json.loads(node.requests[0].parse_parts()[0])["base_version"] == 0
 
 
-def test_sends_named_pandas_index_only(node: ScriptedNode) -> None:
+def test_sends_values_of_named_pandas_index_only(node: ScriptedNode) -> None:
     node.responses.append(COMMITTED)
     frame = pd.DataFrame({"id": [1, 2, 5], "total": [3, 4, 6]})
-    frames = [frame.set_index("id"), frame[frame.id != 2]]
+    frames = [frame.set_index("id"), frame.iloc[[2, 0, 1]]]
 
     lockstep.Client(node.url, "t").commit("k", [lockstep.Upsert("d.t", data) for data in frames])
 
     parts = node.requests[0].parse_parts()[1:]
-    assert [pa.ipc.open_stream(part).schema.names for part in parts] == [["id", "total"]] * 2
+    assert [pa.ipc.open_stream(part).read_all().to_pydict() for part in parts] == [
+        {"id": [1, 2, 5], "total": [3, 4, 6]},
+        {"id": [5, 1, 2], "total": [6, 3, 4], "__index_level_0__": [None] * 3},
+    ]
 
 
 def test_rejects_time_of_day_in_a_column_of_dates(node: ScriptedNode) -> None:

@@ -61,6 +61,24 @@ def test_commits_to_several_tables_once(client: lockstep.Client) -> None:
     assert read_rows(client, totals) == [(1, 6)]
 
 
+@pytest.mark.parametrize("index", [pd.date_range("2027-01-07", periods=3), pd.Index([7, 3, 9])])
+def test_ignores_unnamed_index_only_if_no_column_is_omitted(
+    client: lockstep.Client, index: Any
+) -> None:
+    wider = create_table(client, "speed BIGINT, source VARCHAR")
+    complete = create_table(client, "speed BIGINT")
+    frame = pd.DataFrame({"speed": [1, 2, 3]}, index=index)
+
+    with pytest.raises(lockstep.LockstepError, match="omitted column 'source'"):
+        client.commit(f"{wider} index", [Append(wider, frame)])
+    client.commit(
+        f"{wider} rows", [Append(complete, frame), Append(wider, frame.reset_index(drop=True))]
+    )
+
+    assert read_rows(client, complete) == [(1,), (2,), (3,)]
+    assert read_rows(client, wider) == [(1, None), (2, None), (3, None)]
+
+
 def test_round_trips_every_type(client: lockstep.Client) -> None:
     instant = datetime.datetime(1969, 7, 20, 20, 17, 40, 123456, datetime.UTC)
     columns = {

@@ -13,6 +13,7 @@ import pyarrow as pa
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
 
 _MIN_SEPARATE_CHUNK_BYTES = 32 << 10
+_UNNAMED_INDEX = "__index_level_0__"
 
 
 class ArrowStreamExportable(Protocol):
@@ -156,11 +157,16 @@ def _check_date_columns(frame: Any, schema: pa.Schema) -> None:
 def _encode_data(operation: Append | Upsert | Overwrite) -> list[Any]:
     data: Any = operation.data
     if hasattr(data, "iloc"):
-        # A named pandas index level holds data, often the key. An unnamed one holds row numbers.
+        # A named pandas index level holds data, often the key.
         named_levels = [name for name in data.index.names if name is not None]
         frame = data.reset_index(level=named_levels) if named_levels else data
         data = pa.Table.from_pandas(frame, preserve_index=False)
         _check_date_columns(frame, data.schema)
+        # An unnamed index may hold data too, so the node refuses it if a column is omitted. Only
+        # its presence counts, and NULLs leave the fingerprint as it is.
+        is_range = hasattr(frame.index, "step")
+        if not is_range and _UNNAMED_INDEX not in data.schema.names:
+            data = data.append_column(_UNNAMED_INDEX, pa.nulls(data.num_rows, pa.bool_()))
     if isinstance(data, pa.Table | pa.RecordBatch):
         return _encode_batches(data, copies_buffers=False)[0]
     return _encode_stream(operation)
