@@ -1,5 +1,6 @@
 package dev.lockstep.commit.retention;
 
+import dev.lockstep.commit.warehouse.PackHistory;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -247,6 +248,12 @@ public final class Retention {
   /** Any node completes the backup, because the node that made the change may have failed. */
   private void backUpSettings(RetentionSettings settings) {
     if (!settings.isBackedUp()) {
+      // The restored catalog would give its next backup the same name.
+      if (PackHistory.isSuperseded(store, heads.readFromCatalog())) {
+        throw new LockstepException(
+            ErrorCode.DATA_CORRUPTED,
+            "`lockstep catalog restore` has replaced this node's catalog; stop this cluster");
+      }
       SettingsBackups.write(store, settings);
       update(record -> record.markBackedUp(settings));
     }

@@ -1,0 +1,59 @@
+package dev.lockstep.server;
+
+import dev.lockstep.commit.HeadTracker;
+import dev.lockstep.commit.warehouse.PackHistory;
+import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.storage.ObjectStore;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops a node whose catalog a restore has replaced. Its reads would otherwise stay at the old
+ * catalog's last version, and its cleanup would delete the restored cluster's uploads.
+ */
+final class RestoreWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreWatch.class);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private final HeadTracker heads;
+  private final ObjectStore store;
+  private final Runnable stopAction;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("restore-watch").factory());
+  private @Nullable RootPointer previousRoot;
+
+  RestoreWatch(HeadTracker heads, ObjectStore store, Runnable stopAction) {
+    this.heads = heads;
+    this.store = store;
+    this.stopAction = stopAction;
+  }
+
+  void start() {
+    long intervalMillis = POLL_INTERVAL.toMillis();
+    var _ = executor.scheduleWithFixedDelay(this::checkFence, 0, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private void checkFence() {
+    try {
+      RootPointer root = heads.readLatest();
+      // A fenced catalog's root no longer changes, so a busy cluster sends the store nothing.
+      if (root.equals(previousRoot) && PackHistory.isSuperseded(store, root)) {
+        LOG.error("`lockstep catalog restore` has replaced this node's catalog, so it stops serving");
+        stopAction.run();
+      }
+      previousRoot = root;
+    } catch (RuntimeException e) {
+      LOG.debug("cannot check for a restore", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}
