@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,6 +98,21 @@ class NodeStartTest {
       assertThatThrownBy(() -> start.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
     start.get().close();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-wrong-secret-starts-first.md", withExceptions = AssertionError.class)
+  void doesNotStartFirstWithAnotherSecret(@TempDir Path directory) {
+    InMemoryCatalog catalog = new InMemoryCatalog();
+    ObjectStore store = new InMemoryObjectStore();
+    Set<Duty> duties = EnumSet.allOf(Duty.class);
+    Node.start(TestCluster.createConfig("first", directory, duties, null), new Backends(catalog.openSession(), store, List.of(), "region")).close();
+    NodeConfig second =
+        TestCluster.createConfig(
+            "second", directory, duties, new RpcSecurity("another-secret-for-tests", null), NodeConfig.Tuning.EMBEDDED);
+
+    assertThatThrownBy(() -> Node.start(second, new Backends(catalog, store, List.of(), "region")).close())
+        .hasMessageContaining("cluster-secret");
   }
 
   @Test

@@ -1,0 +1,74 @@
+package dev.lockstep.maintenance.cleanup;
+
+import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.input.parquet.ParquetImporter;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.staging.Stager;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A file that was imported in format version 1, which recorded no block checksums. */
+class OldImportTest {
+  private static final String URI = "s3://lake/import.parquet";
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-old-import-has-no-checksums.md", withExceptions = AssertionError.class)
+  void givesItsRowsOrAnErrorAfterLaterDamage(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("import.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      // Above the size that compaction would copy anyway.
+      statement.execute(
+          "COPY (SELECT i AS id, i AS customer, if(i = 0, 'marker', repeat(md5(i::VARCHAR), 40)) AS payload FROM range(20000) r(i)) TO '%s' (FORMAT parquet, COMPRESSION uncompressed)"
+              .formatted(file));
+    }
+    byte[] content = Files.readAllBytes(file);
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      TableName table = warehouse.createTable("events", false);
+      warehouse.objects.overwriteObject(URI, content.clone());
+      importWithoutChecksums(warehouse, warehouse.getTable(table), directory);
+      warehouse.compactFully();
+      warehouse.passTime(RETENTION);
+
+      content[new String(content, ISO_8859_1).indexOf("marker")] ^= 1;
+      warehouse.objects.overwriteObject(URI, content);
+
+      try {
+        assertThat(warehouse.readRowsCold(new VersionSelector.Latest(), table).stream().filter(row -> row.getFirst().equals(0L)))
+            .containsExactly(List.of(0L, 0L, "marker"));
+      } catch (LockstepException e) {
+        assertThat(warehouse.verify().problems()).isNotEmpty();
+      }
+    }
+  }
+
+  private static void importWithoutChecksums(MaintainedWarehouse warehouse, Table table, Path directory) {
+    Stager stager = new Stager(warehouse.objects, new StagingPrefix("0123456789"), directory, new Random(1));
+    DataFile imported = new ParquetImporter(warehouse.objects, stager).importFile(URI, table.getSchema()).getFirst();
+    FileLocation location = imported.location();
+    FileLocation.Tail tail = new FileLocation.Tail(location.tail().length(), location.tail().checksum());
+    EntryContent rows = new EntryContent.Rows(imported.withLocation(new FileLocation(URI, 0, location.length(), 0, tail)));
+    warehouse.commit(_ -> List.of(new Change.WriteRows(TableTarget.of(table), List.of(rows), null)));
+  }
+}
