@@ -94,8 +94,7 @@ public final class DdlExecutor {
     workspace.getSnapshot().listTables(dataset).forEach(table -> dropTable(BoundTable.of(table)));
     relations.stream()
         .filter(Relation.View.class::isInstance)
-        .map(view -> new Change.DropView(new TableName(dataset.name(), view.name())))
-        .forEach(workspace::addDefinitionChange);
+        .forEach(view -> dropView(new TableName(dataset.name(), view.name()), false));
     workspace.addDefinitionChange(new Change.DropDataset(dataset.name()));
   }
 
@@ -157,6 +156,7 @@ public final class DdlExecutor {
         .equals(Identifiers.normalize(table.name().dataset()))) {
       workspace.getRights().checkReadable(table.name().dataset());
     }
+    workspace.getReads().recordClientDefinitionRead(table);
     workspace.addDefinitionChange(new Change.RenameTable(table.toTarget(), newName));
   }
 

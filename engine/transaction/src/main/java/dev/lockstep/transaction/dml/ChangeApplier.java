@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.dml;
 
+import static java.util.stream.Collectors.joining;
+import dev.lockstep.format.schema.TypeKind;
 import static dev.lockstep.transaction.dml.ChangeQuery.ADDS_ROW;
 import static dev.lockstep.transaction.dml.ChangeQuery.REMOVES_ROW;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
@@ -104,7 +106,7 @@ final class ChangeApplier {
     String equalRows = session.bindEqualRows(removedRows, identityColumns);
     Optional<String> unmatchedRow =
         session.describeFirstRow(
-            "(FROM %s EXCEPT ALL FROM %s)".formatted(selectIdentities(equalRows), removedRows),
+            "(FROM %s EXCEPT ALL FROM %s)".formatted(addSigns(equalRows), addSigns(removedRows)),
             identityColumns);
     if (unmatchedRow.isPresent()) {
       throw new LockstepException(
@@ -113,7 +115,38 @@ final class ChangeApplier {
                   + " equal (%s)")
               .formatted(table.name(), unmatchedRow.get()));
     }
+    recordEqualZeros();
     return session.countRows(equalRows);
+  }
+
+  private List<Column> listFloatColumns() {
+    return identityColumns.stream()
+        .filter(column -> column.type().kind() == TypeKind.FLOAT || column.type().kind() == TypeKind.DOUBLE)
+        .toList();
+  }
+
+  /** A delete by value takes 0.0 for -0.0, and NaN for -NaN, although a condition need not. */
+  private String addSigns(String rows) {
+    return "(SELECT %s%s FROM %s)"
+        .formatted(
+            listPhysicalNames(identityColumns),
+            listFloatColumns().stream().map(column -> ", signbit(" + column.getPhysicalName() + ")").collect(joining()),
+            rows);
+  }
+
+  /** The delete also removes a later row with the other sign, which the condition may not cover. */
+  private void recordEqualZeros() {
+    List<Column> floatColumns = listFloatColumns();
+    if (floatColumns.isEmpty()) {
+      return;
+    }
+    String zeroRows =
+        floatColumns.stream()
+            .map(column -> column.getPhysicalName() + " IN (0, 'NaN'::DOUBLE)")
+            .collect(joining(" OR ", "(FROM " + removedRows + " WHERE ", ")"));
+    if (session.countRows(zeroRows) > 0) {
+      session.recordEqualRows(zeroRows, identityColumns);
+    }
   }
 
   private void checkUniqueKeys(String addedKeys) {

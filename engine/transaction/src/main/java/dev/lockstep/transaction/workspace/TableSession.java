@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.workspace;
 
+import java.util.stream.Stream;
+import dev.lockstep.sql.lexer.Token;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
@@ -86,12 +88,32 @@ public final class TableSession implements AutoCloseable {
         bindSelect(
             "SELECT CAST((%s) AS BOOLEAN) FROM (SELECT %s) AS %s (%s)"
                 .formatted(
-                    condition,
+                    removeDataset(condition, alias),
                     listPhysicalNames(columns),
                     Identifiers.quote(alias),
                     joinColumns(columns, column -> Identifiers.quote(column.name()))));
     return Optional.of(new RowPredicate.TransientSql(sql))
         .filter(_ -> isDeterministic() && getScans().isEmpty());
+  }
+
+  /** The row has no dataset, so {@code dataset.table.column} must become {@code table.column}. */
+  private SqlFragment removeDataset(SqlFragment condition, String alias) {
+    List<String> prefix = Stream.of(table.name().dataset(), ".", alias, ".").map(Identifiers::normalize).toList();
+    List<String> texts =
+        condition.tokens().stream()
+            .map(token -> Identifiers.normalize(token.isIdentifier() ? token.getUnquotedText() : token.text()))
+            .toList();
+    List<Token> tokens = new ArrayList<>();
+    for (int index = 0; index < texts.size(); index++) {
+      Token token = condition.tokens().get(index);
+      if (texts.subList(index, Math.min(index + prefix.size(), texts.size())).equals(prefix)) {
+        index += 2;
+        Token name = condition.tokens().get(index);
+        token = new Token(name.kind(), name.text(), name.offset(), token.separator());
+      }
+      tokens.add(token);
+    }
+    return new SqlFragment(tokens);
   }
 
   /** Records the scans so far as reads. A lone scan read only the rows of {@code rowCondition}. */
@@ -122,6 +144,12 @@ public final class TableSession implements AutoCloseable {
   public String bindEqualRows(String relation, List<Column> columns) {
     Filter filter = computeValueFilter(relation, columns);
     return SqlText.renderSemiJoin(session.bindTable(storedTable, filter), relation, columns);
+  }
+
+  /** Records a read of at least the rows of {@link #bindEqualRows}. */
+  public void recordEqualRows(String relation, List<Column> columns) {
+    Filter filter = computeValueFilter(relation, columns);
+    workspace.getReads().recordRead(table, FilterSql.createCoveringPredicate(filter, table.schema()));
   }
 
   public String bindMatchingRows(RowPredicate predicate) {
