@@ -113,6 +113,9 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
     if (value.matches("DEFAULT")) {
       return "NULL";
     }
+    if (column.type().kind() == TypeKind.BLOB) {
+      return ExactCasts.renderBlob(value.toString());
+    }
     return origins.isComputed(value)
         ? value.toString()
         : ExactCasts.renderCast(value.toString(), column);

@@ -208,7 +208,7 @@ public final class DmlExecutor {
       long rowCount =
           executor.applyAsLong(
               new ChangeQuery(
-                  table, target, ValueOrigins.analyzeStatement(statement), hasOtherTables),
+                  table, target, ValueOrigins.analyzeStatement(target, statement), hasOtherTables),
               session);
       if (rowCount == 0) {
         // No write carries the schema that the statement was bound on.

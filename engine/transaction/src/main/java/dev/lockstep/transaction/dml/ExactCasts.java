@@ -1,5 +1,11 @@
 package dev.lockstep.transaction.dml;
 
+import dev.lockstep.query.sql.HexLiterals;
+import com.google.common.primitives.Longs;
+import com.google.common.primitives.Ints;
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.List;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
@@ -16,11 +22,12 @@ import java.util.regex.Pattern;
  */
 final class ExactCasts {
   private static final String ERROR_MARKER = "inexact assignment: ";
+  private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
 
   /** A literal, or a parameter as {@link SqlLiterals} renders it. */
   private static final Pattern NUMBER =
       Pattern.compile(
-          "\\(?(CAST\\()?'?(?<digits>-?\\d+(\\.(?<fraction>\\d*))?)'?( AS (BIGINT|INTEGER|DOUBLE)\\))?\\)?");
+          "\\(?(CAST\\()?'?(?<digits>-?\\d+(\\.(?<fraction>\\d*))?)'?( AS (?<type>BIGINT|INTEGER|DOUBLE)\\))?\\)?");
 
   private static final Pattern UTC_TIMESTAMP =
       Pattern.compile(
@@ -28,42 +35,69 @@ final class ExactCasts {
   private static final Pattern KEYWORD = Pattern.compile("(?i)\\(?(NULL|TRUE|FALSE)\\)?");
   private static final Pattern INTEGER_TYPE = Pattern.compile("U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?");
 
-  /** {@code condition} is a format whose argument is the text of a value. */
+  /** The binder decodes a string literal once it sees the cast to BLOB. */
+  private static final Pattern BLOB_CONSTANT = Pattern.compile("\\(?(unhex\\()?'[^']*'\\)*");
+
+  /** Beyond its integers' range, a float's shortest text is another number than its value. */
+  private static final Loss FLOAT_DIGITS =
+      new Loss(
+          "abs(TRY_CAST(%1$s AS DOUBLE)) > CASE typeof(v) WHEN 'FLOAT' THEN 2 ** 24 WHEN 'DOUBLE' THEN 2 ** 53 END"
+              + " AND TRY_CAST(%1$s AS HUGEINT) <> TRY_CAST(v AS HUGEINT)",
+          "its floating-point type does not hold all of these digits; cast it");
+
+  /** {@code condition} is a format whose argument is the text of the value {@code v}. */
   private record Loss(String condition, String reason) {}
 
   private ExactCasts() {}
 
   /** Like {@link #renderCast(String, Column)}, for a value of DuckDB's {@code sourceType}. */
-  static String renderCast(String value, String sourceType, Column column) {
+  static String renderColumn(String value, String sourceType, boolean isComputed, Column column) {
     ColumnType type = column.type();
+    if (type.kind() == TypeKind.BLOB && sourceType.equals("VARCHAR")) {
+      return HexLiterals.renderEscaping(value);
+    }
     boolean isExact =
-        sourceType.equals(type.toString())
+        isComputed || sourceType.equals(type.toString())
             || (INTEGER_TYPE.matcher(sourceType).matches() && type.kind() != TypeKind.BOOLEAN);
     return isExact ? value : renderCast(value, column);
+  }
+
+  /** Decodes {@code value} as a file's BLOB if it is text. Its type is unknown before binding. */
+  static String renderBlob(String value) {
+    return KEYWORD.matcher(value).matches() || BLOB_CONSTANT.matcher(value).matches() || isCastTo(value, "BLOB")
+        ? value
+        : "list_transform([(%s)], lambda v: if(typeof(v) = 'VARCHAR', %s::BLOB, v::BLOB))[1]"
+            .formatted(value, HexLiterals.renderEscaping("(v::VARCHAR)"));
+  }
+
+  private static boolean isCastTo(String value, String type) {
+    return value.startsWith("CAST(") && value.endsWith(" AS " + type + ")");
   }
 
   /** Returns an expression that an ordinary cast to the type of {@code column} converts exactly. */
   static String renderCast(String value, Column column) {
     ColumnType type = column.type();
-    Optional<Loss> loss = findLoss(type);
-    if (loss.isEmpty() || (value.startsWith("CAST(") && value.endsWith(" AS " + type + ")"))) {
+    List<Loss> losses = listLosses(type);
+    if (losses.isEmpty() || isCastTo(value, type.toString())) {
       return value;
     }
     Optional<String> constant = findExactConstant(value, type);
     if (constant.isPresent()) {
       return constant.get();
     }
+    String refusals =
+        losses.stream()
+            .map(
+                loss ->
+                    "WHEN %s THEN error(%s || left(v::VARCHAR, 100) || %s)"
+                        .formatted(
+                            loss.condition().formatted("v::VARCHAR"),
+                            SqlLiterals.quote(ERROR_MARKER + "column '" + column.name() + "': '"),
+                            SqlLiterals.quote("' is not a valid " + type + ": " + loss.reason())))
+            .collect(Collectors.joining(" "));
     // The lambda evaluates a subquery once. Cast as text, 0.1 gains no digits of its binary form.
-    return """
-                list_transform([(%s)], lambda v: CASE WHEN %s THEN error(%s || left(v::VARCHAR, 100) || %s) \
-                ELSE coalesce(TRY_CAST(v::VARCHAR AS %s), v::%5$s) END)[1]\
-                """
-        .formatted(
-            value,
-            loss.get().condition().formatted("v::VARCHAR"),
-            SqlLiterals.quote(ERROR_MARKER + "column '" + column.name() + "': '"),
-            SqlLiterals.quote("' is not a valid " + type + ": " + loss.get().reason()),
-            type);
+    return "list_transform([(%s)], lambda v: CASE %s ELSE coalesce(TRY_CAST(v::VARCHAR AS %s), v::%3$s) END)[1]"
+        .formatted(value, refusals, type);
   }
 
   /** Gives the failure of an exact cast the code and form of the same failure in a file. */
@@ -93,6 +127,7 @@ final class ExactCasts {
       default ->
           Optional.of(NUMBER.matcher(value))
               .filter(Matcher::matches)
+              .filter(ExactCasts::keepsDigits)
               .filter(match -> match.end("fraction") - match.start("fraction") <= type.scale())
               .map(
                   match ->
@@ -101,10 +136,21 @@ final class ExactCasts {
     };
   }
 
-  private static Optional<Loss> findLoss(ColumnType type) {
-    return Optional.ofNullable(
-        switch (type.kind()) {
-          case SMALLINT, INTEGER, BIGINT, DECIMAL ->
+  /** Returns whether the cast in a match of {@link #NUMBER}, if any, leaves the number as it is. */
+  private static boolean keepsDigits(Matcher match) {
+    String digits = match.group("digits");
+    return switch (Objects.toString(match.group("type"), "")) {
+      case "INTEGER" -> Ints.tryParse(digits) != null;
+      case "BIGINT" -> Longs.tryParse(digits) != null;
+      case "DOUBLE" -> digits.length() <= MAX_EXACT_DOUBLE_DIGITS;
+      default -> true;
+    };
+  }
+
+  private static List<Loss> listLosses(ColumnType type) {
+    return switch (type.kind()) {
+      case SMALLINT, INTEGER, BIGINT, DECIMAL ->
+          List.of(
               new Loss(
                   "length(regexp_extract(%1$s, '[.]([0-9]*[1-9])', 1)) - coalesce(TRY_CAST("
                       + "regexp_extract(%1$s, '[1-9][0-9.]*[eE]([-+]?[0-9]+)', 1) AS BIGINT), 0) > "
@@ -112,19 +158,21 @@ final class ExactCasts {
                   type.scale() == 0
                       ? "it has a fractional part; round or cast it"
                       : "it has more than %d decimal places; round or cast it"
-                          .formatted(type.scale()));
-          case BOOLEAN ->
-              new Loss("TRY_CAST(%s AS DOUBLE) NOT IN (0, 1)", "it is neither 0 nor 1; cast it");
-          case DATE ->
-              new Loss(
-                  "TRY_CAST(%1$s AS TIMESTAMP) <> TRY_CAST(TRY_CAST(%1$s AS DATE) AS TIMESTAMP)",
-                  "it has a time of day; cast it to DATE");
-          case TIMESTAMP ->
-              new Loss(
-                  "regexp_matches(%s, ':[0-9.]+ *[-+][0:]*[1-9]')",
-                  "it has a UTC offset; cast it to TIMESTAMPTZ to store the time in UTC, or to"
-                      + " TIMESTAMP to ignore the offset");
-          default -> null;
-        });
+                          .formatted(type.scale())),
+              FLOAT_DIGITS);
+      case BOOLEAN ->
+          List.of(new Loss("TRY_CAST(%s AS DOUBLE) NOT IN (0, 1)", "it is neither 0 nor 1; cast it"));
+      case DATE ->
+          List.of(new Loss(
+              "TRY_CAST(%1$s AS TIMESTAMP) <> TRY_CAST(TRY_CAST(%1$s AS DATE) AS TIMESTAMP)",
+              "it has a time of day; cast it to DATE"));
+      case TIMESTAMP ->
+          List.of(new Loss(
+              "NOT regexp_full_match(regexp_extract(%s, ':[0-9.]+ *([-+A-Za-z].*)', 1),"
+                  + " '(?i)(Z|(Etc/)?(UTC|GMT))?([-+][0:]+)? *')",
+              "it has a UTC offset or a time zone; cast it to TIMESTAMPTZ to store the time in UTC, or to"
+                  + " TIMESTAMP to ignore the offset"));
+      default -> List.of();
+    };
   }
 }

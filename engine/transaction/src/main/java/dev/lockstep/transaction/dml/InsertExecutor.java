@@ -95,7 +95,7 @@ final class InsertExecutor {
         IntStream.range(0, sourceNames.size()).mapToObj(i -> "s" + i).toList();
     List<Boolean> isComputed =
         insert.source() instanceof QuerySource source
-            ? query.origins().classifyColumns(source.query(), sourceNames.size())
+            ? query.origins().classifyColumns(source.query(), sourceNames)
             : Collections.nCopies(sourceNames.size(), false);
     Map<Column, String> values =
         query.pairValues(
@@ -105,10 +105,7 @@ final class InsertExecutor {
               String name = positionalNames.get(index);
               String sourceType = sourceColumns.get(index).type();
               Column column = columns.get(index);
-              if (column.type().kind() == TypeKind.BLOB && sourceType.equals("VARCHAR")) {
-                return HexLiterals.renderEscaping(name);
-              }
-              return isComputed.get(index) ? name : ExactCasts.renderCast(name, sourceType, column);
+              return ExactCasts.renderColumn(name, sourceType, isComputed.get(index), column);
             });
     String selectList =
         joinColumns(

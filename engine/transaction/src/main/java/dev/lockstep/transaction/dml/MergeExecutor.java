@@ -180,9 +180,9 @@ final class MergeExecutor {
           Optional.of(
               query.renderInsertion(query.bindValues(query.resolveColumns(columns), values)));
       case CopySourceRow(boolean byName) -> {
-        List<Column> columns =
-            query.resolveColumns(
-                byName ? Lists.transform(sourceColumns, ResultColumn::name) : List.of());
+        List<String> sourceNames = Lists.transform(sourceColumns, ResultColumn::name);
+        List<Boolean> isComputed = query.origins().classifySourceColumns(sourceNames);
+        List<Column> columns = query.resolveColumns(byName ? sourceNames : List.of());
         Map<Column, String> values =
             query.pairValues(
                 columns,
@@ -190,9 +190,7 @@ final class MergeExecutor {
                 index -> {
                   ResultColumn source = sourceColumns.get(index);
                   String value = quote(sourceAlias) + "." + quote(source.name());
-                  return query.origins().hasComputedColumns()
-                      ? value
-                      : ExactCasts.renderCast(value, source.type(), columns.get(index));
+                  return ExactCasts.renderColumn(value, source.type(), isComputed.get(index), columns.get(index));
                 });
         yield Optional.of(
             clause.matchKind() == MatchKind.MATCHED

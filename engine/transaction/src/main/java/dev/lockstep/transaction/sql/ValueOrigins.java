@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.sql;
 
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.transaction.sql.ColumnTracer.Output;
 import com.google.common.base.Ascii;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.DmlStatement.Insert;
@@ -15,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Distinguishes the values that a statement computes, with arithmetic or a function, from those
- * that it copies from literals, parameters and columns. Names are not resolved: if a subquery
- * computes any column, every column reference counts as computed.
+ * that it copies from literals, parameters and columns.
  */
 public final class ValueOrigins {
   private static final Set<String> OPERATORS = Set.of("+", "-", "*", "/", "%", "^", "**", "//");
@@ -32,84 +33,59 @@ public final class ValueOrigins {
 
   private static final Set<String> CONSTANT_WORDS = Set.of("null", "true", "false", "end");
 
-  private final boolean hasComputedColumns;
+  private final ColumnTracer tracer;
+  private final List<Output> sourceColumns;
 
-  private ValueOrigins(Stream<SqlFragment> selectItems) {
-    hasComputedColumns = selectItems.anyMatch(item -> hasComputation(item.tokens()));
+  private ValueOrigins(DmlStatement.Target target, @Nullable SqlFragment relations) {
+    tracer = ColumnTracer.create(target.withClause());
+    sourceColumns = relations == null ? List.of() : tracer.traceRelations(relations.tokens(), List.of());
   }
 
-  public static ValueOrigins analyzeStatement(DmlStatement statement) {
+  public static ValueOrigins analyzeStatement(DmlStatement.Target target, DmlStatement statement) {
     return new ValueOrigins(
+        target,
         switch (statement) {
-          case Insert(var target, _, QuerySource(SqlFragment query, _), _) ->
-              Stream.concat(
-                  findSelectItems(target.withClause()),
-                  findSelectItems(query).skip(splitSelectList(query).size()));
-          case Insert insert -> findSelectItems(insert.target().withClause());
-          case Update update -> findSelectItems(update.target().withClause(), update.from());
-          case Merge merge -> findSelectItems(merge.target().withClause(), merge.source());
-          default -> Stream.empty();
+          case Update update -> update.from();
+          case Merge merge -> merge.source();
+          default -> null;
         });
   }
 
   public boolean isComputed(SqlFragment value) {
-    List<Token> tokens = value.tokens();
-    return hasComputation(tokens)
-        || tokens.stream().anyMatch(token -> isOneOf(token, CLOCKS))
-        || (hasComputedColumns
-            && IntStream.range(0, tokens.size()).anyMatch(index -> isColumn(tokens, index)));
+    return tracer.isComputed(value.tokens(), sourceColumns);
   }
 
-  /** Returns whether a column of the statement's source relations counts as computed. */
-  public boolean hasComputedColumns() {
-    return hasComputedColumns;
+  /** Returns whether each of the columns {@code names} of an INSERT's query is computed. */
+  public List<Boolean> classifyColumns(SqlFragment query, List<String> names) {
+    return classifyOutputs(tracer.traceQuery(query.tokens(), List.of()), names);
   }
 
-  /** Returns whether each of the {@code columnCount} columns of an INSERT's query is computed. */
-  public List<Boolean> classifyColumns(SqlFragment query, int columnCount) {
-    List<SqlFragment> items = splitSelectList(query);
-    boolean isAnyComputed = hasComputedColumns || items.stream().anyMatch(this::isComputed);
-    return IntStream.range(0, columnCount)
+  /** Returns whether each of the columns {@code names} of a MERGE's source is computed. */
+  public List<Boolean> classifySourceColumns(List<String> names) {
+    return classifyOutputs(sourceColumns, names);
+  }
+
+  /** Matches by position where it is known, and otherwise by name. */
+  private static List<Boolean> classifyOutputs(List<Output> outputs, List<String> names) {
+    int firstStored = outputs.indexOf(ColumnTracer.STORED_COLUMNS);
+    int leadingCount = firstStored >= 0 ? firstStored : outputs.size() == names.size() ? names.size() : 0;
+    int trailingCount = firstStored < 0 ? 0 : outputs.size() - 1 - outputs.lastIndexOf(ColumnTracer.STORED_COLUMNS);
+    return IntStream.range(0, names.size())
         .mapToObj(
-            index -> items.size() == columnCount ? isComputed(items.get(index)) : isAnyComputed)
+            index -> {
+              if (index < leadingCount) {
+                return outputs.get(index).isComputed();
+              }
+              if (index >= names.size() - trailingCount) {
+                return outputs.get(outputs.size() - names.size() + index).isComputed();
+              }
+              String name = Identifiers.normalize(names.get(index));
+              return outputs.stream().anyMatch(output -> output.isComputed() && output.name().equals(name));
+            })
         .toList();
   }
 
-  /** Returns no item unless {@code query} is a single SELECT. */
-  private static List<SqlFragment> splitSelectList(SqlFragment query) {
-    TokenCursor cursor = new TokenCursor(query.tokens());
-    if (!cursor.isAt("SELECT")) {
-      return List.of();
-    }
-    cursor.readFragment("a query", "UNION", "EXCEPT", "INTERSECT");
-    return cursor.isAtEnd() ? readItems(query.tokens(), 1) : List.of();
-  }
-
-  /** Returns the items of every SELECT list, and the rows of every VALUES list, in text order. */
-  private static Stream<SqlFragment> findSelectItems(@Nullable SqlFragment... fragments) {
-    return Stream.of(fragments)
-        .filter(Objects::nonNull)
-        .map(SqlFragment::tokens)
-        .flatMap(
-            tokens ->
-                IntStream.range(0, tokens.size())
-                    .filter(i -> tokens.get(i).matches("SELECT") || tokens.get(i).matches("VALUES"))
-                    .boxed()
-                    .flatMap(index -> readItems(tokens, index + 1).stream()));
-  }
-
-  /** Leaves syntax errors to DuckDB. */
-  private static List<SqlFragment> readItems(List<Token> tokens, int startIndex) {
-    Stream.Builder<SqlFragment> items = Stream.builder();
-    TokenCursor cursor = new TokenCursor(tokens.subList(startIndex, tokens.size()));
-    while (!cursor.isAtEnd() && !cursor.isAt(",", "FROM", "WHERE", "SELECT", ")", "]", "}")) {
-      items.add(cursor.readFragment("an expression", ",", "FROM", "WHERE", "SELECT"));
-      cursor.accept(",");
-    }
-    return items.build().toList();
-  }
-
-  private static boolean hasComputation(List<Token> tokens) {
+  static boolean hasComputation(List<Token> tokens) {
     for (int index = 1; index < tokens.size(); index++) {
       Token previous = tokens.get(index - 1);
       Token token = tokens.get(index);
@@ -118,11 +94,11 @@ public final class ValueOrigins {
         return true;
       }
     }
-    return false;
+    return tokens.stream().anyMatch(token -> isOneOf(token, CLOCKS));
   }
 
   /** A star counts; an alias and the name of a type do not. */
-  private static boolean isColumn(List<Token> tokens, int index) {
+  static boolean isColumn(List<Token> tokens, int index) {
     Token token = tokens.get(index);
     boolean precedesString =
         index + 1 < tokens.size() && tokens.get(index + 1).kind() == Token.Kind.STRING;

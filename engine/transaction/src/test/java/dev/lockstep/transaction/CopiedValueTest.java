@@ -1,0 +1,99 @@
+package dev.lockstep.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.common.ErrorCode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Assignments of values that the statement does not compute. */
+class CopiedValueTest extends WarehouseTestBase {
+  /** Each assigns {@code %s}, an expression on the source's columns, beside a computed column. */
+  private static final List<String> STATEMENTS =
+      List.of(
+          "INSERT INTO fleet.t (id, n) SELECT id, x FROM (SELECT *, %s AS x, row_number() OVER () AS r FROM fleet.s) WHERE r = 1",
+          "INSERT INTO fleet.t (id, n) SELECT id, %s FROM fleet.s WHERE id > (SELECT max(id) FROM fleet.t)",
+          "INSERT INTO fleet.t (id, n) SELECT * FROM (SELECT id + 0, %s FROM fleet.s)",
+          "INSERT INTO fleet.t (id, n) FROM (SELECT id + 0, %s FROM fleet.s)",
+          "INSERT INTO fleet.t (id, n) SELECT * REPLACE (%s AS v) FROM (SELECT id + 0 AS id, v FROM fleet.s)",
+          "INSERT INTO fleet.t (id, n) SELECT a, b FROM (SELECT id + 0, %s FROM fleet.s) AS q(a, b)",
+          "INSERT INTO fleet.t (id, n) SELECT 3, 1 WHERE false UNION ALL SELECT id + 0, %s FROM fleet.s",
+          "WITH a(k, x) AS (SELECT id + 0, %s FROM fleet.s), b AS (SELECT k, x y FROM a) INSERT INTO fleet.t (id, n) SELECT k, y FROM b",
+          "INSERT INTO fleet.t (id, n) SELECT 2, q.x FROM (SELECT %s AS x FROM fleet.s) q, (SELECT 1 + 1 AS x) p",
+          "WITH a AS (SELECT id + 0 AS k, %s AS x FROM fleet.s) UPDATE fleet.t SET n = (SELECT x FROM a)",
+          "UPDATE fleet.t SET n = q.x FROM (SELECT id - 1 AS k, %s AS x FROM fleet.s) q WHERE q.k = t.id",
+          "MERGE INTO fleet.t USING (SELECT id, %s AS x, row_number() OVER () AS r FROM fleet.s) q ON t.id = q.id WHEN NOT MATCHED THEN INSERT (id, n) VALUES (q.id, q.x)",
+          "MERGE INTO fleet.t USING (SELECT id + 0 AS id, %s AS n FROM fleet.s) q USING (id) WHEN NOT MATCHED THEN INSERT BY NAME");
+
+  @BeforeEach
+  void createTables() {
+    warehouse.execute(
+        "CREATE TABLE fleet.t (id INT, n INT, big BIGINT, price DECIMAL(9,2), ts TIMESTAMP, bytes BLOB, note VARCHAR)",
+        "INSERT INTO fleet.t (id, note) VALUES (1, '\\xdeadbeef')",
+        "CREATE TABLE fleet.s AS SELECT 2 AS id, 7.5 AS v");
+  }
+
+  @Test
+  void refusesACopiedColumnBesideAComputedOne() {
+    for (String statement : STATEMENTS) {
+      warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> warehouse.execute(statement.formatted("v")));
+    }
+  }
+
+  @Test
+  void roundsTheSameColumnIfItIsComputed() {
+    for (String statement : STATEMENTS) {
+      warehouse.execute(statement.formatted("v * 1"));
+
+      assertThat(warehouse.query("SELECT max(n) FROM fleet.t")).as(statement).containsExactly("8");
+      warehouse.execute("TRUNCATE fleet.t", "INSERT INTO fleet.t (id) VALUES (1)");
+    }
+  }
+
+  @Test
+  void appliesAnExplicitCastOfALiteral() {
+    assertStored("price", "CAST(7.5 AS INTEGER)", "8.00");
+    assertStored("price", "CAST(19.99 AS BIGINT)", "20.00");
+    assertStored("big", "CAST(9007199254740993 AS DOUBLE)", "9007199254740992");
+    warehouse.assertRefused(
+        ErrorCode.INVALID_SQL, () -> warehouse.execute("UPDATE fleet.t SET big = CAST(3000000000 AS INTEGER)"));
+  }
+
+  @Test
+  void refusesAFloatWhoseDigitsDifferFromItsValue() {
+    for (String value : List.of("123456792::FLOAT", "1234567890123456768::DOUBLE")) {
+      warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> warehouse.execute("UPDATE fleet.t SET big = " + value));
+    }
+    assertStored("big", "1e18", "1000000000000000000");
+    assertStored("big", "123456792::DOUBLE", "123456792");
+  }
+
+  @Test
+  void refusesANamedTimeZone() {
+    for (String zone : List.of("America/New_York", "EST", "UTC+2")) {
+      warehouse.assertRefused(
+          ErrorCode.INVALID_DATA,
+          () -> warehouse.execute("UPDATE fleet.t SET ts = '2020-01-04 10:00:00 %s'".formatted(zone)));
+    }
+    assertStored("ts", "'2020-01-04 10:00:00 UTC'", "2020-01-04T10:00");
+  }
+
+  @Test
+  void decodesHexadecimalTextInEveryStatement() {
+    for (String statement :
+        List.of(
+            "UPDATE fleet.t SET bytes = note",
+            "UPDATE fleet.t SET bytes = lower(note)",
+            "MERGE INTO fleet.t USING (SELECT 1 AS id, '\\xdeadbeef' AS bytes) q USING (id) WHEN MATCHED THEN UPDATE SET bytes = q.bytes")) {
+      warehouse.execute("UPDATE fleet.t SET bytes = NULL", statement, "UPDATE fleet.t SET bytes = bytes");
+
+      assertThat(warehouse.query("SELECT hex(bytes) FROM fleet.t")).as(statement).containsExactly("DEADBEEF");
+    }
+  }
+
+  private void assertStored(String column, String value, String expected) {
+    warehouse.execute("UPDATE fleet.t SET %s = %s".formatted(column, value));
+    assertThat(warehouse.query("SELECT %s FROM fleet.t".formatted(column))).as(value).containsExactly(expected);
+  }
+}
