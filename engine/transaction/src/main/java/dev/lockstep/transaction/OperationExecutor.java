@@ -116,7 +116,13 @@ final class OperationExecutor {
       session.recordScans(rowCondition);
       // A volatile condition, such as one with now(), may have matched other rows for the writer.
       if (!session.isDeterministic()) {
-        session.getScans().forEach(scan -> workspace.getReads().recordRead(BoundTable.of(scan.table()), RowPredicate.ALL_ROWS));
+        session
+            .getScans()
+            .forEach(
+                scan ->
+                    workspace
+                        .getReads()
+                        .recordRead(BoundTable.of(scan.table()), RowPredicate.ALL_ROWS));
       }
     }
   }

@@ -19,7 +19,8 @@ class ConflictRuleTest extends WarehouseTestBase {
 
   @Test
   void refusesToRenameATableThatLostAColumn() {
-    warehouse.execute("ALTER TABLE fleet.vehicles DROP COLUMN depot", "ALTER TABLE fleet.events ADD fuel INT");
+    warehouse.execute(
+        "ALTER TABLE fleet.vehicles DROP COLUMN depot", "ALTER TABLE fleet.events ADD fuel INT");
 
     assertConflict(initialVersion, "ALTER TABLE fleet.vehicles RENAME TO renamed");
     warehouse.commit(initialBase, Operation.Sql.of("ALTER TABLE fleet.events RENAME TO trips"));
@@ -32,21 +33,29 @@ class ConflictRuleTest extends WarehouseTestBase {
 
     warehouse.commit(initialBase, Operation.Sql.of(update + 1));
 
-    assertThat(warehouse.query("SELECT trips FROM fleet.vehicles WHERE id = 1")).containsExactly("0");
+    assertThat(warehouse.query("SELECT trips FROM fleet.vehicles WHERE id = 1"))
+        .containsExactly("0");
     assertConflict(initialVersion, update + 5);
   }
 
   @Test
   void coversAllRowsOfASubqueryThatReadsTheClock() {
-    long base = warehouse.execute("CREATE TABLE fleet.leases AS SELECT 1 AS id, TIMESTAMPTZ '2020-01-01' AS expires_at");
+    long base =
+        warehouse.execute(
+            "CREATE TABLE fleet.leases AS SELECT 1 AS id, TIMESTAMPTZ '2020-01-01' AS expires_at");
     warehouse.execute("DELETE FROM fleet.leases");
     DeclaredRead read =
         new DeclaredRead.Rows(
-            TableName.parse(VEHICLES), "id IN (SELECT id FROM fleet.leases WHERE expires_at > now())");
+            TableName.parse(VEHICLES),
+            "id IN (SELECT id FROM fleet.leases WHERE expires_at > now())");
 
     warehouse.assertRefused(
         ErrorCode.CONFLICT,
-        () -> warehouse.commit(BaseVersion.of(base), List.of(read), TestWarehouse.createAppend(EVENTS, "{'id':5}")));
+        () ->
+            warehouse.commit(
+                BaseVersion.of(base),
+                List.of(read),
+                TestWarehouse.createAppend(EVENTS, "{'id':5}")));
   }
 
   @Test
@@ -59,7 +68,8 @@ class ConflictRuleTest extends WarehouseTestBase {
 
   @Test
   void doesNotTakeASecondMatchOfNegativeZeroForZero() {
-    warehouse.execute("CREATE TABLE fleet.t (x DOUBLE)", "INSERT INTO fleet.t VALUES (0.0), ('-0.0'::DOUBLE)");
+    warehouse.execute(
+        "CREATE TABLE fleet.t (x DOUBLE)", "INSERT INTO fleet.t VALUES (0.0), ('-0.0'::DOUBLE)");
 
     warehouse.assertRefused(
         ErrorCode.INVALID_SQL,
@@ -67,6 +77,7 @@ class ConflictRuleTest extends WarehouseTestBase {
   }
 
   private void assertConflict(long base, String sql) {
-    warehouse.assertRefused(ErrorCode.CONFLICT, () -> warehouse.commit(BaseVersion.of(base), Operation.Sql.of(sql)));
+    warehouse.assertRefused(
+        ErrorCode.CONFLICT, () -> warehouse.commit(BaseVersion.of(base), Operation.Sql.of(sql)));
   }
 }

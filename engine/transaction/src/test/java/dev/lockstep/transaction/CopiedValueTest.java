@@ -37,7 +37,8 @@ class CopiedValueTest extends WarehouseTestBase {
   @Test
   void refusesACopiedColumnBesideAComputedOne() {
     for (String statement : STATEMENTS) {
-      warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> warehouse.execute(statement.formatted("v")));
+      warehouse.assertRefused(
+          ErrorCode.INVALID_DATA, () -> warehouse.execute(statement.formatted("v")));
     }
   }
 
@@ -57,13 +58,15 @@ class CopiedValueTest extends WarehouseTestBase {
     assertStored("price", "CAST(19.99 AS BIGINT)", "20.00");
     assertStored("big", "CAST(9007199254740993 AS DOUBLE)", "9007199254740992");
     warehouse.assertRefused(
-        ErrorCode.INVALID_SQL, () -> warehouse.execute("UPDATE fleet.t SET big = CAST(3000000000 AS INTEGER)"));
+        ErrorCode.INVALID_SQL,
+        () -> warehouse.execute("UPDATE fleet.t SET big = CAST(3000000000 AS INTEGER)"));
   }
 
   @Test
   void refusesAFloatWhoseDigitsDifferFromItsValue() {
     for (String value : List.of("123456792::FLOAT", "1234567890123456768::DOUBLE")) {
-      warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> warehouse.execute("UPDATE fleet.t SET big = " + value));
+      warehouse.assertRefused(
+          ErrorCode.INVALID_DATA, () -> warehouse.execute("UPDATE fleet.t SET big = " + value));
     }
     assertStored("big", "1e18", "1000000000000000000");
     assertStored("big", "123456792::DOUBLE", "123456792");
@@ -74,7 +77,9 @@ class CopiedValueTest extends WarehouseTestBase {
     for (String zone : List.of("America/New_York", "EST", "UTC+2")) {
       warehouse.assertRefused(
           ErrorCode.INVALID_DATA,
-          () -> warehouse.execute("UPDATE fleet.t SET ts = '2020-01-04 10:00:00 %s'".formatted(zone)));
+          () ->
+              warehouse.execute(
+                  "UPDATE fleet.t SET ts = '2020-01-04 10:00:00 %s'".formatted(zone)));
     }
     assertStored("ts", "'2020-01-04 10:00:00 UTC'", "2020-01-04T10:00");
   }
@@ -86,14 +91,19 @@ class CopiedValueTest extends WarehouseTestBase {
             "UPDATE fleet.t SET bytes = note",
             "UPDATE fleet.t SET bytes = lower(note)",
             "MERGE INTO fleet.t USING (SELECT 1 AS id, '\\xdeadbeef' AS bytes) q USING (id) WHEN MATCHED THEN UPDATE SET bytes = q.bytes")) {
-      warehouse.execute("UPDATE fleet.t SET bytes = NULL", statement, "UPDATE fleet.t SET bytes = bytes");
+      warehouse.execute(
+          "UPDATE fleet.t SET bytes = NULL", statement, "UPDATE fleet.t SET bytes = bytes");
 
-      assertThat(warehouse.query("SELECT hex(bytes) FROM fleet.t")).as(statement).containsExactly("DEADBEEF");
+      assertThat(warehouse.query("SELECT hex(bytes) FROM fleet.t"))
+          .as(statement)
+          .containsExactly("DEADBEEF");
     }
   }
 
   private void assertStored(String column, String value, String expected) {
     warehouse.execute("UPDATE fleet.t SET %s = %s".formatted(column, value));
-    assertThat(warehouse.query("SELECT %s FROM fleet.t".formatted(column))).as(value).containsExactly(expected);
+    assertThat(warehouse.query("SELECT %s FROM fleet.t".formatted(column)))
+        .as(value)
+        .containsExactly(expected);
   }
 }

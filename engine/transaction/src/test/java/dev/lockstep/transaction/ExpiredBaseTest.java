@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.commit.retention.Retention;
@@ -8,9 +9,13 @@ import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.root.CommitInfo;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.transaction.history.CommitLog;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.time.Duration;
 import java.util.List;
@@ -59,10 +64,32 @@ class ExpiredBaseTest extends WarehouseTestBase {
         .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
   }
 
+  @Test
+  void logListsATaggedCommitBeforeAnExpiredOne() {
+    warehouse.createMaintenanceContext().retention().createTag("first", initialVersion);
+    long expiredVersion = warehouse.execute("TRUNCATE " + EVENTS);
+    long latestVersion = warehouse.execute("TRUNCATE " + VEHICLES);
+    expireVersion(expiredVersion);
+    CommitLog log = new CommitLog(warehouse.getResolver());
+
+    assertThat(log.listCommits(null, Long.MAX_VALUE, 10, AccessPolicy.ALLOW_ALL).commits())
+        .extracting(CommitInfo::version)
+        .containsExactly(latestVersion, initialVersion);
+    assertThat(
+            log.listCommits(TableName.parse(EVENTS), Long.MAX_VALUE, 10, AccessPolicy.ALLOW_ALL)
+                .commits())
+        .extracting(CommitInfo::version)
+        .containsExactly(initialVersion);
+  }
+
   private void expireInitialVersion() {
+    expireVersion(initialVersion);
+  }
+
+  private void expireVersion(long version) {
     Retention retention = warehouse.createMaintenanceContext().retention();
     retention.setPolicy(new RetentionPolicy(Duration.ofSeconds(1)));
-    while (retention.readRetainedVersions().contains(initialVersion)) {
+    while (retention.readRetainedVersions().contains(version)) {
       retention.rotateIfDue();
       SystemScheduler.INSTANCE.sleep(Duration.ofMillis(20));
     }

@@ -108,6 +108,47 @@ class HistoryTest extends WarehouseTestBase {
         ErrorCode.CONFLICT, () -> warehouse.commit(initialBase, createAppend(EVENTS, "{'id':5}")));
   }
 
+  @Test
+  void comparesTheRowsOfARenamedTable() {
+    warehouse.execute(
+        "DELETE FROM fleet.vehicles WHERE id = 3", "ALTER TABLE fleet.vehicles RENAME TO cars");
+
+    RowDiff rows =
+        compareWithInitialVersion(AccessPolicy.ALLOW_ALL)
+            .compareRows(TableName.parse("fleet.cars"), 10, _ -> {});
+
+    assertThat(rows.addedRows()).isEmpty();
+    assertThat(rows.removedRows()).containsExactly(List.of(3L, "South", 30));
+  }
+
+  @Test
+  void comparesALaterVersionWithAnEarlierOneAcrossAWidening() {
+    long version =
+        warehouse.execute(
+            "ALTER TABLE fleet.vehicles ALTER trips TYPE BIGINT",
+            "INSERT INTO fleet.vehicles VALUES (5, 'East', 5000000000)");
+    VersionComparator comparator =
+        new VersionComparator(
+            warehouse.getEngine(),
+            warehouse.getSnapshot(version),
+            warehouse.getSnapshot(initialVersion),
+            AccessPolicy.ALLOW_ALL);
+
+    assertThat(comparator.compareRows(VEHICLES_NAME, 10, _ -> {}).removedRows())
+        .containsExactly(List.of(5L, "East", 5_000_000_000L));
+  }
+
+  @Test
+  void givesTheBaseVersionToAStatementThatFollowsAWrite() {
+    warehouse.commit(
+        initialBase,
+        Operation.Sql.of("TRUNCATE fleet.events"),
+        Operation.Sql.of("INSERT INTO fleet.events VALUES (1, 1)"),
+        Operation.Sql.of("UPDATE fleet.events SET id = lockstep_version()"));
+
+    assertThat(readTable(EVENTS)).containsExactly(initialVersion + "|1");
+  }
+
   private VersionComparator compareWithInitialVersion(AccessPolicy policy) {
     return new VersionComparator(
         warehouse.getEngine(),

@@ -51,7 +51,9 @@ public final class Node implements AutoCloseable {
       services.membership().requestStandby();
     }
     shutdown.add(services.membership()).start(services.commits()::isSequencer);
-    shutdown.add(new RestoreWatch(services.commits().getHeadTracker(), backends.store(), this::close)).start();
+    shutdown
+        .add(new RestoreWatch(services.commits().getHeadTracker(), backends.store(), this::close))
+        .start();
     if (warmsUp) {
       shutdown.add(WarmUp.start(config, services));
       shutdown.add(HeapPrefault.start());

@@ -24,7 +24,8 @@ final class RestoreWatch implements AutoCloseable {
   private final ObjectStore store;
   private final Runnable stopAction;
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("restore-watch").factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofVirtual().name("restore-watch").factory());
   private @Nullable RootPointer previousRoot;
 
   RestoreWatch(HeadTracker heads, ObjectStore store, Runnable stopAction) {
@@ -35,7 +36,8 @@ final class RestoreWatch implements AutoCloseable {
 
   void start() {
     long intervalMillis = POLL_INTERVAL.toMillis();
-    var _ = executor.scheduleWithFixedDelay(this::checkFence, 0, intervalMillis, TimeUnit.MILLISECONDS);
+    var _ =
+        executor.scheduleWithFixedDelay(this::checkFence, 0, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   private void checkFence() {
@@ -43,7 +45,8 @@ final class RestoreWatch implements AutoCloseable {
       RootPointer root = heads.readLatest();
       // A fenced catalog's root no longer changes, so a busy cluster sends the store nothing.
       if (root.equals(previousRoot) && PackHistory.isSuperseded(store, root)) {
-        LOG.error("`lockstep catalog restore` has replaced this node's catalog, so it stops serving");
+        LOG.error(
+            "`lockstep catalog restore` has replaced this node's catalog, so it stops serving");
         stopAction.run();
       }
       previousRoot = root;

@@ -1,6 +1,5 @@
 package dev.lockstep.server;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +30,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeStartTest {
   @Test
@@ -101,17 +101,27 @@ class NodeStartTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-wrong-secret-starts-first.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-wrong-secret-starts-first.md",
+      withExceptions = AssertionError.class)
   void doesNotStartFirstWithAnotherSecret(@TempDir Path directory) {
     InMemoryCatalog catalog = new InMemoryCatalog();
     ObjectStore store = new InMemoryObjectStore();
     Set<Duty> duties = EnumSet.allOf(Duty.class);
-    Node.start(TestCluster.createConfig("first", directory, duties, null), new Backends(catalog.openSession(), store, List.of(), "region")).close();
+    Node.start(
+            TestCluster.createConfig("first", directory, duties, null),
+            new Backends(catalog.openSession(), store, List.of(), "region"))
+        .close();
     NodeConfig second =
         TestCluster.createConfig(
-            "second", directory, duties, new RpcSecurity("another-secret-for-tests", null), NodeConfig.Tuning.EMBEDDED);
+            "second",
+            directory,
+            duties,
+            new RpcSecurity("another-secret-for-tests", null),
+            NodeConfig.Tuning.EMBEDDED);
 
-    assertThatThrownBy(() -> Node.start(second, new Backends(catalog, store, List.of(), "region")).close())
+    assertThatThrownBy(
+            () -> Node.start(second, new Backends(catalog, store, List.of(), "region")).close())
         .hasMessageContaining("cluster-secret");
   }
 

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node of the old catalog that outlives a restore. */
 class ReplacedCatalogTest {
-  private static final Set<Duty> ALL_BUT_MAINTENANCE = Set.of(Duty.SEQUENCER, Duty.INGEST, Duty.QUERY);
+  private static final Set<Duty> ALL_BUT_MAINTENANCE =
+      Set.of(Duty.SEQUENCER, Duty.INGEST, Duty.QUERY);
 
   private final ObjectStore store = new InMemoryObjectStore();
   @TempDir private Path directory;
@@ -29,7 +30,9 @@ class ReplacedCatalogTest {
     InMemoryCatalog newCatalog = new InMemoryCatalog();
     try (HttpClient httpClient = HttpClient.newHttpClient();
         Node sequencer = startNode("sequencer", ALL_BUT_MAINTENANCE, oldCatalog)) {
-      new TestClient(httpClient, sequencer.getUrl(), TestCluster.ADMIN_TOKEN).commitSql("CREATE SCHEMA d").expectOk();
+      new TestClient(httpClient, sequencer.getUrl(), TestCluster.ADMIN_TOKEN)
+          .commitSql("CREATE SCHEMA d")
+          .expectOk();
     }
 
     try (Node oldNode = startNode("old", Set.of(Duty.QUERY), oldCatalog)) {
@@ -40,7 +43,8 @@ class ReplacedCatalogTest {
         newNode.getServices().retention().createTag("new", 1);
 
         assertThat(newNode.getServices().retention().listTags()).containsOnlyKeys("new");
-        TestCluster.waitUntil(() -> catchThrowable(oldNode.getServices().admission()::checkNotDraining) != null);
+        TestCluster.waitUntil(
+            () -> catchThrowable(oldNode.getServices().admission()::checkNotDraining) != null);
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.lockstep.commit.retention;
 
-import dev.lockstep.commit.warehouse.PackHistory;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +13,7 @@ import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;

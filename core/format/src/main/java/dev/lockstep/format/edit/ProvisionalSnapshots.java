@@ -48,7 +48,7 @@ public final class ProvisionalSnapshots {
             false,
             List.copyOf(editor.changedTables));
     NodeWriter writer = pack.openScope(PackWriter.SHARED_SCOPE, base.getReader());
-    return Snapshot.openProvisional(
-        writer, version, writer.write(RootManifest.CODEC, new RootManifest(commit, datasets)));
+    return base.openLayer(
+        writer, writer.write(RootManifest.CODEC, new RootManifest(commit, datasets)));
   }
 }

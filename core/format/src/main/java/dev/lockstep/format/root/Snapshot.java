@@ -27,6 +27,7 @@ public final class Snapshot {
 
   private final NodeReader reader;
   private final long version;
+  private final long baseVersion;
   private final NodeRef root;
   private final boolean provisional;
   private final Function<String, @Nullable Dataset> hints;
@@ -38,12 +39,14 @@ public final class Snapshot {
   private Snapshot(
       NodeReader reader,
       long version,
+      long baseVersion,
       NodeRef root,
       boolean provisional,
       Function<String, @Nullable Dataset> hints,
       Consumer<Definition> observer) {
     this.reader = reader;
     this.version = version;
+    this.baseVersion = baseVersion;
     this.root = root;
     this.provisional = provisional;
     this.hints = hints;
@@ -51,7 +54,7 @@ public final class Snapshot {
   }
 
   public static Snapshot open(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(reader, version, root, false, _ -> null, _ -> {});
+    return new Snapshot(reader, version, version, root, false, _ -> null, _ -> {});
   }
 
   public static Snapshot open(NodeReader reader, RootPointer pointer) {
@@ -60,7 +63,12 @@ public final class Snapshot {
 
   /** Opens a root that is not published, and may never be. */
   public static Snapshot openProvisional(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(reader, version, root, true, _ -> null, _ -> {});
+    return new Snapshot(reader, version, version, root, true, _ -> null, _ -> {});
+  }
+
+  /** Opens {@code layerRoot}, which is this snapshot with a transaction's own writes. */
+  public Snapshot openLayer(NodeReader layerReader, NodeRef layerRoot) {
+    return new Snapshot(layerReader, version + 1, baseVersion, layerRoot, true, _ -> null, _ -> {});
   }
 
   /**
@@ -69,16 +77,21 @@ public final class Snapshot {
    * know.
    */
   public Snapshot withDatasetHints(Function<String, @Nullable Dataset> datasetHints) {
-    return new Snapshot(reader, version, root, provisional, datasetHints, observer);
+    return new Snapshot(reader, version, baseVersion, root, provisional, datasetHints, observer);
   }
 
   /** Returns this snapshot, reporting each definition that is looked up to {@code newObserver}. */
   public Snapshot withObserver(Consumer<Definition> newObserver) {
-    return new Snapshot(reader, version, root, provisional, hints, newObserver);
+    return new Snapshot(reader, version, baseVersion, root, provisional, hints, newObserver);
   }
 
   public long getVersion() {
     return version;
+  }
+
+  /** Returns the version below any layers of a transaction's own writes. */
+  public long getBaseVersion() {
+    return baseVersion;
   }
 
   /**

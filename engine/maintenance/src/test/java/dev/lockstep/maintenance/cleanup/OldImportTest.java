@@ -4,8 +4,8 @@ import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.data.StagingPrefix;
@@ -33,7 +33,9 @@ class OldImportTest {
   private static final String URI = "s3://lake/import.parquet";
 
   @Test
-  @ExpectedToFail(value = "journal/bug-old-import-has-no-checksums.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-old-import-has-no-checksums.md",
+      withExceptions = AssertionError.class)
   void givesItsRowsOrAnErrorAfterLaterDamage(@TempDir Path directory) throws Exception {
     Path file = directory.resolve("import.parquet");
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
@@ -55,7 +57,9 @@ class OldImportTest {
       warehouse.objects.overwriteObject(URI, content);
 
       try {
-        assertThat(warehouse.readRowsCold(new VersionSelector.Latest(), table).stream().filter(row -> row.getFirst().equals(0L)))
+        assertThat(
+                warehouse.readRowsCold(new VersionSelector.Latest(), table).stream()
+                    .filter(row -> row.getFirst().equals(0L)))
             .containsExactly(List.of(0L, 0L, "marker"));
       } catch (LockstepException e) {
         assertThat(warehouse.verify().problems()).isNotEmpty();
@@ -63,12 +67,21 @@ class OldImportTest {
     }
   }
 
-  private static void importWithoutChecksums(MaintainedWarehouse warehouse, Table table, Path directory) {
-    Stager stager = new Stager(warehouse.objects, new StagingPrefix("0123456789"), directory, new Random(1));
-    DataFile imported = new ParquetImporter(warehouse.objects, stager).importFile(URI, table.getSchema()).getFirst();
+  private static void importWithoutChecksums(
+      MaintainedWarehouse warehouse, Table table, Path directory) {
+    Stager stager =
+        new Stager(warehouse.objects, new StagingPrefix("0123456789"), directory, new Random(1));
+    DataFile imported =
+        new ParquetImporter(warehouse.objects, stager)
+            .importFile(URI, table.getSchema())
+            .getFirst();
     FileLocation location = imported.location();
-    FileLocation.Tail tail = new FileLocation.Tail(location.tail().length(), location.tail().checksum());
-    EntryContent rows = new EntryContent.Rows(imported.withLocation(new FileLocation(URI, 0, location.length(), 0, tail)));
-    warehouse.commit(_ -> List.of(new Change.WriteRows(TableTarget.of(table), List.of(rows), null)));
+    FileLocation.Tail tail =
+        new FileLocation.Tail(location.tail().length(), location.tail().checksum());
+    EntryContent rows =
+        new EntryContent.Rows(
+            imported.withLocation(new FileLocation(URI, 0, location.length(), 0, tail)));
+    warehouse.commit(
+        _ -> List.of(new Change.WriteRows(TableTarget.of(table), List.of(rows), null)));
   }
 }

@@ -155,7 +155,11 @@ public final class StatementBinder {
     }
     Arguments arguments =
         new Arguments(
-            parsed.literals(), parameters, now, defaultDataset, context.snapshot().getVersion());
+            parsed.literals(),
+            parameters,
+            now,
+            defaultDataset,
+            context.snapshot().getBaseVersion());
     arguments.checkParameterCount(template.parameterCount());
     return bindArguments(template, escapeBlobs(template, arguments, findings), inherited, findings);
   }
@@ -364,6 +368,7 @@ public final class StatementBinder {
   static LockstepException createNotFoundError(TableName name, QueryContext context) {
     return new LockstepException(
         ErrorCode.TABLE_NOT_FOUND,
-        "table %s does not exist at version %d".formatted(name, context.snapshot().getVersion()));
+        "table %s does not exist at version %d"
+            .formatted(name, context.snapshot().getBaseVersion()));
   }
 }

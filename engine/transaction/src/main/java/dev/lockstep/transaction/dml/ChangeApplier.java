@@ -1,16 +1,16 @@
 package dev.lockstep.transaction.dml;
 
-import static java.util.stream.Collectors.joining;
-import dev.lockstep.format.schema.TypeKind;
 import static dev.lockstep.transaction.dml.ChangeQuery.ADDS_ROW;
 import static dev.lockstep.transaction.dml.ChangeQuery.REMOVES_ROW;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
+import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
@@ -121,7 +121,9 @@ final class ChangeApplier {
 
   private List<Column> listFloatColumns() {
     return identityColumns.stream()
-        .filter(column -> column.type().kind() == TypeKind.FLOAT || column.type().kind() == TypeKind.DOUBLE)
+        .filter(
+            column ->
+                column.type().kind() == TypeKind.FLOAT || column.type().kind() == TypeKind.DOUBLE)
         .toList();
   }
 
@@ -130,7 +132,9 @@ final class ChangeApplier {
     return "(SELECT %s%s FROM %s)"
         .formatted(
             listPhysicalNames(identityColumns),
-            listFloatColumns().stream().map(column -> ", signbit(" + column.getPhysicalName() + ")").collect(joining()),
+            listFloatColumns().stream()
+                .map(column -> ", signbit(" + column.getPhysicalName() + ")")
+                .collect(joining()),
             rows);
   }
 

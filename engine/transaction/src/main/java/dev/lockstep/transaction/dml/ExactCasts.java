@@ -1,20 +1,20 @@
 package dev.lockstep.transaction.dml;
 
-import dev.lockstep.query.sql.HexLiterals;
-import com.google.common.primitives.Longs;
 import com.google.common.primitives.Ints;
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.List;
+import com.google.common.primitives.Longs;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.sql.SqlLiterals;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Renders casts that fail where DuckDB's would discard a part of the value, as loading a file does.
@@ -57,14 +57,17 @@ final class ExactCasts {
       return HexLiterals.renderEscaping(value);
     }
     boolean isExact =
-        isComputed || sourceType.equals(type.toString())
+        isComputed
+            || sourceType.equals(type.toString())
             || (INTEGER_TYPE.matcher(sourceType).matches() && type.kind() != TypeKind.BOOLEAN);
     return isExact ? value : renderCast(value, column);
   }
 
   /** Decodes {@code value} as a file's BLOB if it is text. Its type is unknown before binding. */
   static String renderBlob(String value) {
-    return KEYWORD.matcher(value).matches() || BLOB_CONSTANT.matcher(value).matches() || isCastTo(value, "BLOB")
+    return KEYWORD.matcher(value).matches()
+            || BLOB_CONSTANT.matcher(value).matches()
+            || isCastTo(value, "BLOB")
         ? value
         : "list_transform([(%s)], lambda v: if(typeof(v) = 'VARCHAR', %s::BLOB, v::BLOB))[1]"
             .formatted(value, HexLiterals.renderEscaping("(v::VARCHAR)"));
@@ -161,17 +164,20 @@ final class ExactCasts {
                           .formatted(type.scale())),
               FLOAT_DIGITS);
       case BOOLEAN ->
-          List.of(new Loss("TRY_CAST(%s AS DOUBLE) NOT IN (0, 1)", "it is neither 0 nor 1; cast it"));
+          List.of(
+              new Loss("TRY_CAST(%s AS DOUBLE) NOT IN (0, 1)", "it is neither 0 nor 1; cast it"));
       case DATE ->
-          List.of(new Loss(
-              "TRY_CAST(%1$s AS TIMESTAMP) <> TRY_CAST(TRY_CAST(%1$s AS DATE) AS TIMESTAMP)",
-              "it has a time of day; cast it to DATE"));
+          List.of(
+              new Loss(
+                  "TRY_CAST(%1$s AS TIMESTAMP) <> TRY_CAST(TRY_CAST(%1$s AS DATE) AS TIMESTAMP)",
+                  "it has a time of day; cast it to DATE"));
       case TIMESTAMP ->
-          List.of(new Loss(
-              "NOT regexp_full_match(regexp_extract(%s, ':[0-9.]+ *([-+A-Za-z].*)', 1),"
-                  + " '(?i)(Z|(Etc/)?(UTC|GMT))?([-+][0:]+)? *')",
-              "it has a UTC offset or a time zone; cast it to TIMESTAMPTZ to store the time in UTC, or to"
-                  + " TIMESTAMP to ignore the offset"));
+          List.of(
+              new Loss(
+                  "NOT regexp_full_match(regexp_extract(%s, ':[0-9.]+ *([-+A-Za-z].*)', 1),"
+                      + " '(?i)(Z|(Etc/)?(UTC|GMT))?([-+][0:]+)? *')",
+                  "it has a UTC offset or a time zone; cast it to TIMESTAMPTZ to store the time in UTC, or to"
+                      + " TIMESTAMP to ignore the offset"));
       default -> List.of();
     };
   }

@@ -11,8 +11,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.transaction.sql.DmlStatement.CopySourceRow;
 import dev.lockstep.transaction.sql.DmlStatement.DoNothing;

@@ -190,7 +190,8 @@ final class MergeExecutor {
                 index -> {
                   ResultColumn source = sourceColumns.get(index);
                   String value = quote(sourceAlias) + "." + quote(source.name());
-                  return ExactCasts.renderColumn(value, source.type(), isComputed.get(index), columns.get(index));
+                  return ExactCasts.renderColumn(
+                      value, source.type(), isComputed.get(index), columns.get(index));
                 });
         yield Optional.of(
             clause.matchKind() == MatchKind.MATCHED

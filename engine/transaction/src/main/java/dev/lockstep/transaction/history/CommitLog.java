@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.history;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -57,16 +59,22 @@ public final class CommitLog {
     if (table != null) {
       DatasetRights.ofReader(policy).checkReadable(table.dataset());
     }
-    long oldestVersion = Math.max(1, resolver.readRetainedVersions().getLastRangeStart());
+    RangeSet<Long> retained = resolver.readRetainedVersions().ranges();
     long version = Math.min(maxVersion, readLatestVersion());
     VersionIndex index = resolver.readVersionIndex();
     List<CommitInfo> commits = new ArrayList<>();
     int visitedCount = 0;
-    while (commits.size() < limit && visitedCount < MAX_VISITED_VERSION_COUNT) {
-      OptionalLong lastChange = findLastChange(index, table, version, oldestVersion);
+    Optional<Range<Long>> range = findLastRange(retained, version);
+    for (;
+        range.isPresent() && commits.size() < limit && visitedCount < MAX_VISITED_VERSION_COUNT;
+        range = findLastRange(retained, version)) {
+      long oldestVersion = range.get().lowerEndpoint();
+      version = range.get().upperEndpoint() - 1;
+      OptionalLong lastChange = findLastChange(index, table, version);
       version = lastChange.orElse(version);
       if (version < oldestVersion) {
-        break;
+        visitedCount++;
+        continue;
       }
       long firstVersion =
           Math.max(oldestVersion, version + 1 - (lastChange.isPresent() ? 1 : BATCH_SIZE));
@@ -78,8 +86,18 @@ public final class CommitLog {
       visitedCount += (int) (version + 1 - firstVersion);
       version = (commits.size() == limit ? commits.getLast().version() : firstVersion) - 1;
     }
-    return new Page(
-        commits, version < oldestVersion ? OptionalLong.empty() : OptionalLong.of(version));
+    return new Page(commits, range.isEmpty() ? OptionalLong.empty() : OptionalLong.of(version));
+  }
+
+  /**
+   * Returns the last consecutive retained versions up to {@code version}. Tags and pins leave gaps.
+   */
+  private static Optional<Range<Long>> findLastRange(RangeSet<Long> retained, long version) {
+    return retained
+        .subRangeSet(Range.closedOpen(1L, Math.max(1, version + 1)))
+        .asDescendingSetOfRanges()
+        .stream()
+        .findFirst();
   }
 
   private long readLatestVersion() {
@@ -93,8 +111,8 @@ public final class CommitLog {
    * table skips the commits to others. Empty if only a scan can tell, as for a dropped table.
    */
   private static OptionalLong findLastChange(
-      VersionIndex index, @Nullable TableName name, long version, long oldestVersion) {
-    if (name == null || version < oldestVersion) {
+      VersionIndex index, @Nullable TableName name, long version) {
+    if (name == null) {
       return OptionalLong.empty();
     }
     return index.findSnapshot(version).flatMap(snapshot -> snapshot.findTable(name)).stream()

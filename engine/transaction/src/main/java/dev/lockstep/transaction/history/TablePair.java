@@ -16,6 +16,7 @@ import dev.lockstep.query.sql.FilterSql;
 import dev.lockstep.transaction.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record TablePair(@Nullable Table before, @Nullable Table after) {
   private record Entry(long sequence, EntryContent content) {}
 
-  /** Relations of the rows that only one state has, on the columns of {@link #getSchema}. */
+  /** Relations of the rows that only one state has, on the columns of {@link #listColumns}. */
   record Difference(String addedRows, String removedRows) {}
 
   /** Returns whether both are one table, or one is a restored or rebuilt copy of the other. */
@@ -37,8 +38,25 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
     return after != null ? after : requireNonNull(before);
   }
 
-  TableSchema getSchema() {
+  private TableSchema getSchema() {
     return getLastState().getSchema();
+  }
+
+  /**
+   * Returns the last state's columns, each with the wider type, since {@code before} can be newer.
+   */
+  List<Column> listColumns() {
+    return getSchema().columns().stream()
+        .map(
+            column ->
+                Optional.ofNullable(before)
+                    .flatMap(table -> table.getSchema().findColumn(column.id()))
+                    .filter(other -> column.type().canWidenTo(other.type()))
+                    .map(
+                        other ->
+                            new Column(column.id(), column.name(), other.type(), column.nullable()))
+                    .orElse(column))
+        .toList();
   }
 
   Difference bindDifference(InternalSession session) {
@@ -52,7 +70,7 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
 
   /** Returns a filter outside which both states have the same rows, as they share those entries. */
   private Filter computeScope() {
-    if (before == null || after == null) {
+    if (before == null || after == null || !listColumns().equals(getSchema().columns())) {
       return Filter.all();
     }
     TableSchema schema = getSchema();
@@ -74,7 +92,7 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
   }
 
   private String bindRows(InternalSession session, @Nullable Table table, RowPredicate scope) {
-    List<Column> columns = getSchema().columns();
+    List<Column> columns = listColumns();
     if (table == null) {
       return "(%s WHERE FALSE)".formatted(SqlText.renderProjection(columns, List.of()));
     }

@@ -70,22 +70,33 @@ public record VersionComparator(
           ErrorCode.INVALID_REQUEST,
           "limit=%d is not between 1 and %d".formatted(limit, MAX_ROW_LIMIT));
     }
-    Table newTable = after.findTable(name).orElse(null);
-    Table oldTable = newTable == null ? before.getTable(name) : before.findTable(name).orElse(null);
-    if (oldTable != null && newTable != null && !TablePair.areComparable(oldTable, newTable)) {
+    List<TablePair> pairs =
+        pairTables(
+                openTables(before, listUnsharedRelations(before, after)),
+                openTables(after, listUnsharedRelations(after, before)))
+            .stream()
+            .filter(candidate -> candidate.getLastState().getName().equals(name))
+            .toList();
+    if (pairs.size() > 1
+        && pairs.stream()
+            .allMatch(candidate -> candidate.before() == null || candidate.after() == null)) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
           "table %s was replaced by one with other columns; query each version instead"
               .formatted(name));
     }
-    TablePair pair = new TablePair(oldTable, newTable);
+    // A table that was renamed onto the name precedes the dropped one.
+    TablePair pair =
+        pairs.isEmpty()
+            ? new TablePair(before.getTable(name), after.getTable(name))
+            : pairs.getFirst();
     try (InternalSession session = openSession()) {
       TablePair.Difference difference = pair.bindDifference(session);
       String query = "SELECT * FROM %s ORDER BY ALL LIMIT " + (limit + 1);
       var added = readRows(session, query.formatted(difference.addedRows()), rowListener);
       var removed = readRows(session, query.formatted(difference.removedRows()), rowListener);
       return new RowDiff(
-          pair.getSchema().columns(),
+          pair.listColumns(),
           added.stream().limit(limit).toList(),
           removed.stream().limit(limit).toList(),
           Math.max(added.size(), removed.size()) > limit);

@@ -47,12 +47,15 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
         start++;
       }
       boolean isByName = isAt(branch, start - 1, "NAME");
-      outputs = mergeOutputs(outputs, inner.traceBranch(skip(branch, start), outerColumns), isByName);
+      outputs =
+          mergeOutputs(outputs, inner.traceBranch(skip(branch, start), outerColumns), isByName);
     }
     return outputs;
   }
 
-  /** Returns the columns of the subqueries and CTEs of a FROM list, and one entry for its tables. */
+  /**
+   * Returns the columns of the subqueries and CTEs of a FROM list, and one entry for its tables.
+   */
   List<Output> traceRelations(List<Token> tokens, List<Output> outerColumns) {
     List<Output> columns = new ArrayList<>();
     for (List<Token> joined : split(tokens, ",", "JOIN")) {
@@ -72,7 +75,10 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
         outputs = renameOutputs(outputs, relation, aliasIndex + 1);
       }
       for (Output output : outputs) {
-        columns.add(output.equals(STORED_COLUMNS) ? output : new Output(alias, output.name, output.isComputed));
+        columns.add(
+            output.equals(STORED_COLUMNS)
+                ? output
+                : new Output(alias, output.name, output.isComputed));
       }
     }
     return columns;
@@ -91,7 +97,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
         index = findEnd(value, index) - 1;
       } else if (ValueOrigins.isColumn(value, index) && !isAt(value, index + 1, ".")) {
         String name = getName(value.get(index));
-        if (filterByQualifier(columns, value, index).anyMatch(column -> column.isComputed && column.name.equals(name))) {
+        if (filterByQualifier(columns, value, index)
+            .anyMatch(column -> column.isComputed && column.name.equals(name))) {
           return true;
         }
       }
@@ -121,10 +128,13 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     if (isAt(query, 0, "VALUES")) {
       List<Output> outputs = List.of();
       for (List<Token> row : split(skip(query, 1), ",")) {
-        outputs = mergeOutputs(outputs, traceItems(getContent(row, 0), List.of(), outerColumns), false);
+        outputs =
+            mergeOutputs(outputs, traceItems(getContent(row, 0), List.of(), outerColumns), false);
       }
       List<Output> values = outputs;
-      return IntStream.range(0, values.size()).mapToObj(index -> new Output("", "col" + index, values.get(index).isComputed)).toList();
+      return IntStream.range(0, values.size())
+          .mapToObj(index -> new Output("", "col" + index, values.get(index).isComputed))
+          .toList();
     }
     if (!isAt(query, 0, "SELECT", "FROM")) {
       // A query or a join in parentheses.
@@ -137,7 +147,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     return items.isEmpty() ? columns : traceItems(skip(items, start), columns, outerColumns);
   }
 
-  private List<Output> traceItems(List<Token> items, List<Output> columns, List<Output> outerColumns) {
+  private List<Output> traceItems(
+      List<Token> items, List<Output> columns, List<Output> outerColumns) {
     List<Output> outputs = new ArrayList<>();
     List<Output> visibleColumns = new ArrayList<>(concat(columns, outerColumns));
     for (List<Token> item : split(items, ",")) {
@@ -146,7 +157,9 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
         outputs.addAll(expandStar(item, starIndex, columns));
       } else if (!item.isEmpty()) {
         Token name = isAt(item, 1, ":") ? item.getFirst() : item.getLast();
-        Output output = new Output("", name.isIdentifier() ? getName(name) : "", isComputed(item, visibleColumns));
+        Output output =
+            new Output(
+                "", name.isIdentifier() ? getName(name) : "", isComputed(item, visibleColumns));
         outputs.add(output);
         // A later item can refer to this one.
         visibleColumns.add(output);
@@ -158,7 +171,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
   private List<Output> expandStar(List<Token> item, int starIndex, List<Output> columns) {
     List<Output> outputs = new ArrayList<>(filterByQualifier(columns, item, starIndex).toList());
     for (int index = starIndex + 1; index < item.size(); index = findEnd(item, index + 1)) {
-      List<Token> list = isAt(item, index + 1, "(") ? getContent(item, index + 1) : skip(item, index + 1);
+      List<Token> list =
+          isAt(item, index + 1, "(") ? getContent(item, index + 1) : skip(item, index + 1);
       for (Output listed : traceItems(list, columns, List.of())) {
         int position = outputs.stream().map(Output::name).toList().indexOf(listed.name);
         if (isAt(item, index, "EXCLUDE")) {
@@ -174,7 +188,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
   }
 
   /** Keeps the columns that the name at {@code index} of {@code tokens} can refer to. */
-  private static Stream<Output> filterByQualifier(List<Output> columns, List<Token> tokens, int index) {
+  private static Stream<Output> filterByQualifier(
+      List<Output> columns, List<Token> tokens, int index) {
     if (index < 2 || !isAt(tokens, index - 1, ".")) {
       return columns.stream();
     }
@@ -183,29 +198,58 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     return columns.stream().filter(column -> column.qualifier.equals(isTraced ? qualifier : ""));
   }
 
-  private static List<Output> mergeOutputs(List<Output> first, List<Output> second, boolean isByName) {
-    if (isByName || first.size() != second.size() || concat(first, second).contains(STORED_COLUMNS)) {
-      return first.isEmpty() || isByName ? concat(first, second) : first.contains(STORED_COLUMNS) ? second : first;
+  private static List<Output> mergeOutputs(
+      List<Output> first, List<Output> second, boolean isByName) {
+    if (isByName
+        || first.size() != second.size()
+        || concat(first, second).contains(STORED_COLUMNS)) {
+      return first.isEmpty() || isByName
+          ? concat(first, second)
+          : first.contains(STORED_COLUMNS) ? second : first;
     }
     return IntStream.range(0, first.size())
-        .mapToObj(index -> new Output("", first.get(index).name, first.get(index).isComputed || second.get(index).isComputed))
+        .mapToObj(
+            index ->
+                new Output(
+                    "",
+                    first.get(index).name,
+                    first.get(index).isComputed || second.get(index).isComputed))
         .toList();
   }
 
   /** Applies the list of column names at {@code listIndex} of {@code tokens}, if there is one. */
-  private static List<Output> renameOutputs(List<Output> outputs, List<Token> tokens, int listIndex) {
+  private static List<Output> renameOutputs(
+      List<Output> outputs, List<Token> tokens, int listIndex) {
     if (!isAt(tokens, listIndex, "(") || outputs.contains(STORED_COLUMNS)) {
       return outputs;
     }
     List<Token> names = getContent(tokens, listIndex).stream().filter(Token::isIdentifier).toList();
     return IntStream.range(0, outputs.size())
-        .mapToObj(index -> index < names.size() ? new Output("", getName(names.get(index)), outputs.get(index).isComputed) : outputs.get(index))
+        .mapToObj(
+            index ->
+                index < names.size()
+                    ? new Output("", getName(names.get(index)), outputs.get(index).isComputed)
+                    : outputs.get(index))
         .toList();
   }
 
   private static boolean startsJoin(List<Token> tokens, int index) {
     return !tokens.get(index).isIdentifier()
-        || isAt(tokens, index, "ON", "USING", "INNER", "LEFT", "RIGHT", "FULL", "CROSS", "NATURAL", "ASOF", "SEMI", "ANTI", "POSITIONAL");
+        || isAt(
+            tokens,
+            index,
+            "ON",
+            "USING",
+            "INNER",
+            "LEFT",
+            "RIGHT",
+            "FULL",
+            "CROSS",
+            "NATURAL",
+            "ASOF",
+            "SEMI",
+            "ANTI",
+            "POSITIONAL");
   }
 
   private static List<Token> findClause(List<Token> query, String keyword, String nextKeyword) {
@@ -219,7 +263,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     int start = 0;
     for (int index = 0; index < tokens.size(); index = findEnd(tokens, index)) {
       boolean isOperand =
-          isAt(tokens, index - 1, ".", "AS", "WITHIN") || (isAt(tokens, index, "FROM") && isAt(tokens, index - 1, "DISTINCT"));
+          isAt(tokens, index - 1, ".", "AS", "WITHIN")
+              || (isAt(tokens, index, "FROM") && isAt(tokens, index - 1, "DISTINCT"));
       if (isAt(tokens, index, separators) && !isOperand) {
         parts.add(tokens.subList(start, index));
         start = index + 1;
@@ -248,7 +293,9 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
   }
 
   private static boolean isAt(List<Token> tokens, int index, String... texts) {
-    return index >= 0 && index < tokens.size() && Stream.of(texts).anyMatch(tokens.get(index)::matches);
+    return index >= 0
+        && index < tokens.size()
+        && Stream.of(texts).anyMatch(tokens.get(index)::matches);
   }
 
   private static String getName(Token token) {

@@ -1,18 +1,14 @@
 package dev.lockstep.transaction.sql;
 
-import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.transaction.sql.ColumnTracer.Output;
 import com.google.common.base.Ascii;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.lexer.Token;
-import dev.lockstep.transaction.sql.DmlStatement.Insert;
+import dev.lockstep.transaction.sql.ColumnTracer.Output;
 import dev.lockstep.transaction.sql.DmlStatement.Merge;
-import dev.lockstep.transaction.sql.DmlStatement.QuerySource;
 import dev.lockstep.transaction.sql.DmlStatement.Update;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +34,8 @@ public final class ValueOrigins {
 
   private ValueOrigins(DmlStatement.Target target, @Nullable SqlFragment relations) {
     tracer = ColumnTracer.create(target.withClause());
-    sourceColumns = relations == null ? List.of() : tracer.traceRelations(relations.tokens(), List.of());
+    sourceColumns =
+        relations == null ? List.of() : tracer.traceRelations(relations.tokens(), List.of());
   }
 
   public static ValueOrigins analyzeStatement(DmlStatement.Target target, DmlStatement statement) {
@@ -68,8 +65,10 @@ public final class ValueOrigins {
   /** Matches by position where it is known, and otherwise by name. */
   private static List<Boolean> classifyOutputs(List<Output> outputs, List<String> names) {
     int firstStored = outputs.indexOf(ColumnTracer.STORED_COLUMNS);
-    int leadingCount = firstStored >= 0 ? firstStored : outputs.size() == names.size() ? names.size() : 0;
-    int trailingCount = firstStored < 0 ? 0 : outputs.size() - 1 - outputs.lastIndexOf(ColumnTracer.STORED_COLUMNS);
+    int leadingCount =
+        firstStored >= 0 ? firstStored : outputs.size() == names.size() ? names.size() : 0;
+    int trailingCount =
+        firstStored < 0 ? 0 : outputs.size() - 1 - outputs.lastIndexOf(ColumnTracer.STORED_COLUMNS);
     return IntStream.range(0, names.size())
         .mapToObj(
             index -> {
@@ -80,7 +79,8 @@ public final class ValueOrigins {
                 return outputs.get(outputs.size() - names.size() + index).isComputed();
               }
               String name = Identifiers.normalize(names.get(index));
-              return outputs.stream().anyMatch(output -> output.isComputed() && output.name().equals(name));
+              return outputs.stream()
+                  .anyMatch(output -> output.isComputed() && output.name().equals(name));
             })
         .toList();
   }

@@ -1,7 +1,5 @@
 package dev.lockstep.transaction.workspace;
 
-import java.util.stream.Stream;
-import dev.lockstep.sql.lexer.Token;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
@@ -24,6 +22,7 @@ import dev.lockstep.query.TableScan;
 import dev.lockstep.query.sql.FilterSql;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.sql.SqlText;
@@ -32,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The DuckDB session of one statement on one table. A <em>relation</em> is trusted SQL that can
@@ -98,10 +98,14 @@ public final class TableSession implements AutoCloseable {
 
   /** The row has no dataset, so {@code dataset.table.column} must become {@code table.column}. */
   private SqlFragment removeDataset(SqlFragment condition, String alias) {
-    List<String> prefix = Stream.of(table.name().dataset(), ".", alias, ".").map(Identifiers::normalize).toList();
+    List<String> prefix =
+        Stream.of(table.name().dataset(), ".", alias, ".").map(Identifiers::normalize).toList();
     List<String> texts =
         condition.tokens().stream()
-            .map(token -> Identifiers.normalize(token.isIdentifier() ? token.getUnquotedText() : token.text()))
+            .map(
+                token ->
+                    Identifiers.normalize(
+                        token.isIdentifier() ? token.getUnquotedText() : token.text()))
             .toList();
     List<Token> tokens = new ArrayList<>();
     for (int index = 0; index < texts.size(); index++) {
@@ -149,7 +153,9 @@ public final class TableSession implements AutoCloseable {
   /** Records a read of at least the rows of {@link #bindEqualRows}. */
   public void recordEqualRows(String relation, List<Column> columns) {
     Filter filter = computeValueFilter(relation, columns);
-    workspace.getReads().recordRead(table, FilterSql.createCoveringPredicate(filter, table.schema()));
+    workspace
+        .getReads()
+        .recordRead(table, FilterSql.createCoveringPredicate(filter, table.schema()));
   }
 
   public String bindMatchingRows(RowPredicate predicate) {
