@@ -141,7 +141,7 @@ final class ExactCasts {
 
   /** Returns whether the cast in a match of {@link #NUMBER}, if any, leaves the number as it is. */
   private static boolean keepsDigits(Matcher match) {
-    String digits = match.group("digits");
+    String digits = Objects.requireNonNull(match.group("digits"));
     return switch (Objects.toString(match.group("type"), "")) {
       case "INTEGER" -> Ints.tryParse(digits) != null;
       case "BIGINT" -> Longs.tryParse(digits) != null;
