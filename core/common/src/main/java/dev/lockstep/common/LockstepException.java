@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An error with a stable code and a message that is safe to show to the client. */
 public class LockstepException extends RuntimeException {
+  /** A message can quote a value of any size, and must fit in a response. */
+  private static final int MAX_MESSAGE_LENGTH = 64 << 10;
+
   private final ErrorCode code;
 
   public LockstepException(ErrorCode code, String message) {
@@ -14,7 +17,7 @@ public class LockstepException extends RuntimeException {
 
   public LockstepException(ErrorCode code, String message, @Nullable Throwable cause) {
     // An overloaded node refuses more requests than it answers, so a refusal must be cheap.
-    super(message, cause, true, /* writableStackTrace= */ code != ErrorCode.OVERLOADED);
+    super(truncateMessage(message), cause, true, /* writableStackTrace= */ code != ErrorCode.OVERLOADED);
     this.code = code;
   }
 
@@ -33,5 +36,11 @@ public class LockstepException extends RuntimeException {
         ErrorCode.UNAVAILABLE,
         "a read or write failed on this node, whose disk may be full; retry on another node",
         cause);
+  }
+
+  private static String truncateMessage(String message) {
+    return message.length() <= MAX_MESSAGE_LENGTH
+        ? message
+        : message.substring(0, message.offsetByCodePoints(MAX_MESSAGE_LENGTH, -1)) + "...";
   }
 }

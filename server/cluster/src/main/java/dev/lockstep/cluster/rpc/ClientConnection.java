@@ -64,6 +64,11 @@ final class ClientConnection extends FrameHandler {
     return true;
   }
 
+  /** Returns the calls that no deadline ends. */
+  List<ClientCall> listStreams() {
+    return callsById.values().stream().filter(call -> call.deadline == null).toList();
+  }
+
   /** Closes the connection after its last call. */
   void startDraining() {
     isDraining = true;

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.rpc;
 
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -50,12 +51,16 @@ abstract class FrameHandler extends ByteToMessageDecoder {
   }
 
   /**
-   * Drops the frames of a call whose transmission has not begun, and returns whether there were
-   * any.
+   * Drops the frames of a call whose transmission has not begun, and returns whether its request was
+   * among them.
    */
   final boolean discardFrames(int callId) {
-    boolean hadSmallFrame = smallFrames.removeIf(frame -> frame.callId() == callId);
-    return largeFrames.removeIf(frame -> frame.callId() == callId) || hadSmallFrame;
+    boolean hadRequest =
+        Stream.concat(smallFrames.stream(), largeFrames.stream())
+            .anyMatch(frame -> frame.callId() == callId && frame.kind() == Frame.Kind.REQUEST);
+    smallFrames.removeIf(frame -> frame.callId() == callId);
+    largeFrames.removeIf(frame -> frame.callId() == callId);
+    return hadRequest;
   }
 
   final void closeChannel() {

@@ -34,6 +34,9 @@ final class Peer {
    */
   private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(3);
 
+  /** With {@link #RECONNECT_TIMEOUT}, a stream outlasts a pause of 10 s. */
+  private static final Duration DRAINING_PING_TIMEOUT = Duration.ofSeconds(7);
+
   /** A peer that accepts connections and stays silent is overloaded, and each one adds to that. */
   private static final int MAX_RECONNECT_DOUBLINGS = 3;
 
@@ -169,7 +172,34 @@ final class Peer {
     connection = null;
     if (current != null) {
       current.startDraining();
+      probeStreams(current);
     }
+  }
+
+  /**
+   * Pings a {@code draining} connection while it has streams, and fails them if it stays silent.
+   * The responses on a newer connection say nothing about this one.
+   */
+  private void probeStreams(ClientConnection draining) {
+    if (draining.listStreams().isEmpty()) {
+      return;
+    }
+    ResponseFuture ping = new ResponseFuture(RpcMethod.PING, Frame.EMPTY);
+    ping.call.deadline =
+        eventLoop.schedule(
+            () -> {
+              String reason = "its connection was silent for " + DRAINING_PING_TIMEOUT;
+              draining.listStreams().forEach(stream -> failCall(stream, reason));
+              failCall(ping.call, reason);
+            },
+            DRAINING_PING_TIMEOUT.toNanos(),
+            TimeUnit.NANOSECONDS);
+    var _ =
+        ping.handle(
+            (_, _) ->
+                eventLoop.schedule(
+                    () -> probeStreams(draining), PING_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+    draining.startCall(ping.call);
   }
 
   private synchronized boolean startReconnect() {
