@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb;
 
+import java.util.regex.Matcher;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.process.ExitCause;
@@ -32,12 +33,18 @@ public final class ErrorTranslator {
   private static final String AUTHENTICATION_ERROR =
       "Invalid Input Error: Computed AES tag differs";
 
+  private static final Pattern VALUE_FREE_PREFIX =
+      Pattern.compile("[A-Za-z ]{1,40} Error: [A-Za-z_ ]{0,200}");
+  private static final Pattern SYSTEM_ERROR =
+      Pattern.compile(
+          "No space left on device|Disk quota exceeded|Input/output error|Permission denied"
+              + "|No such file or directory|Too many open files|Read-only file system");
+
   private ErrorTranslator() {}
 
   static LockstepException translateError(String error, InstanceSettings settings) {
-    String message =
-        GENERATED_TEXT.matcher(ARROW_WRAPPER.matcher(error).replaceFirst("$1")).replaceAll("");
-    if (message.startsWith("Out of Memory Error")) {
+    String message = removeGeneratedText(error);
+    if (isOutOfMemory(error)) {
       return message.contains("max_temp_directory_size")
           ? createLimitError("spill", settings.getSpillLimitBytes())
           : translateExit(ExitCause.MEMORY, settings);
@@ -48,7 +55,7 @@ public final class ErrorTranslator {
         && !message.contains(settings.directory().toString())) {
       return new LockstepException(ErrorCode.INVALID_SQL, message);
     }
-    LOG.warn("DuckDB failed: {}", error);
+    LOG.warn("DuckDB failed: {}", redactValues(message));
     return message.startsWith("IO Error") || isSpillFileDamaged
         ? new LockstepException(
             ErrorCode.UNAVAILABLE,
@@ -58,9 +65,26 @@ public final class ErrorTranslator {
             "the statement failed inside the SQL engine; the node's log has the cause");
   }
 
+  /** Returns whether {@code error} reports the memory or spill limit, which statements share. */
+  static boolean isOutOfMemory(String error) {
+    return removeGeneratedText(error).startsWith("Out of Memory Error");
+  }
+
+  private static String removeGeneratedText(String error) {
+    return GENERATED_TEXT.matcher(ARROW_WRAPPER.matcher(error).replaceFirst("$1")).replaceAll("");
+  }
+
+  /** Returns the words of {@code message} before anything that could be, or enclose, a value. */
+  static String redactValues(String message) {
+    Matcher prefix = VALUE_FREE_PREFIX.matcher(message);
+    Matcher systemError = SYSTEM_ERROR.matcher(message);
+    return (prefix.lookingAt() ? prefix.group() : "")
+        + (systemError.find() ? "... " + systemError.group() : "...");
+  }
+
   static LockstepException translateExit(ExitCause cause, InstanceSettings settings) {
     return switch (cause) {
-      case MEMORY -> createLimitError("memory", settings.memoryLimitBytes());
+      case MEMORY, KILLED -> createLimitError("memory", settings.memoryLimitBytes());
       case CRASH ->
           new LockstepException(
               ErrorCode.INTERNAL,

@@ -70,7 +70,7 @@ public final class Execution implements AutoCloseable {
 
   private Workload workload = Workload.QUERIES;
   private @Nullable RemoteSession session;
-  private @Nullable Integer shapeHash;
+  private volatile @Nullable Integer shapeHash;
   private long cpuNanos;
   private volatile boolean isHeapLimited;
 

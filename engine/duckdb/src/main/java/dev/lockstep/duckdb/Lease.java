@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb;
 
+import java.util.function.BooleanSupplier;
 import dev.lockstep.duckdb.process.ExitCause;
 import dev.lockstep.duckdb.protocol.Message;
 import dev.lockstep.duckdb.protocol.MessageChannel;
@@ -14,13 +15,18 @@ final class Lease implements AutoCloseable {
   private final ChildConnection connection;
   private final ConnectionPool pool;
   private final SourceFeeder feeder;
+ private final Runnable onUnstoppable;
+ private final BooleanSupplier isOnlyUser;
 
   // Guarded by this.
   private boolean busy;
   private boolean reusable = true;
   private boolean closed;
 
-  Lease(ChildConnection connection, ConnectionPool pool, SourceFeeder feeder) {
+  /** {@code onUnstoppable} runs if the cancellation of a request ends the process. */
+  Lease(ChildConnection connection, ConnectionPool pool, SourceFeeder feeder, Runnable onUnstoppable) {
+    this.onUnstoppable = onUnstoppable;
+    this.isOnlyUser = connection.process().getUsage().addUser();
     this.connection = connection;
     this.pool = pool;
     this.feeder = feeder;
@@ -72,6 +78,11 @@ final class Lease implements AutoCloseable {
     return message;
   }
 
+  /** Returns whether another lease has used the process during this one. */
+  boolean hasSharedProcess() {
+    return !isOnlyUser.getAsBoolean();
+  }
+
   /** Kills the process if a request is running, for a process that has no other user. */
   synchronized void killBusyProcess() {
     if (busy) {
@@ -83,13 +94,14 @@ final class Lease implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+ connection.process().getUsage().removeUser();
     if (reusable && !busy) {
       pool.addConnection(connection);
       return;
     }
     connection.channel().close();
     if (busy) {
-      connection.process().cancelRequest(connection.id());
+      connection.process().cancelRequest(connection.id(), onUnstoppable);
       // The requesting thread may still be reading a source.
       Thread.startVirtualThread(feeder::close);
     }

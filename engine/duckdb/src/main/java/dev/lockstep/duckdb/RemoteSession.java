@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteSession {
   private static final int MAX_ATTEMPTS = 5;
+  private static final int REQUIRED_ISOLATION_SUSPICIONS = 2;
   private static final long HEAP_BYTES_PER_JSON_BYTE = 16;
   private static final long HEAP_BYTES_PER_ROW_BYTE = 3;
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
@@ -45,6 +46,8 @@ final class RemoteSession {
 
   private boolean stateObserved;
   private int suspicionCount;
+ private int stopCount;
+ private int isolatedKillCount;
   private @Nullable ChildProcess process;
 
   // Guarded by this.
@@ -69,8 +72,13 @@ final class RemoteSession {
         Message result = checkResult(sendWithPermit(request));
         if (request.getType() == MessageType.EXECUTE) {
           stateRequests.add(request);
+        } else if (isIsolated()) {
+          // Already at the first rows, since their reader may keep the isolated process for long.
+          execution.findShape(workload).ifPresent(database.getQuarantine()::recordSuccess);
         }
         return result;
+      } catch (SharedMemoryException e) {
+        handleSharedMemoryError(e, !stateObserved && attempt < MAX_ATTEMPTS);
       } catch (IOException e) {
         handleLostConnection(!stateObserved && attempt < MAX_ATTEMPTS);
       }
@@ -102,6 +110,9 @@ final class RemoteSession {
     execution.checkActive();
     try {
       return checkResult(requireNonNull(current).receiveResult(MessageType.CONTINUE));
+    } catch (SharedMemoryException e) {
+      handleSharedMemoryError(e, false);
+      throw e;
     } catch (IOException e) {
       handleLostConnection(false);
       throw new UncheckedIOException(e);
@@ -124,13 +135,15 @@ final class RemoteSession {
     if (result.getType() == MessageType.ERROR) {
       String text = result.readString();
       String code = result.readString();
+      Lease current = getLease();
+      if (current != null && !isIsolated() && current.hasSharedProcess() && ErrorTranslator.isOutOfMemory(text)) {
+        throw new SharedMemoryException();
+      }
       throw code.isEmpty()
           ? ErrorTranslator.translateError(text, settings)
           : new LockstepException(ErrorCode.valueOf(code), text);
     }
-    if (result.getType() == MessageType.DONE && isIsolated()) {
-      execution.findShape(workload).ifPresent(database.getQuarantine()::recordSuccess);
-    }
+    
     return result;
   }
 
@@ -149,7 +162,8 @@ final class RemoteSession {
         new Lease(
             idle == null ? ChildConnection.open(target, settings, execution) : idle,
             pool,
-            new SourceFeeder(execution));
+            new SourceFeeder(execution),
+ () -> quarantineShape(/* knownToCrash= */ false));
     synchronized (this) {
       lease = created;
     }
@@ -166,7 +180,7 @@ final class RemoteSession {
     if (isIsolated() || (suspicionCount == 0 && !quarantined)) {
       return isIsolated();
     }
-    boolean required = quarantined || suspicionCount > 1;
+    boolean required = quarantined || suspicionCount >= REQUIRED_ISOLATION_SUSPICIONS;
     if (!execution.acquirePermit(
         processes.getIsolationPermit(), required ? QUARANTINE_TIMEOUT : ISOLATION_TIMEOUT)) {
       if (!required) {
@@ -192,24 +206,38 @@ final class RemoteSession {
     }
     execution.checkActive();
     ExitCause cause = execution.await(requireNonNull(process).reportLostConnection());
-    boolean responsible = isIsolated() && cause != ExitCause.STOPPED;
+    // One SIGKILL may come from anyone. A second one is taken for the kernel's lack of memory.
+    boolean responsible =
+        isIsolated()
+            && cause != ExitCause.STOPPED
+            && (cause != ExitCause.KILLED || ++isolatedKillCount > 1);
     disconnect();
-    suspicionCount += cause == ExitCause.STOPPED ? 0 : 1;
+    // After several stops a statement leaves the shared process too, or it might never finish.
+    suspicionCount += cause == ExitCause.STOPPED && ++stopCount == 1 ? 0 : 1;
     if (repeatable && !responsible) {
       return;
     }
     if (cause != ExitCause.STOPPED) {
-      execution
-          .findShape(workload)
-          .ifPresent(
-              shape ->
-                  database
-                      .getQuarantine()
-                      .addShape(shape, responsible && cause == ExitCause.CRASH));
+      quarantineShape(responsible && cause == ExitCause.CRASH);
     }
     execution.abort(
         ErrorTranslator.translateExit(responsible ? cause : ExitCause.STOPPED, settings));
     execution.checkActive();
+  }
+
+  /** Returns only if the request is {@code repeatable}. Its repetition or its retry runs alone. */
+  private void handleSharedMemoryError(SharedMemoryException error, boolean repeatable) {
+    disconnect();
+    suspicionCount += REQUIRED_ISOLATION_SUSPICIONS;
+    if (!repeatable) {
+      quarantineShape(/* knownToCrash= */ false);
+      execution.abort(error);
+      execution.checkActive();
+    }
+  }
+
+  private void quarantineShape(boolean knownToCrash) {
+    execution.findShape(workload).ifPresent(shape -> database.getQuarantine().addShape(shape, knownToCrash));
   }
 
   private boolean isQuarantined() {
@@ -240,6 +268,15 @@ final class RemoteSession {
     if (isolated) {
       isolated = false;
       processes.getIsolationPermit().release();
+    }
+  }
+
+  /** DuckDB ran out of memory or spill space, of which other statements held a part. */
+  private static final class SharedMemoryException extends LockstepException {
+    SharedMemoryException() {
+      super(
+          ErrorCode.UNAVAILABLE,
+          "concurrent statements exhausted the node's query memory; retry the statement");
     }
   }
 }

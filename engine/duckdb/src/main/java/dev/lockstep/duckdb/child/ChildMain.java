@@ -116,7 +116,8 @@ public final class ChildMain {
     }
     ChildSession session = sessions.get(id);
     if (session != null && !session.cancelRequest(cancellationTimeout)) {
-      Runtime.getRuntime().halt(ProcessControl.CANCELLATION_EXIT_CODE);
+      IO.println(ProcessControl.UNSTOPPABLE_LINE + id);
+Runtime.getRuntime().halt(ProcessControl.CANCELLATION_EXIT_CODE);
     }
   }
 }

@@ -38,6 +38,7 @@ public final class ChildProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ChildProcess.class);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration UNSTOPPABLE_REPORT_TIMEOUT = Duration.ofSeconds(30);
 
   /** The heap starts small and shrinks again. The supervisor limits it with all other memory. */
   private static final List<String> JVM_OPTIONS =
@@ -74,6 +75,8 @@ public final class ChildProcess {
   private final AtomicLong cpuNanos = new AtomicLong();
   private final CompletableFuture<@Nullable Void> readiness = new CompletableFuture<>();
   private final CompletableFuture<ExitCause> exitCause = new CompletableFuture<>();
+  private final Map<String, Runnable> unstoppableListeners = new ConcurrentHashMap<>();
+  private final UsageCounter usage = new UsageCounter();
   private final Set<InstanceSettings> instances = ConcurrentHashMap.newKeySet();
 
   ChildProcess(Workload workload) {
@@ -146,6 +149,9 @@ public final class ChildProcess {
       for (String line = output.readLine(); line != null; line = output.readLine()) {
         if (line.equals(ProcessControl.READY_LINE)) {
           readiness.complete(null);
+        } else if (line.startsWith(ProcessControl.UNSTOPPABLE_LINE)) {
+          String connectionId = line.substring(ProcessControl.UNSTOPPABLE_LINE.length());
+          unstoppableListeners.getOrDefault(connectionId, () -> {}).run();
         } else {
           LOG.warn("{}: {}", this, line);
         }
@@ -170,6 +176,10 @@ public final class ChildProcess {
     return readiness;
   }
 
+  public UsageCounter getUsage() {
+ return usage;
+ }
+
   public boolean isRunning() {
     return !exitCause.isDone();
   }
@@ -190,7 +200,11 @@ public final class ChildProcess {
     return exitCause;
   }
 
-  public void cancelRequest(long connectionId) {
+  /** Runs {@code onUnstoppable} if the process exits because the request does not stop. */
+  public void cancelRequest(long connectionId, Runnable onUnstoppable) {
+    String key = Long.toString(connectionId);
+    unstoppableListeners.put(key, onUnstoppable);
+    runLater(UNSTOPPABLE_REPORT_TIMEOUT, () -> unstoppableListeners.remove(key));
     sendCommand(ProcessControl.CANCEL_COMMAND + connectionId);
   }
 

@@ -6,8 +6,10 @@ import dev.lockstep.duckdb.protocol.ProcessControl;
 public enum ExitCause {
   /** A fault in native code. */
   CRASH,
-  /** It exceeded its resident size or its heap, or the kernel killed it. */
+  /** It exceeded its resident size or its heap. */
   MEMORY,
+  /** It got SIGKILL from outside the node: from an operator, or from a kernel that lacks memory. */
+  KILLED,
   /** None of its running statements is at fault. */
   STOPPED;
 
@@ -19,7 +21,8 @@ public enum ExitCause {
 
   static ExitCause fromExitCode(int exitCode) {
     return switch (exitCode) {
-      case OUT_OF_HEAP, SIGKILL -> MEMORY;
+      case OUT_OF_HEAP -> MEMORY;
+ case SIGKILL -> KILLED;
       case ProcessControl.CANCELLATION_EXIT_CODE, SIGHUP, SIGINT, SIGTERM -> STOPPED;
       default -> CRASH;
     };

@@ -25,6 +25,9 @@ public final class ProcessControl {
   /** The exit code of a child in which a cancelled statement did not stop. */
   public static final int CANCELLATION_EXIT_CODE = 70;
 
+  /** Precedes the id of the connection because of which the process is about to exit. */
+  public static final String UNSTOPPABLE_LINE = "unstoppable ";
+
   private static final Pattern RESIDENT_SIZE = Pattern.compile("RssAnon:\\s*(\\d+) kB");
 
   private ProcessControl() {}

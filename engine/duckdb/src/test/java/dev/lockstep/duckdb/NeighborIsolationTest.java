@@ -1,0 +1,223 @@
+package dev.lockstep.duckdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.process.ChildProcess;
+import dev.lockstep.duckdb.process.ExitCause;
+import dev.lockstep.duckdb.process.ProcessGroup;
+import dev.lockstep.duckdb.process.Supervisor;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
+import java.util.function.BooleanSupplier;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What one statement's use of a DuckDB process does to the statements of other clients. */
+final class NeighborIsolationTest {
+  private static final String STREAM = "FROM range(2000000)";
+
+  private final ProcessGroup processes = Supervisor.getInstance().getGroup(Workload.QUERIES);
+  private Database database;
+
+  @BeforeEach
+  void openDatabase(@TempDir Path directory) {
+    database = new Database(directory, 1, 112 << 20);
+  }
+
+  @AfterEach
+  void closeDatabase() {
+    database.close();
+  }
+
+  @Test
+  void repeatsAloneAStatementThatLacksTheMemoryOfOthers() {
+    Execution holder = openExecution("holder");
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    String source = registerSource(holder, () -> {
+      pause.complete(null);
+      resumption.join();
+    });
+    // The second input of the aggregate is read while it holds the state of the first.
+    CompletableFuture<Object> held = CompletableFuture.supplyAsync(
+        () -> holder.startQuery("SELECT median(range) FROM (FROM range(4000000) UNION ALL FROM %s)".formatted(source)).getScalar(),
+        Futures.VIRTUAL_THREADS);
+    CompletableFuture.anyOf(pause, held).join();
+
+    try {
+      assertThat(query("neighbor", "SELECT median(range) FROM range(4000001)")).isEqualTo(2000000.0);
+    } finally {
+      resumption.complete(null);
+    }
+    assertThat(held.join()).isEqualTo(1999999.0);
+  }
+
+  @Test
+  void refusesAStatementThatLacksMemoryAlone() {
+    openExecution("stream").startQuery(STREAM);
+
+    assertThatThrownBy(() -> query("large", "SELECT median(range) FROM range(100000000)"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void isolatesAShapeWhoseCancellationEndedTheProcess() {
+    expireUnstoppableStatement();
+    Execution stream = openExecution("stream");
+    stream.startQuery(STREAM);
+
+    expireUnstoppableStatement();
+
+    assertThat(countRemainingRows(stream)).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-duckdb-restart-breaks-streams.md", withExceptions = LockstepException.class)
+  void keepsAStreamWhileAnotherStatementEndsTheProcess() {
+    Execution stream = openExecution("stream");
+    stream.startQuery(STREAM);
+
+    expireUnstoppableStatement();
+
+    assertThat(countRemainingRows(stream)).isPositive();
+  }
+
+  @Test
+  void finishesAStatementWhileTheSharedProcessKeepsStopping() {
+    Execution execution = openExecution("report");
+    String source =
+        registerSource(
+            execution,
+            () -> {
+              if (processes.getIsolationPermit().availablePermits() > 0) {
+                processes.getSharedProcess().kill(ExitCause.STOPPED);
+                killProcesses();
+              }
+            });
+
+    assertThat(execution.startQuery("SELECT n FROM " + source).getScalar()).isEqualTo(7);
+  }
+
+  @Test
+  void repeatsAnIsolatedStatementAfterOneSigkill() {
+    Execution execution = openExecution("page");
+    AtomicInteger scanCount = new AtomicInteger();
+    String source =
+        registerSource(
+            execution,
+            () -> {
+              // The first signal hits the shared process, and the second the isolated one.
+              if (scanCount.incrementAndGet() <= 2) {
+                killProcesses();
+              }
+            });
+
+    assertThat(execution.startQuery("SELECT n FROM " + source).getScalar()).isEqualTo(7);
+  }
+
+  @Test
+  void runsAShapeWhileItsInterruptedReaderStreamsAgain() {
+    Execution interrupted = openExecution("export");
+    interrupted.startQuery(STREAM);
+    killProcesses();
+    assertThatThrownBy(() -> countRemainingRows(interrupted))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+
+    openExecution("export").startQuery(STREAM);
+
+    assertThat(query("export", "FROM range(1)")).isEqualTo(0L);
+  }
+
+  @Test
+  void logsNoValueOfAFailure() {
+    assertThat(ErrorTranslator.redactValues("INTERNAL Error: Failed to fold 'secret' or 4711"))
+        .isEqualTo("INTERNAL Error: Failed to fold ...");
+    assertThat(ErrorTranslator.redactValues("IO Error: Could not write file \"a\": No space left on device"))
+        .isEqualTo("IO Error: Could not write file ... No space left on device");
+  }
+
+  /** Returns once the process of the statement has ended. */
+  private void expireUnstoppableStatement() {
+    Execution execution = openExecution("unstoppable");
+    CompletableFuture<ChildProcess> start = new CompletableFuture<>();
+    String source =
+        registerSource(
+            execution,
+            () ->
+                start.complete(
+                    processes.getIsolationPermit().availablePermits() > 0
+                        ? processes.getSharedProcess()
+                        : processes.getIsolatedProcess()));
+    var _ =
+        CompletableFuture.supplyAsync(
+            () -> execution.startQuery("SELECT levenshtein(repeat('a', n * 1000000), repeat('b', n * 1000000)) FROM " + source),
+            Futures.VIRTUAL_THREADS);
+    ChildProcess process = start.join();
+    double initialCpuSeconds = Supervisor.getInstance().readCpuSeconds();
+    waitUntil(() -> Supervisor.getInstance().readCpuSeconds() > initialCpuSeconds + 2);
+    execution.expire();
+    waitUntil(() -> !process.isRunning());
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  private static void killProcesses() {
+    for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+      child.destroyForcibly();
+      child.onExit().join();
+    }
+  }
+
+  private Execution openExecution(String shape) {
+    Execution execution = database.openExecution(Duration.ofMinutes(2));
+    execution.setShape(shape);
+    return execution;
+  }
+
+  private Object query(String shape, String sql) {
+    try (Execution execution = openExecution(shape)) {
+      return execution.startQuery(sql).getScalar();
+    }
+  }
+
+  /** Returns a FROM item with one row, in which n is 7. */
+  private static String registerSource(Execution execution, Runnable onScan) {
+    return execution.registerRowSource(
+        RowSource.ofRows(
+            List.of(new Column(1, "n", ColumnType.of(TypeKind.INTEGER), true)),
+            1,
+            () -> {
+              onScan.run();
+              return List.of(List.<Object>of(7)).iterator();
+            }));
+  }
+
+  private static int countRemainingRows(Execution execution) {
+    int rowCount = 0;
+    RowBatch batch;
+    do {
+      batch = execution.readBatch();
+      rowCount += batch.rows().size();
+    } while (!batch.last());
+    return rowCount;
+  }
+}
