@@ -172,6 +172,32 @@ final class PageReader {
   }
 
   /** A header does not record its length, and its statistics can be long. */
+  /**
+   * Skips all pages, and returns the heap that their reader needs: the dictionary and the largest
+   * other page. Damage ends the count, because the decoder reports it with its position.
+   */
+  long measurePageBytes(int bytesPerDictionaryEntry) {
+    long dictionaryBytes = 0;
+    long maxDataBytes = 0;
+    try {
+      while (offset < endOffset) {
+        PageHeader header = readHeader();
+        offset += header.getCompressed_page_size();
+        int size = header.getUncompressed_page_size();
+        checkState(size >= 0 && size <= MAX_PAGE_BYTES, "a page has an invalid size");
+        if (header.isSetDictionary_page_header()) {
+          long entryCount = Math.clamp(header.getDictionary_page_header().getNum_values(), 0, size);
+          dictionaryBytes = size + entryCount * bytesPerDictionaryEntry;
+        } else {
+          maxDataBytes = Math.max(maxDataBytes, size);
+        }
+      }
+    } catch (IOException | RuntimeException expected) {
+      // The decoder fails at the same page.
+    }
+    return dictionaryBytes + maxDataBytes;
+  }
+
   private PageHeader readHeader() throws IOException {
     for (int maxLength = TYPICAL_HEADER_BYTES; ; maxLength *= 16) {
       ByteBuffer input = source.readRange(offset, Math.clamp(endOffset - offset, 0, maxLength));

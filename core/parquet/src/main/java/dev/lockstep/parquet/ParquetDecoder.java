@@ -55,7 +55,8 @@ public final class ParquetDecoder {
         return null;
       }
       RowGroup rowGroup = rowGroups.next();
-      remainingRowCount = rowGroup.getNum_rows();
+      PageMemory.checkRowGroup(source, rowGroup, columns, PageMemory.BOXED_ENTRY_BYTES);
+ remainingRowCount = rowGroup.getNum_rows();
       chunks =
           columns.stream().map(column -> new ColumnChunkDecoder(source, rowGroup, column)).toList();
     }

@@ -82,8 +82,8 @@ final class RowLoader {
         LOG.info("loading table={} row by row after code={}", table.name(), e.getCode());
       }
     }
-    try {
-      return workspace.getStager().stageRows(table.schema(), source);
+    try (ThrottledSource throttled = new ThrottledSource(source, workspace.getCancellation())) {
+      return workspace.getStager().stageRows(table.schema(), throttled);
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.input.parquet;
 
+import dev.lockstep.parquet.PageMemory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
@@ -50,10 +51,12 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
     ParquetFooter footer;
     try (FileChannel channel = FileChannel.open(file.getPath())) {
       footer = ParquetFooter.read(channel);
+      if (footer.getRowCount() < MIN_BULK_ROW_COUNT) {
+        return Optional.empty();
+      }
+      PageMemory.checkCopiersFit(channel, footer);
     }
-    return footer.getRowCount() < MIN_BULK_ROW_COUNT
-        ? Optional.empty()
-        : Optional.of(new ParquetColumnReader(file, footer, schema, options));
+    return Optional.of(new ParquetColumnReader(file, footer, schema, options));
   }
 
   @Override

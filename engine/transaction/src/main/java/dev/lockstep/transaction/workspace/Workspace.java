@@ -95,6 +95,10 @@ public final class Workspace {
   }
 
   /** Sets the signal that stops the queries of later operations. */
+  public Cancellation getCancellation() {
+ return cancellation;
+ }
+
   public void setCancellation(Cancellation newCancellation) {
     cancellation = newCancellation;
   }
