@@ -238,7 +238,7 @@ public final class Transaction implements AutoCloseable {
             case OpenResult.Finished(Outcome.Committed(long version)) ->
                 throw new AlreadyCommittedException(key, version);
             case OpenResult.Finished(Outcome.Refused(var code, String reason)) ->
-                throw new LockstepException(code, reason);
+                throw new LockstepException(code, workspace.getRights().redactRefusal(reason));
           };
     }
     return attempt;

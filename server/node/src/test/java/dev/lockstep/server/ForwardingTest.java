@@ -1,5 +1,8 @@
 package dev.lockstep.server;
 
+import dev.lockstep.common.Futures;
+import java.util.concurrent.CompletableFuture;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -81,11 +84,12 @@ class ForwardingTest extends SingleNodeTest {
 
   @AfterEach
   void stopReplicas() {
-    servers.forEach(RpcServer::close);
-  }
+    cancelCount.incrementAndGet();
+ servers.forEach(RpcServer::close);
+ }
 
-  @Test
-  void runsNothingOnAColdNodeWhileReplicasAreOverloaded() {
+ @Test
+ void runsNothingOnAColdNodeWhileReplicasAreOverloaded() {
     behaviors.addAll(List.of(Behavior.REFUSE, Behavior.REFUSE));
 
     assertThatThrownBy(this::runQuery).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
@@ -112,6 +116,28 @@ class ForwardingTest extends SingleNodeTest {
 
     assertThatThrownBy(this::runQuery).hasMessageContaining("not repeated");
     assertThat(fatalFlags).containsExactly(false, true);
+  }
+
+  @Test
+  void doesNotRepeatANewLiteralOfAKnownShapeWhoseNodeDied() {
+    String sql = "SELECT repeat('a', %d) FROM " + events;
+    client.query(sql.formatted(1)).expectOk();
+    behaviors.addAll(List.of(Behavior.ANSWER, Behavior.CRASH, Behavior.DRAIN));
+    runQuery(sql.formatted(1));
+
+    assertThatThrownBy(() -> runQuery(sql.formatted(2))).hasMessageContaining("not repeated");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-overloaded-node-answers-late.md", withExceptions = AssertionError.class)
+  void refusesAPageThatNoReplicaAdmits() {
+    // Such replicas answer pings on their event loops, while their handlers wait for a carrier.
+    behaviors.addAll(List.of(Behavior.STALL, Behavior.STALL));
+
+    assertThat(CompletableFuture.supplyAsync(this::runQuery, Futures.VIRTUAL_THREADS)
+            .handle((_, error) -> error.getCause() instanceof LockstepException cause ? cause.getCode() : null))
+        .succeedsWithin(Duration.ofSeconds(12))
+        .isEqualTo(ErrorCode.OVERLOADED);
   }
 
   @Test

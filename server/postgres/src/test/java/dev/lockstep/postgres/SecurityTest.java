@@ -1,5 +1,7 @@
 package dev.lockstep.postgres;
 
+import org.postgresql.copy.CopyIn;
+import org.postgresql.PGConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -143,6 +145,17 @@ class SecurityTest extends EndpointTestBase {
 
     assertSqlState("28P01", () -> execute(limited, "COMMIT"));
     assertSqlState("28P01", () -> endpoint.connect(token.token(), ""));
+    assertThat(query("SELECT * FROM t")).isEmpty();
+  }
+
+  @Test
+  void commitsNoCopyWhoseTokenIsRevokedBeforeItsEnd() throws SQLException {
+    CopyIn copy = limited.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY t FROM STDIN");
+    copy.writeToCopy(new byte[] {'1', '\n'}, 0, 2);
+
+    endpoint.node().getServices().tokens().revokeToken(ADMIN, token.info().id());
+
+    assertThatThrownBy(copy::endCopy).isInstanceOf(SQLException.class);
     assertThat(query("SELECT * FROM t")).isEmpty();
   }
 

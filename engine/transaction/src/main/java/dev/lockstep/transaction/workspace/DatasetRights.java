@@ -1,5 +1,8 @@
 package dev.lockstep.transaction.workspace;
 
+import static java.util.Objects.requireNonNull;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Identifiers;
@@ -9,6 +12,8 @@ import java.util.function.Predicate;
 /** The datasets that a writer may read and change. Both are asked with normalized names. */
 public record DatasetRights(AccessPolicy readPolicy, Predicate<String> writePolicy) {
   public static final DatasetRights ALL = new DatasetRights(AccessPolicy.ALLOW_ALL, _ -> true);
+
+  private static final Pattern REFUSAL_SUBJECT = Pattern.compile("(?:table |view |dataset )?(['\"]?)(\\w+)\\1[. ]");
 
   public static DatasetRights ofReader(AccessPolicy readPolicy) {
     return new DatasetRights(readPolicy, _ -> false);
@@ -20,6 +25,19 @@ public record DatasetRights(AccessPolicy readPolicy, Predicate<String> writePoli
 
   public void checkWritable(String dataset) {
     checkRight(writePolicy.test(Identifiers.normalize(dataset)), "write", dataset);
+  }
+
+  /**
+   * Returns the recorded reason of a key's refusal if its subject is readable. Any writer can send
+   * the key, and the reason can quote a row.
+   */
+  public String redactRefusal(String reason) {
+    Matcher subject = REFUSAL_SUBJECT.matcher(reason);
+    // No dataset can have the empty name, so only a policy for all datasets accepts it.
+    String dataset = subject.lookingAt() ? requireNonNull(subject.group(2)) : "";
+    return readPolicy.canRead(Identifiers.normalize(dataset))
+        ? reason
+        : "the commit with this key was refused; the reason needs the right to read its dataset";
   }
 
   private static void checkRight(boolean isGranted, String action, String dataset) {

@@ -1,5 +1,7 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.commit.ClientConnection;
+import com.google.common.collect.Lists;
 import com.google.common.base.Ascii;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.KeyState;
@@ -63,16 +65,17 @@ final class CommitApi {
           fields
               .toRequest(key, principal, parts, services.snapshots())
               .withUploads(parts.getFiles());
-      Caller caller = new Caller(principal, exchange.monitorConnection(), cancellation);
+      ClientConnection connection = exchange.monitorConnection();
       Supplier<CommitResult> commit =
-          () -> services.transactions().commit(request, caller.connection(), cancellation);
+          () -> services.transactions().commit(request, connection, cancellation);
       List<String> statements = listStatements(request);
       long sqlLength = statements.stream().mapToLong(String::length).sum();
       try (var _ = SqlCost.openLease(services.admission().getMemoryBudget(), sqlLength)) {
+        // A load continues after its client has left, so that the client's retry need not repeat it.
+        Caller caller =
+            new Caller(principal, statements.isEmpty() ? ClientConnection.ALWAYS_OPEN : connection, cancellation);
         result =
-            statements.isEmpty()
-                ? commit.get()
-                : services.statements().runWrite(caller, statements, null, commit);
+            services.statements().runWrite(caller, statements.isEmpty() ? describeLoads(request) : statements, null, commit);
       }
     } catch (KeyReusedException e) {
       // That client reports success after IDEMPOTENCY_KEY_REUSED.
@@ -102,6 +105,12 @@ final class CommitApi {
     return statements;
   }
 
+  private static List<String> describeLoads(CommitRequest request) {
+    return Lists.transform(
+        request.operations(),
+        operation -> operation instanceof Operation.OnTable load ? "LOAD " + load.table() : "RESTORE");
+  }
+
   private static String formatDelete(TableName table, String where) {
     return "DELETE FROM " + table + " WHERE " + where;
   }
@@ -109,7 +118,8 @@ final class CommitApi {
   private void getOutcome(Exchange exchange) throws IOException {
     String key = exchange.getPathParameter("key");
     KeyState state = services.commits().getCommitter().findOutcome(key);
-    if (RunKeys.isRunKey(key)
+    // A writer takes "committed" for its own success. A token that cannot write has sent no commit.
+    if ((RunKeys.isRunKey(key) || exchange.getPrincipal().grants().canWriteAny())
         && state instanceof KeyState.Finished(Outcome.Committed(long version))) {
       services
           .transactions()

@@ -1,5 +1,7 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.server.service.WriteTimeouts;
+import dev.lockstep.query.Cancellation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.common.LockstepException;
@@ -62,7 +64,7 @@ final class MaintenanceApi {
   private static void runTask(Exchange exchange, Function<Consumer<Record>, Record> task)
       throws IOException {
     exchange.getPrincipal().grants().checkAdmin();
-    OutputStream output = exchange.openStream(NDJSON_MEDIA_TYPE);
+    OutputStream output = exchange.openStream(NDJSON_MEDIA_TYPE, WriteTimeouts.getPauseTimeout(null), new Cancellation());
     AtomicLong lastProgressNanos = new AtomicLong(MonotonicClock.SYSTEM.getNanos());
     try {
       Record result =

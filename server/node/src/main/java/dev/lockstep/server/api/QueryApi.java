@@ -1,5 +1,6 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.server.service.WriteTimeouts;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -125,8 +126,9 @@ final class QueryApi {
   private void sendPage(Exchange exchange, Caller caller, QueryFields fields, ReadSource source)
       throws IOException {
     if (acceptsArrow(exchange)) {
-      OutputStream output = exchange.openStream(ARROW_MEDIA_TYPE);
-      try (Page page = openPage(exchange, caller, fields.toRequest(source, ResultFormat.ARROW))) {
+      QueryRequest request = fields.toRequest(source, ResultFormat.ARROW);
+      OutputStream output = exchange.openStream(ARROW_MEDIA_TYPE, WriteTimeouts.getPauseTimeout(request.timeout()), caller.cancellation());
+      try (Page page = openPage(exchange, caller, request)) {
         exchange.setHeader(VERSION, Long.toString(page.getVersion()));
         page.writeResults(output);
       }

@@ -1,5 +1,6 @@
 package dev.lockstep.server.api;
 
+import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.common.ErrorCode;
@@ -79,18 +80,30 @@ final class UploadedParts implements AutoCloseable {
     }
   }
 
-  private Path spoolContent(byte[] prefix, InputStream content) throws IOException {
+  private Path spoolContent(byte[] prefix, InputStream content) {
     Path file = directory.resolve(UUID.randomUUID().toString());
     spooledPaths.add(file);
     CRC32C checksum = new CRC32C();
-    try (OutputStream output =
-        new BufferedOutputStream(
-            new CheckedOutputStream(Files.newOutputStream(file), checksum), SPOOL_BUFFER_BYTES)) {
+    byte[] buffer = new byte[SPOOL_BUFFER_BYTES];
+    try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(file), checksum)) {
       output.write(prefix);
-      content.transferTo(output);
+      for (int length; (length = fillBuffer(content, buffer)) > 0; ) {
+        output.write(buffer, 0, length);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot spool an upload to " + file, e);
     }
     files.add(new LocalFile(file, (int) checksum.getValue()));
     return file;
+  }
+
+  /** A failure to read is the client's error, unlike a failure to write. */
+  private static int fillBuffer(InputStream content, byte[] buffer) {
+    try {
+      return content.readNBytes(buffer, 0, buffer.length);
+    } catch (IOException e) {
+      throw MultipartReader.createMalformedError(e);
+    }
   }
 
   List<LocalFile> getFiles() {

@@ -44,6 +44,10 @@ public record Grants(boolean admin, Set<String> read, Set<String> write) {
     return admin || containsDataset(write, dataset);
   }
 
+  public boolean canWriteAny() {
+ return admin || !write.isEmpty();
+ }
+
   public boolean canReadAll() {
     return canRead(ALL_DATASETS);
   }
@@ -53,7 +57,7 @@ public record Grants(boolean admin, Set<String> read, Set<String> write) {
   }
 
   public void checkWriteAny() {
-    checkRight(admin || !write.isEmpty(), "the right to write any dataset");
+    checkRight(canWriteAny(), "the right to write any dataset");
   }
 
   public void checkWriteAll() {

@@ -1,5 +1,9 @@
 package dev.lockstep.server.http;
 
+import dev.lockstep.server.service.WriteTimeouts;
+import dev.lockstep.query.Cancellation;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -36,6 +40,8 @@ public final class Exchange {
   static final String JSON_MEDIA_TYPE = "application/json";
 
   private static final int MIN_DIRECT_CHUNK_BYTES = 64 << 10;
+ private static final int MAX_WRITE_BYTES = 256 << 10;
+ private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
   private final ServerRequest request;
   private final RequestBody requestBody;
@@ -150,7 +156,25 @@ public final class Exchange {
   }
 
   public void sendBytes(String mediaType, byte[] body) {
-    response.header(HeaderNames.CONTENT_TYPE, mediaType).send(body);
+    response.header(HeaderNames.CONTENT_TYPE, mediaType);
+    if (body.length <= MAX_WRITE_BYTES) {
+      WriteTimeouts.runWrite(WRITE_TIMEOUT, () -> false, () -> response.send(body));
+      return;
+    }
+    // In parts, so that the timeout applies to a pause and not to the whole transfer.
+    response.contentLength(body.length);
+    isStreaming = true;
+    OutputStream output = response.outputStream();
+    try {
+      for (int offset = 0; offset < body.length; offset += MAX_WRITE_BYTES) {
+        int start = offset;
+        int length = Math.min(MAX_WRITE_BYTES, body.length - start);
+        WriteTimeouts.runWrite(WRITE_TIMEOUT, () -> false, () -> output.write(body, start, length));
+      }
+      WriteTimeouts.runWrite(WRITE_TIMEOUT, () -> false, () -> finishStream(output));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public void sendNoContent() {
@@ -161,8 +185,10 @@ public final class Exchange {
    * Returns the body of a chunked response. The status is sent with the first byte, so an earlier
    * exception still becomes an error response. Close the stream only after success: after a later
    * exception the connection is closed without the last chunk, so that the client sees a failure.
+   *
+   * @param pauseTimeout how long a write may wait for the client, unless {@code cancellation} is set
    */
-  public OutputStream openStream(String mediaType) {
+  public OutputStream openStream(String mediaType, Duration pauseTimeout, Cancellation cancellation) {
     Supplier<OutputStream> body =
         Suppliers.memoize(
             () -> {
@@ -175,35 +201,47 @@ public final class Exchange {
 
       @Override
       public void write(int value) throws IOException {
-        body.get().write(value);
+        runWrite(() -> body.get().write(value));
       }
 
       @Override
       public void write(byte[] buffer, int offset, int length) throws IOException {
+        runWrite(() -> writeBytes(buffer, offset, length));
+      }
+
+      private void writeBytes(byte[] buffer, int offset, int length) throws IOException {
         if (length < MIN_DIRECT_CHUNK_BYTES) {
           body.get().write(buffer, offset, length);
         } else if (hasSentChunk) {
-          flush();
+          body.get().flush();
           chunks.writeChunk(buffer, offset, length);
         } else {
           body.get().write(buffer, offset, length);
-          flush();
+          body.get().flush();
           hasSentChunk = true;
         }
       }
 
       @Override
       public void flush() throws IOException {
-        body.get().flush();
+        runWrite(() -> body.get().flush());
       }
 
       @Override
       public void close() throws IOException {
-        body.get().close();
-        // Helidon would send the last chunk after the handler, which may wait for the client.
-        ((RoutingResponse) response).commit();
+        runWrite(() -> finishStream(body.get()));
+      }
+
+      private void runWrite(WriteTimeouts.Write<IOException> write) throws IOException {
+        WriteTimeouts.runWrite(pauseTimeout, cancellation::isCancelled, write);
       }
     };
+  }
+
+  private void finishStream(OutputStream body) throws IOException {
+    body.close();
+    // Helidon would send the last chunk after the handler, which may wait for the client.
+    ((RoutingResponse) response).commit();
   }
 
   boolean isStreaming() {

@@ -62,9 +62,13 @@ public final class MultipartReader {
         }
       }
     } catch (MimeException | MimeIOException e) {
-      throw new LockstepException(
-          ErrorCode.INVALID_REQUEST, "malformed multipart body: " + e.getMessage(), e);
+      throw createMalformedError(e);
     }
+  }
+
+  public static LockstepException createMalformedError(Exception cause) {
+    return new LockstepException(
+        ErrorCode.INVALID_REQUEST, "malformed multipart body: " + cause.getMessage(), cause);
   }
 
   private static Part describePart(Map<String, String> headers) {

@@ -82,9 +82,9 @@ public final class LocalExecutor {
     return scheduler.hasWaiters();
   }
 
-  /** Throws unless a page like {@code request}, during which a node died, has succeeded here. */
+  /** Throws unless {@code request}, during which a node died, has succeeded here. */
   void checkRepeatable(QueryRequest request) {
-    if (successes.findLatency(ShapeHistory.computeShape(request.listSqlTexts())).isEmpty()) {
+    if (successes.findLatency(ShapeHistory.computeIdentity(request)).isEmpty()) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
           "a node failed while it ran the statement, which was not repeated because it may be the cause");
@@ -162,7 +162,7 @@ public final class LocalExecutor {
                 shape,
                 isRefusedAfterStart ? REFUSED_PAGE_TIME : slot.getUsedTime().plus(duckDbCpuTime));
             if (statementIndex == request.statements().size()) {
-              successes.recordLatency(shape, slot.getUsedTime());
+              successes.recordLatency(ShapeHistory.computeIdentity(request), slot.getUsedTime());
             }
             // Counting the queries that warm a new replica would ask for more new replicas.
             if (!datasets.isEmpty() && !caller.connection().equals(ReplicaWarmer.CONNECTION)) {

@@ -52,6 +52,7 @@ public final class QueryService {
   private final QueryRouter router;
   private final RpcClient rpcClient;
   private final ShapeHistory shapes = new ShapeHistory();
+  private final ShapeHistory successes = new ShapeHistory();
   private final RefusalBackoff refusals = new RefusalBackoff(CLOCK);
   private final HedgeBudget slowPageHedges = new HedgeBudget();
   private final HedgeBudget silentReplicaHedges = new HedgeBudget();
@@ -226,6 +227,7 @@ public final class QueryService {
             slowPageHedges.recordPage();
             silentReplicaHedges.recordPage();
             shapes.recordLatency(shape, CLOCK.getElapsedSince(startNanos));
+ successes.recordLatency(ShapeHistory.computeIdentity(request), Duration.ZERO);
             return page;
           }
           continue;
@@ -279,7 +281,7 @@ public final class QueryService {
         var _ =
             startCall(
                 alternative,
-                /* isSuspect= */ shapes.findLatency(shape).isEmpty(),
+                /* isSuspect= */ !hasSucceeded(),
                 /* acceptsColdReplica= */ false);
       }
       return true;
@@ -314,7 +316,7 @@ public final class QueryService {
             return Optional.of(call);
           }
         } catch (PeerUnavailableException e) {
-          mayBeFatal |= call.getStream().isRequestSent() && shapes.findLatency(shape).isEmpty();
+          mayBeFatal |= call.getStream().isRequestSent() && !hasSucceeded();
           recordLoss(call, e);
         } catch (LockstepException e) {
           if (!e.getCode().isRetryable()) {
@@ -345,10 +347,14 @@ public final class QueryService {
       }
     }
 
+    private boolean hasSucceeded() {
+      return successes.findLatency(ShapeHistory.computeIdentity(request)).isPresent();
+    }
+
     private void recordLoss(RemotePage call, PeerUnavailableException error) {
       removeCall(call);
       if (call.getStream().isRequestSent() && ++lostCount == MAX_EXECUTIONS) {
-        shapes.removeShape(shape);
+        successes.removeShape(ShapeHistory.computeIdentity(request));
         throw error;
       }
     }

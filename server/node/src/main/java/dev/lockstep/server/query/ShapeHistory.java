@@ -8,8 +8,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * A duration for each shape of page that was recorded. Only a shape that has succeeded may run on a
- * second node, so that a statement that kills its node kills only one. Thread-safe.
+ * A duration for each shape or identity of a page that was recorded. Only a page that has succeeded
+ * may run on a second node, so that a statement that kills its node kills only one. Thread-safe.
  */
 final class ShapeHistory {
 
@@ -40,6 +40,11 @@ final class ShapeHistory {
       }
     }
     return hash & ~LATENCY_MASK;
+  }
+
+  /** Hashes the statements with their literals and parameters, any of which can be the fatal one. */
+  static long computeIdentity(QueryRequest request) {
+    return (request.statements().hashCode() * 0x9E3779B97F4A7C15L + Long.MIN_VALUE) & ~LATENCY_MASK;
   }
 
   /** Returns the moving average, or empty if {@code shape} is unknown. */

@@ -68,6 +68,14 @@ public final class StatementRegistry implements AutoCloseable {
     }
   }
 
+  /**
+   * Lists and watches a query that runs outside {@link QueryService}, until the returned action
+   * runs. The action may run more than once.
+   */
+  public Runnable registerQuery(Caller caller, String sql, @Nullable Duration timeout) {
+    return addStatement(caller, List.of(sql), timeout)::close;
+  }
+
   RunningStatement addStatement(Caller caller, List<String> sqlTexts, @Nullable Duration timeout) {
     RunningStatement statement =
         new RunningStatement(

@@ -57,6 +57,11 @@ final class QueryProtocol {
     Optional.ofNullable(activeCancellation).ifPresent(Cancellation::cancel);
   }
 
+  /** Returns whether the running statement was cancelled. May be called from any thread. */
+  boolean isCancelled() {
+    return Optional.ofNullable(activeCancellation).filter(Cancellation::isCancelled).isPresent();
+  }
+
   void discardCancelRequest() {
     isCancelRequested = false;
   }

@@ -216,7 +216,7 @@ final class QueryRunner {
     try {
       query.createObjects(session, createEnvironment(context));
       return calls.executeCalls(
-          query, runSystemQuery(query, statement.parameters(), context, session, scanRecorder));
+          query, runSystemQuery(statement.sql(), query, statement.parameters(), context, session, scanRecorder));
     } catch (RuntimeException e) {
       session.close();
       throw e;
@@ -254,8 +254,7 @@ final class QueryRunner {
   }
 
   /** The query is as untrusted as any other, and reaches only the objects that it exposes. */
-  private Rows runSystemQuery(
-      CatalogQuery query,
+  private Rows runSystemQuery(String sql, CatalogQuery query,
       List<Expression> parameters,
       QueryContext context,
       InternalSession session,
@@ -263,16 +262,30 @@ final class QueryRunner {
     Translation translation =
         dialect.translateInSession(
             createStatement(query.sql(), parameters), context, session, query.objectNames());
-    QueryResult result = session.query(session.bindSelect(translation.sql(), List.of()));
-    scanRecorder.accept(result);
-    return new Rows(
-            Lists.transform(result.getColumns(), CatalogQuery::restoreColumn),
-            result::readRow,
-            () -> {
-              result.close();
-              session.close();
-            })
-        .restoreResult(translation);
+    Runnable unregister =
+        services.statements().registerQuery(createCaller(context.cancellation()), sql, settings.getStatementTimeout());
+    try {
+      QueryResult result = session.query(session.bindSelect(translation.sql(), List.of()));
+      scanRecorder.accept(result);
+      return new Rows(
+              Lists.transform(result.getColumns(), CatalogQuery::restoreColumn),
+              () -> {
+                List<@Nullable Object> row = result.readRow();
+                if (row == null) {
+                  unregister.run();
+                }
+                return row;
+              },
+              () -> {
+                unregister.run();
+                result.close();
+                session.close();
+              })
+          .restoreResult(translation);
+    } catch (RuntimeException e) {
+      unregister.run();
+      throw e;
+    }
   }
 
   private Rows showSettings(@Nullable String name) {
@@ -331,7 +344,7 @@ final class QueryRunner {
           parameterTypes.set(entry.getKey() - 1, entry.getValue());
         }
       }
-      Rows rows = runSystemQuery(query, nulls, context, session, _ -> {});
+      Rows rows = runSystemQuery(statement.getSql(), query, nulls, context, session, _ -> {});
       rows.closer().run();
       return new StatementDescription(
           rows.columns().stream().map(SessionCalls::describeColumn).toList(),

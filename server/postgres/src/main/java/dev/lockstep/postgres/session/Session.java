@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.server.service.WriteTimeouts;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.ConnectionFailure;
@@ -95,6 +96,7 @@ public final class Session implements AutoCloseable {
 
   /** Returns when the client sends Terminate, and otherwise throws {@link ConnectionFailure}. */
   public void serveMessages() {
+    writer.setWriteGuard(write -> WriteTimeouts.runWrite(WriteTimeouts.getPauseTimeout(settings.getStatementTimeout()), protocol::isCancelled, write::run));
     sendReadyForQuery();
     for (Message message = awaitMessage();
         message.getType() != Message.TERMINATE;
@@ -122,7 +124,7 @@ public final class Session implements AutoCloseable {
       case Message.FLUSH -> writer.flush();
       case Message.SYNC -> {
         skipsToSync = false;
-        runGuarded(this::finishExtendedQuery);
+        runGuarded(block::commitUnlessExplicit);
         sendReadyForQuery();
       }
       case Message.FUNCTION_CALL -> {
@@ -146,12 +148,7 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  private void finishExtendedQuery() {
-    if (block.getState() == TransactionBlock.State.IMPLICIT) {
-      services.tokens().checkNotRevoked(principal);
-    }
-    block.commitUnlessExplicit();
-  }
+  
 
   /** Runs a message that may read or write data. Returns whether it succeeded. */
   private boolean runRequest(String operation, Runnable action) {

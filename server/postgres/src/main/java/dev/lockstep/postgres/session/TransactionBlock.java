@@ -364,6 +364,8 @@ final class TransactionBlock {
     boolean isCommitted = false;
     try {
       if (transaction != null && hasWritten && !hasUndoneKey) {
+        // The client decides how long after its statement a Sync or the end of a COPY arrives.
+        services.tokens().checkNotRevoked(principal);
         if (hasSnapshotReads()) {
           transaction.discardSourceReads();
         }

@@ -165,7 +165,7 @@ record WriteRunner(
         return switch (e.getOutcome()) {
           case Outcome.Committed(long version) -> new CommitResult(version, true, List.of());
           case Outcome.Refused(var code, String reason) ->
-              throw new LockstepException(code, reason);
+              throw new LockstepException(code, request.rights().redactRefusal(reason));
         };
       }
       if (e.getOutcome() instanceof Outcome.Committed(long version)) {

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.wire;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
@@ -23,11 +24,17 @@ public final class MessageWriter {
   private static final int INITIAL_BUFFER_BYTES = 8 << 10;
 
   private final OutputStream output;
+ private Consumer<Runnable> writeGuard = Runnable::run;
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
   private int finishedBytes;
 
   public MessageWriter(OutputStream output) {
     this.output = output;
+  }
+
+  /** Makes {@code guard} run each later write to the socket, so that it can bound its time. */
+  public void setWriteGuard(Consumer<Runnable> guard) {
+    writeGuard = guard;
   }
 
   public MessageWriter startMessage(char type) {
@@ -128,18 +135,22 @@ public final class MessageWriter {
 
   /** Sends the finished messages, or throws {@link ConnectionFailure}. */
   public void flush() {
-    try {
-      output.write(buffer.array(), 0, finishedBytes);
-      output.flush();
-    } catch (IOException e) {
-      throw new ConnectionFailure(e);
-    }
+    writeGuard.accept(this::writeFinishedBytes);
     finishedBytes = 0;
     // One large row must not stay allocated for the life of the connection.
     buffer =
         buffer.capacity() > 8 * FLUSH_THRESHOLD_BYTES
             ? ByteBuffer.allocate(INITIAL_BUFFER_BYTES)
             : buffer.clear();
+  }
+
+  private void writeFinishedBytes() {
+    try {
+      output.write(buffer.array(), 0, finishedBytes);
+      output.flush();
+    } catch (IOException e) {
+      throw new ConnectionFailure(e);
+    }
   }
 
   private ByteBuffer reserveBytes(int byteCount) {
