@@ -17,7 +17,11 @@ public class LockstepException extends RuntimeException {
 
   public LockstepException(ErrorCode code, String message, @Nullable Throwable cause) {
     // An overloaded node refuses more requests than it answers, so a refusal must be cheap.
-    super(truncateMessage(message), cause, true, /* writableStackTrace= */ code != ErrorCode.OVERLOADED);
+    super(
+        truncateMessage(message),
+        cause,
+        true,
+        /* writableStackTrace= */ code != ErrorCode.OVERLOADED);
     this.code = code;
   }
 

@@ -23,10 +23,16 @@ public final class PageMemory {
   }
 
   static void checkRowGroup(
-      ByteSource source, RowGroup rowGroup, List<ParquetColumn> columns, int bytesPerDictionaryEntry) {
+      ByteSource source,
+      RowGroup rowGroup,
+      List<ParquetColumn> columns,
+      int bytesPerDictionaryEntry) {
     long byteCount =
         columns.stream()
-            .mapToLong(column -> new PageReader(source, rowGroup, column).measurePageBytes(bytesPerDictionaryEntry))
+            .mapToLong(
+                column ->
+                    new PageReader(source, rowGroup, column)
+                        .measurePageBytes(bytesPerDictionaryEntry))
             .sum();
     if (byteCount > MAX_BYTES) {
       throw new LockstepException(

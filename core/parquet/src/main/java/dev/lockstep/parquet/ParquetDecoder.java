@@ -56,7 +56,7 @@ public final class ParquetDecoder {
       }
       RowGroup rowGroup = rowGroups.next();
       PageMemory.checkRowGroup(source, rowGroup, columns, PageMemory.BOXED_ENTRY_BYTES);
- remainingRowCount = rowGroup.getNum_rows();
+      remainingRowCount = rowGroup.getNum_rows();
       chunks =
           columns.stream().map(column -> new ColumnChunkDecoder(source, rowGroup, column)).toList();
     }

@@ -1,10 +1,10 @@
 package dev.lockstep.duckdb;
 
-import java.util.regex.Matcher;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.process.ExitCause;
 import dev.lockstep.duckdb.protocol.InstanceSettings;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,11 +1,11 @@
 package dev.lockstep.duckdb;
 
-import java.util.function.BooleanSupplier;
 import dev.lockstep.duckdb.process.ExitCause;
 import dev.lockstep.duckdb.protocol.Message;
 import dev.lockstep.duckdb.protocol.MessageChannel;
 import dev.lockstep.duckdb.protocol.MessageType;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 
 /**
  * The use of one connection by one execution. One thread sends requests; any thread may close it,
@@ -15,8 +15,8 @@ final class Lease implements AutoCloseable {
   private final ChildConnection connection;
   private final ConnectionPool pool;
   private final SourceFeeder feeder;
- private final Runnable onUnstoppable;
- private final BooleanSupplier isOnlyUser;
+  private final Runnable onUnstoppable;
+  private final BooleanSupplier isOnlyUser;
 
   // Guarded by this.
   private boolean busy;
@@ -24,7 +24,11 @@ final class Lease implements AutoCloseable {
   private boolean closed;
 
   /** {@code onUnstoppable} runs if the cancellation of a request ends the process. */
-  Lease(ChildConnection connection, ConnectionPool pool, SourceFeeder feeder, Runnable onUnstoppable) {
+  Lease(
+      ChildConnection connection,
+      ConnectionPool pool,
+      SourceFeeder feeder,
+      Runnable onUnstoppable) {
     this.onUnstoppable = onUnstoppable;
     this.isOnlyUser = connection.process().getUsage().addUser();
     this.connection = connection;
@@ -94,7 +98,7 @@ final class Lease implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
- connection.process().getUsage().removeUser();
+    connection.process().getUsage().removeUser();
     if (reusable && !busy) {
       pool.addConnection(connection);
       return;

@@ -46,8 +46,8 @@ final class RemoteSession {
 
   private boolean stateObserved;
   private int suspicionCount;
- private int stopCount;
- private int isolatedKillCount;
+  private int stopCount;
+  private int isolatedKillCount;
   private @Nullable ChildProcess process;
 
   // Guarded by this.
@@ -136,14 +136,17 @@ final class RemoteSession {
       String text = result.readString();
       String code = result.readString();
       Lease current = getLease();
-      if (current != null && !isIsolated() && current.hasSharedProcess() && ErrorTranslator.isOutOfMemory(text)) {
+      if (current != null
+          && !isIsolated()
+          && current.hasSharedProcess()
+          && ErrorTranslator.isOutOfMemory(text)) {
         throw new SharedMemoryException();
       }
       throw code.isEmpty()
           ? ErrorTranslator.translateError(text, settings)
           : new LockstepException(ErrorCode.valueOf(code), text);
     }
-    
+
     return result;
   }
 
@@ -163,7 +166,7 @@ final class RemoteSession {
             idle == null ? ChildConnection.open(target, settings, execution) : idle,
             pool,
             new SourceFeeder(execution),
- () -> quarantineShape(/* knownToCrash= */ false));
+            () -> quarantineShape(/* knownToCrash= */ false));
     synchronized (this) {
       lease = created;
     }
@@ -237,7 +240,9 @@ final class RemoteSession {
   }
 
   private void quarantineShape(boolean knownToCrash) {
-    execution.findShape(workload).ifPresent(shape -> database.getQuarantine().addShape(shape, knownToCrash));
+    execution
+        .findShape(workload)
+        .ifPresent(shape -> database.getQuarantine().addShape(shape, knownToCrash));
   }
 
   private boolean isQuarantined() {

@@ -3,6 +3,7 @@ package dev.lockstep.duckdb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -13,14 +14,12 @@ import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import java.util.function.BooleanSupplier;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,18 +48,28 @@ final class NeighborIsolationTest {
     Execution holder = openExecution("holder");
     CompletableFuture<Void> pause = new CompletableFuture<>();
     CompletableFuture<Void> resumption = new CompletableFuture<>();
-    String source = registerSource(holder, () -> {
-      pause.complete(null);
-      resumption.join();
-    });
+    String source =
+        registerSource(
+            holder,
+            () -> {
+              pause.complete(null);
+              resumption.join();
+            });
     // The second input of the aggregate is read while it holds the state of the first.
-    CompletableFuture<Object> held = CompletableFuture.supplyAsync(
-        () -> holder.startQuery("SELECT median(range) FROM (FROM range(4000000) UNION ALL FROM %s)".formatted(source)).getScalar(),
-        Futures.VIRTUAL_THREADS);
+    CompletableFuture<Object> held =
+        CompletableFuture.supplyAsync(
+            () ->
+                holder
+                    .startQuery(
+                        "SELECT median(range) FROM (FROM range(4000000) UNION ALL FROM %s)"
+                            .formatted(source))
+                    .getScalar(),
+            Futures.VIRTUAL_THREADS);
     CompletableFuture.anyOf(pause, held).join();
 
     try {
-      assertThat(query("neighbor", "SELECT median(range) FROM range(4000001)")).isEqualTo(2000000.0);
+      assertThat(query("neighbor", "SELECT median(range) FROM range(4000001)"))
+          .isEqualTo(2000000.0);
     } finally {
       resumption.complete(null);
     }
@@ -87,7 +96,9 @@ final class NeighborIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-duckdb-restart-breaks-streams.md", withExceptions = LockstepException.class)
+  @ExpectedToFail(
+      value = "journal/bug-duckdb-restart-breaks-streams.md",
+      withExceptions = LockstepException.class)
   void keepsAStreamWhileAnotherStatementEndsTheProcess() {
     Execution stream = openExecution("stream");
     stream.startQuery(STREAM);
@@ -147,7 +158,9 @@ final class NeighborIsolationTest {
   void logsNoValueOfAFailure() {
     assertThat(ErrorTranslator.redactValues("INTERNAL Error: Failed to fold 'secret' or 4711"))
         .isEqualTo("INTERNAL Error: Failed to fold ...");
-    assertThat(ErrorTranslator.redactValues("IO Error: Could not write file \"a\": No space left on device"))
+    assertThat(
+            ErrorTranslator.redactValues(
+                "IO Error: Could not write file \"a\": No space left on device"))
         .isEqualTo("IO Error: Could not write file ... No space left on device");
   }
 
@@ -165,7 +178,10 @@ final class NeighborIsolationTest {
                         : processes.getIsolatedProcess()));
     var _ =
         CompletableFuture.supplyAsync(
-            () -> execution.startQuery("SELECT levenshtein(repeat('a', n * 1000000), repeat('b', n * 1000000)) FROM " + source),
+            () ->
+                execution.startQuery(
+                    "SELECT levenshtein(repeat('a', n * 1000000), repeat('b', n * 1000000)) FROM "
+                        + source),
             Futures.VIRTUAL_THREADS);
     ChildProcess process = start.join();
     double initialCpuSeconds = Supervisor.getInstance().readCpuSeconds();

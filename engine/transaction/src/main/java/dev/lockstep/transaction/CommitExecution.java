@@ -353,7 +353,9 @@ final class CommitExecution {
     return switch (outcome) {
       case Outcome.Committed(long version) ->
           new CommitResult(version, replayed, replayed ? List.of() : rowCounts);
-      case Outcome.Refused(var code, String message) -> throw new LockstepException(code, replayed ? request.rights().redactRefusal(message) : message);
+      case Outcome.Refused(var code, String message) ->
+          throw new LockstepException(
+              code, replayed ? request.rights().redactRefusal(message) : message);
     };
   }
 

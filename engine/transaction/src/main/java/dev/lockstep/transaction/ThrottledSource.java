@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class ThrottledSource implements RowSource, AutoCloseable {
   private static final long HEAP_BYTES_PER_LOAD = 256 << 20;
 
-  /** A load does not yield, so there are fewer permits than carrier threads, which are cores + 2. */
+  /**
+   * A load does not yield, so there are fewer permits than carrier threads, which are cores + 2.
+   */
   static final int PERMIT_COUNT =
       Math.clamp(
           Math.ceilDiv(Runtime.getRuntime().maxMemory(), HEAP_BYTES_PER_LOAD),
@@ -100,7 +102,10 @@ final class ThrottledSource implements RowSource, AutoCloseable {
   private static long measureRow(@Nullable Object[] row) {
     long byteCount = (long) BYTES_PER_VALUE * row.length;
     for (Object value : row) {
-      byteCount += value instanceof String text ? text.length() : value instanceof byte[] bytes ? bytes.length : 0;
+      byteCount +=
+          value instanceof String text
+              ? text.length()
+              : value instanceof byte[] bytes ? bytes.length : 0;
     }
     return byteCount;
   }

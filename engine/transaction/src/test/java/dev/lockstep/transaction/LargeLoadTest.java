@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.transaction.workspace.DatasetRights;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
+import dev.lockstep.transaction.workspace.DatasetRights;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,19 +53,23 @@ class LargeLoadTest extends WarehouseTestBase {
           }
         };
     for (int index = 0; index < loadCount; index++) {
-      loads.add(CompletableFuture.supplyAsync(() -> loadRows(new Cancellation(), listener), Futures.VIRTUAL_THREADS));
+      loads.add(
+          CompletableFuture.supplyAsync(
+              () -> loadRows(new Cancellation(), listener), Futures.VIRTUAL_THREADS));
     }
 
     try {
       starts.acquireUninterruptibly(loadCount);
       lastRows.acquireUninterruptibly(ThrottledSource.PERMIT_COUNT);
       warehouse.commit(BaseVersion.LATEST, TestWarehouse.createAppend(EVENTS, "{'id':2}"));
-      assertThat(Uninterruptibles.tryAcquireUninterruptibly(lastRows, Duration.ofSeconds(1))).isFalse();
+      assertThat(Uninterruptibles.tryAcquireUninterruptibly(lastRows, Duration.ofSeconds(1)))
+          .isFalse();
     } finally {
       resumption.complete(null);
       loads.forEach(CompletableFuture::join);
     }
-    assertThat(warehouse.query("SELECT count(*) FROM fleet.notes")).containsExactly("" + loadCount * ROW_COUNT);
+    assertThat(warehouse.query("SELECT count(*) FROM fleet.notes"))
+        .containsExactly("" + loadCount * ROW_COUNT);
   }
 
   @Test
@@ -73,21 +77,29 @@ class LargeLoadTest extends WarehouseTestBase {
     Cancellation cancellation = new Cancellation();
     AtomicInteger readCount = new AtomicInteger();
 
-    assertThatThrownBy(() -> loadRows(cancellation, _ -> {
-              readCount.incrementAndGet();
-              cancellation.cancel();
-            }))
+    assertThatThrownBy(
+            () ->
+                loadRows(
+                    cancellation,
+                    _ -> {
+                      readCount.incrementAndGet();
+                      cancellation.cancel();
+                    }))
         .isInstanceOf(QueryCancelledException.class);
 
     assertThat(readCount).hasValue(1);
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-memory-outside-budget.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-memory-outside-budget.md",
+      withExceptions = AssertionError.class)
   void reservesTheRowsThatItHolds() {
     AtomicLong usedBytes = new AtomicLong();
 
-    loadRows(new Cancellation(), _ -> usedBytes.set(warehouse.getEngine().getMemoryBudget().getUsedBytes()));
+    loadRows(
+        new Cancellation(),
+        _ -> usedBytes.set(warehouse.getEngine().getMemoryBudget().getUsedBytes()));
 
     assertThat(usedBytes).hasValueGreaterThan(TEXT.length());
   }
@@ -126,6 +138,9 @@ class LargeLoadTest extends WarehouseTestBase {
     Operation append = new Operation.Append(TableName.parse("fleet.notes"), RowInput.of(source));
     return warehouse
         .getManager()
-        .commit(TestWarehouse.createRequest(BaseVersion.LATEST, List.of(), DatasetRights.ALL, append), ClientConnection.ALWAYS_OPEN, cancellation);
+        .commit(
+            TestWarehouse.createRequest(BaseVersion.LATEST, List.of(), DatasetRights.ALL, append),
+            ClientConnection.ALWAYS_OPEN,
+            cancellation);
   }
 }

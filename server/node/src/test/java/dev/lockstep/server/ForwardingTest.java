@@ -1,8 +1,5 @@
 package dev.lockstep.server;
 
-import dev.lockstep.common.Futures;
-import java.util.concurrent.CompletableFuture;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +18,7 @@ import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.query.Cancellation;
@@ -49,6 +47,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -56,6 +55,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query service whose two replicas are mocks. */
 class ForwardingTest extends SingleNodeTest {
@@ -85,11 +85,11 @@ class ForwardingTest extends SingleNodeTest {
   @AfterEach
   void stopReplicas() {
     cancelCount.incrementAndGet();
- servers.forEach(RpcServer::close);
- }
+    servers.forEach(RpcServer::close);
+  }
 
- @Test
- void runsNothingOnAColdNodeWhileReplicasAreOverloaded() {
+  @Test
+  void runsNothingOnAColdNodeWhileReplicasAreOverloaded() {
     behaviors.addAll(List.of(Behavior.REFUSE, Behavior.REFUSE));
 
     assertThatThrownBy(this::runQuery).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
@@ -129,13 +129,20 @@ class ForwardingTest extends SingleNodeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-overloaded-node-answers-late.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-overloaded-node-answers-late.md",
+      withExceptions = AssertionError.class)
   void refusesAPageThatNoReplicaAdmits() {
     // Such replicas answer pings on their event loops, while their handlers wait for a carrier.
     behaviors.addAll(List.of(Behavior.STALL, Behavior.STALL));
 
-    assertThat(CompletableFuture.supplyAsync(this::runQuery, Futures.VIRTUAL_THREADS)
-            .handle((_, error) -> error.getCause() instanceof LockstepException cause ? cause.getCode() : null))
+    assertThat(
+            CompletableFuture.supplyAsync(this::runQuery, Futures.VIRTUAL_THREADS)
+                .handle(
+                    (_, error) ->
+                        error.getCause() instanceof LockstepException cause
+                            ? cause.getCode()
+                            : null))
         .succeedsWithin(Duration.ofSeconds(12))
         .isEqualTo(ErrorCode.OVERLOADED);
   }

@@ -1,17 +1,17 @@
 package dev.lockstep.server;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -19,21 +19,37 @@ import org.junit.jupiter.api.Test;
 class InterruptedRequestTest extends SingleNodeTest {
   @Test
   void stopsALoadWhoseTokenIsRevoked() {
-    JsonNode token = client.send("POST", "/v1/tokens", "{\"name\": \"job\", \"write\": [\"*\"]}").expectOk();
-    String attempt = client.send("POST", "/v1/intents", "", "Idempotency-Key", dataset).expectOk().required("attempt").asText();
+    JsonNode token =
+        client.send("POST", "/v1/tokens", "{\"name\": \"job\", \"write\": [\"*\"]}").expectOk();
+    String attempt =
+        client
+            .send("POST", "/v1/intents", "", "Idempotency-Key", dataset)
+            .expectOk()
+            .required("attempt")
+            .asText();
     // The load waits for the open attempt of its key.
     CompletableFuture<ApiResponse> load =
         CompletableFuture.supplyAsync(
-            () -> client.withToken(token.path("token").asText()).commit(dataset, TestClient.formatAppend(events, "[{\"id\": 1}]")),
+            () ->
+                client
+                    .withToken(token.path("token").asText())
+                    .commit(dataset, TestClient.formatAppend(events, "[{\"id\": 1}]")),
             Futures.VIRTUAL_THREADS);
-    TestCluster.waitUntil(() -> load.isDone() || client.get("/v1/queries").getText().contains("LOAD " + events));
-    CompletableFuture<ApiResponse> query = CompletableFuture.supplyAsync(() -> client.withToken(token.path("token").asText()).query("SELECT max(md5(range::TEXT)) FROM range(10000000000)"), Futures.VIRTUAL_THREADS);
+    TestCluster.waitUntil(
+        () -> load.isDone() || client.get("/v1/queries").getText().contains("LOAD " + events));
+    CompletableFuture<ApiResponse> query =
+        CompletableFuture.supplyAsync(
+            () ->
+                client
+                    .withToken(token.path("token").asText())
+                    .query("SELECT max(md5(range::TEXT)) FROM range(10000000000)"),
+            Futures.VIRTUAL_THREADS);
     TestCluster.waitUntil(() -> client.get("/v1/queries").getText().contains("md5"));
 
     client.send("DELETE", "/v1/tokens/" + token.path("id").asText(), "");
     // The watchdog looks at both statements together.
     query.join().expectError(ErrorCode.UNAUTHENTICATED);
- Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
     client.send("DELETE", "/v1/intents/" + attempt, "", "Idempotency-Key", dataset);
 
     load.join().expectError(ErrorCode.UNAUTHENTICATED);
@@ -106,6 +122,13 @@ class InterruptedRequestTest extends SingleNodeTest {
         """
             .replace("\n", "\r\n")
             .formatted(events, "{\"id\": 1}\n".repeat(200_000));
-    return client.send("POST", "/v1/commits", body, "Idempotency-Key", dataset + key, "Content-Type", "multipart/form-data; boundary=b");
+    return client.send(
+        "POST",
+        "/v1/commits",
+        body,
+        "Idempotency-Key",
+        dataset + key,
+        "Content-Type",
+        "multipart/form-data; boundary=b");
   }
 }

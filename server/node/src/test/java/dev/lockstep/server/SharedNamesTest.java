@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.membership.Duty;
-
 import dev.lockstep.common.ErrorCode;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +31,11 @@ class SharedNamesTest extends SingleNodeTest {
     writer.commit(dataset, body).expectError(ErrorCode.CONFLICT, "987654");
 
     writer.commit(dataset, body).expectError(ErrorCode.CONFLICT, "987654");
-    assertThat(otherWriter.commit(dataset, "{\"content_digest\": \"d\", \"operations\": []}").expectError(ErrorCode.CONFLICT).toString())
+    assertThat(
+            otherWriter
+                .commit(dataset, "{\"content_digest\": \"d\", \"operations\": []}")
+                .expectError(ErrorCode.CONFLICT)
+                .toString())
         .doesNotContain("987654", vehicles);
   }
 
@@ -42,11 +45,14 @@ class SharedNamesTest extends SingleNodeTest {
 
     writer.get("/v1/commits/" + dataset).expectError(ErrorCode.IDEMPOTENCY_KEY_REUSED);
     assertThat(otherWriter.get("/v1/commits/" + dataset).getText()).contains("committed");
-    assertThat(createClient(client, "read", other).get("/v1/commits/" + dataset).getText()).contains("committed");
+    assertThat(createClient(client, "read", other).get("/v1/commits/" + dataset).getText())
+        .contains("committed");
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-unrelated-token-occupies-key.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-unrelated-token-occupies-key.md",
+      withExceptions = AssertionError.class)
   void commitsUnderAKeyThatAWriterOfAnotherDatasetHasUsed() {
     otherWriter.commit(dataset, TestClient.formatAppend(other + ".events", ROWS));
 
@@ -54,7 +60,9 @@ class SharedNamesTest extends SingleNodeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-unrelated-token-blocks-erasure.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-unrelated-token-blocks-erasure.md",
+      withExceptions = AssertionError.class)
   void expiresAVersionThatOnlyAnUnrelatedTokenPins(@TempDir Path directory) {
     try (TestCluster maintained = new TestCluster(directory)) {
       TestClient admin = maintained.startNode(Duty.values());
@@ -76,6 +84,7 @@ class SharedNamesTest extends SingleNodeTest {
 
   private static TestClient createClient(TestClient admin, String right, String datasetName) {
     String request = "{\"name\": \"test\", \"%s\": [\"%s\"]}".formatted(right, datasetName);
-    return admin.withToken(admin.send("POST", "/v1/tokens", request).expectOk().path("token").asText());
+    return admin.withToken(
+        admin.send("POST", "/v1/tokens", request).expectOk().path("token").asText());
   }
 }

@@ -1,12 +1,12 @@
 package dev.lockstep.postgres;
 
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,10 +49,19 @@ class ActivityTest extends EndpointTestBase {
       execute(other, "SET statement_timeout = '20s'");
       var outcome =
           executor.submit(
-              () -> assertSqlState("57014", () -> query(other, "SELECT version(), max(md5(n::text)) FROM range(10000000000) r(n)")));
+              () ->
+                  assertSqlState(
+                      "57014",
+                      () ->
+                          query(
+                              other,
+                              "SELECT version(), max(md5(n::text)) FROM range(10000000000) r(n)")));
       List<String> rows;
       do {
-        rows = query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE '%md5%' AND pid = " + processId);
+        rows =
+            query(
+                "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE '%md5%' AND pid = "
+                    + processId);
       } while (rows.isEmpty() && !outcome.isDone());
 
       assertThat(rows).containsExactly("t");
@@ -66,14 +75,17 @@ class ActivityTest extends EndpointTestBase {
   void endsTheSessionOfATimedOutQueryThatItsClientDoesNotRead() throws Exception {
     String listing = "SELECT pid FROM pg_stat_activity WHERE query LIKE '%md5%'";
     try (RawClient reader = new RawClient(endpoint).logIn(dataset)) {
-      reader.send(RawClient.encodeMessage('Q', "SET statement_timeout = '5s'; SELECT md5(n::text) FROM range(100000000) r(n)"));
+      reader.send(
+          RawClient.encodeMessage(
+              'Q', "SET statement_timeout = '5s'; SELECT md5(n::text) FROM range(100000000) r(n)"));
       while (query(listing).isEmpty()) {
         Thread.sleep(20);
       }
 
       long startNanos = System.nanoTime();
       while (!query(listing).isEmpty()) {
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(40));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .isLessThan(Duration.ofSeconds(40));
         Thread.sleep(100);
       }
     }

@@ -1,7 +1,5 @@
 package dev.lockstep.postgres;
 
-import org.postgresql.copy.CopyIn;
-import org.postgresql.PGConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 class SecurityTest extends EndpointTestBase {
   private static final Principal ADMIN = new Principal("admin", Grants.ADMIN);

@@ -117,7 +117,7 @@ public final class ChildMain {
     ChildSession session = sessions.get(id);
     if (session != null && !session.cancelRequest(cancellationTimeout)) {
       IO.println(ProcessControl.UNSTOPPABLE_LINE + id);
-Runtime.getRuntime().halt(ProcessControl.CANCELLATION_EXIT_CODE);
+      Runtime.getRuntime().halt(ProcessControl.CANCELLATION_EXIT_CODE);
     }
   }
 }

@@ -177,8 +177,8 @@ public final class ChildProcess {
   }
 
   public UsageCounter getUsage() {
- return usage;
- }
+    return usage;
+  }
 
   public boolean isRunning() {
     return !exitCause.isDone();

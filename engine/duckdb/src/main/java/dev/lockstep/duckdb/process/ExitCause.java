@@ -22,7 +22,7 @@ public enum ExitCause {
   static ExitCause fromExitCode(int exitCode) {
     return switch (exitCode) {
       case OUT_OF_HEAP -> MEMORY;
- case SIGKILL -> KILLED;
+      case SIGKILL -> KILLED;
       case ProcessControl.CANCELLATION_EXIT_CODE, SIGHUP, SIGINT, SIGTERM -> STOPPED;
       default -> CRASH;
     };

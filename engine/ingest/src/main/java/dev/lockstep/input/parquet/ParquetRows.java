@@ -1,6 +1,5 @@
 package dev.lockstep.input.parquet;
 
-import dev.lockstep.parquet.PageMemory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
@@ -16,6 +15,7 @@ import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.ColumnInspector;
 import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.PageMemory;
 import dev.lockstep.parquet.ParquetDecoder;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.staging.LocalParquet;

@@ -1,19 +1,21 @@
 package dev.lockstep.transaction.workspace;
 
 import static java.util.Objects.requireNonNull;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
+
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.query.AccessPolicy;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The datasets that a writer may read and change. Both are asked with normalized names. */
 public record DatasetRights(AccessPolicy readPolicy, Predicate<String> writePolicy) {
   public static final DatasetRights ALL = new DatasetRights(AccessPolicy.ALLOW_ALL, _ -> true);
 
-  private static final Pattern REFUSAL_SUBJECT = Pattern.compile("(?:table |view |dataset )?(['\"]?)(\\w+)\\1[. ]");
+  private static final Pattern REFUSAL_SUBJECT =
+      Pattern.compile("(?:table |view |dataset )?(['\"]?)(\\w+)\\1[. ]");
 
   public static DatasetRights ofReader(AccessPolicy readPolicy) {
     return new DatasetRights(readPolicy, _ -> false);

@@ -96,8 +96,8 @@ public final class Workspace {
 
   /** Sets the signal that stops the queries of later operations. */
   public Cancellation getCancellation() {
- return cancellation;
- }
+    return cancellation;
+  }
 
   public void setCancellation(Cancellation newCancellation) {
     cancellation = newCancellation;

@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.rpc;
 
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -11,6 +10,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +51,8 @@ abstract class FrameHandler extends ByteToMessageDecoder {
   }
 
   /**
-   * Drops the frames of a call whose transmission has not begun, and returns whether its request was
-   * among them.
+   * Drops the frames of a call whose transmission has not begun, and returns whether its request
+   * was among them.
    */
   final boolean discardFrames(int callId) {
     boolean hadRequest =

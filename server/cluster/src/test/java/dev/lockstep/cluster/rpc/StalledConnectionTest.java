@@ -24,8 +24,10 @@ import org.junit.jupiter.api.Test;
 /** Streams through a proxy that can stop relaying the requests of its first connection. */
 class StalledConnectionTest {
   private static final RpcSecurity SECURITY = new RpcSecurity("cluster-secret", null);
-  private static final RpcMethod<byte[], byte[]> ECHO = new RpcMethod<>("Echo", Codec.BYTES, Codec.BYTES);
-  private static final RpcMethod<byte[], byte[]> STREAM = new RpcMethod<>("Stream", Codec.BYTES, Codec.BYTES);
+  private static final RpcMethod<byte[], byte[]> ECHO =
+      new RpcMethod<>("Echo", Codec.BYTES, Codec.BYTES);
+  private static final RpcMethod<byte[], byte[]> STREAM =
+      new RpcMethod<>("Stream", Codec.BYTES, Codec.BYTES);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   @AutoClose
@@ -96,7 +98,8 @@ class StalledConnectionTest {
     server.registerMethod(
         ECHO,
         _ -> {
-          throw new LockstepException(ErrorCode.INVALID_SQL, "x".repeat(RpcMethod.MAX_MESSAGE_BYTES + 1));
+          throw new LockstepException(
+              ErrorCode.INVALID_SQL, "x".repeat(RpcMethod.MAX_MESSAGE_BYTES + 1));
         });
 
     assertThatThrownBy(() -> client.call(address, ECHO, new byte[0], TIMEOUT, TIMEOUT))

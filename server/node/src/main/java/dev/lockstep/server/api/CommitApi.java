@@ -1,8 +1,8 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.commit.ClientConnection;
-import com.google.common.collect.Lists;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.outcome.Outcome;
@@ -71,11 +71,21 @@ final class CommitApi {
       List<String> statements = listStatements(request);
       long sqlLength = statements.stream().mapToLong(String::length).sum();
       try (var _ = SqlCost.openLease(services.admission().getMemoryBudget(), sqlLength)) {
-        // A load continues after its client has left, so that the client's retry need not repeat it.
+        // A load continues after its client has left, so that the client's retry need not repeat
+        // it.
         Caller caller =
-            new Caller(principal, statements.isEmpty() ? ClientConnection.ALWAYS_OPEN : connection, cancellation);
+            new Caller(
+                principal,
+                statements.isEmpty() ? ClientConnection.ALWAYS_OPEN : connection,
+                cancellation);
         result =
-            services.statements().runWrite(caller, statements.isEmpty() ? describeLoads(request) : statements, null, commit);
+            services
+                .statements()
+                .runWrite(
+                    caller,
+                    statements.isEmpty() ? describeLoads(request) : statements,
+                    null,
+                    commit);
       }
     } catch (KeyReusedException e) {
       // That client reports success after IDEMPOTENCY_KEY_REUSED.
@@ -108,7 +118,8 @@ final class CommitApi {
   private static List<String> describeLoads(CommitRequest request) {
     return Lists.transform(
         request.operations(),
-        operation -> operation instanceof Operation.OnTable load ? "LOAD " + load.table() : "RESTORE");
+        operation ->
+            operation instanceof Operation.OnTable load ? "LOAD " + load.table() : "RESTORE");
   }
 
   private static String formatDelete(TableName table, String where) {

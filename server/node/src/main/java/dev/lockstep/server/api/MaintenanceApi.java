@@ -1,17 +1,17 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.server.service.WriteTimeouts;
-import dev.lockstep.query.Cancellation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.maintenance.Maintenance;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.server.http.ApiException;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
+import dev.lockstep.server.service.WriteTimeouts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -64,7 +64,9 @@ final class MaintenanceApi {
   private static void runTask(Exchange exchange, Function<Consumer<Record>, Record> task)
       throws IOException {
     exchange.getPrincipal().grants().checkAdmin();
-    OutputStream output = exchange.openStream(NDJSON_MEDIA_TYPE, WriteTimeouts.getPauseTimeout(null), new Cancellation());
+    OutputStream output =
+        exchange.openStream(
+            NDJSON_MEDIA_TYPE, WriteTimeouts.getPauseTimeout(null), new Cancellation());
     AtomicLong lastProgressNanos = new AtomicLong(MonotonicClock.SYSTEM.getNanos());
     try {
       Record result =

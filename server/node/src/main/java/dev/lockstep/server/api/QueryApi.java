@@ -1,6 +1,5 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.server.service.WriteTimeouts;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -23,6 +22,7 @@ import dev.lockstep.server.query.ClusterStatements;
 import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.ReadSource;
+import dev.lockstep.server.service.WriteTimeouts;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.Transaction;
@@ -127,7 +127,11 @@ final class QueryApi {
       throws IOException {
     if (acceptsArrow(exchange)) {
       QueryRequest request = fields.toRequest(source, ResultFormat.ARROW);
-      OutputStream output = exchange.openStream(ARROW_MEDIA_TYPE, WriteTimeouts.getPauseTimeout(request.timeout()), caller.cancellation());
+      OutputStream output =
+          exchange.openStream(
+              ARROW_MEDIA_TYPE,
+              WriteTimeouts.getPauseTimeout(request.timeout()),
+              caller.cancellation());
       try (Page page = openPage(exchange, caller, request)) {
         exchange.setHeader(VERSION, Long.toString(page.getVersion()));
         page.writeResults(output);

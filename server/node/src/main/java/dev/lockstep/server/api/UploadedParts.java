@@ -1,6 +1,5 @@
 package dev.lockstep.server.api;
 
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.common.ErrorCode;
@@ -13,10 +12,10 @@ import dev.lockstep.input.InputOptions;
 import dev.lockstep.server.http.MultipartReader;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.staging.RowSource;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

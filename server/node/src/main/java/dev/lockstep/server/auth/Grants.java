@@ -45,8 +45,8 @@ public record Grants(boolean admin, Set<String> read, Set<String> write) {
   }
 
   public boolean canWriteAny() {
- return admin || !write.isEmpty();
- }
+    return admin || !write.isEmpty();
+  }
 
   public boolean canReadAll() {
     return canRead(ALL_DATASETS);

@@ -1,9 +1,5 @@
 package dev.lockstep.server.http;
 
-import dev.lockstep.server.service.WriteTimeouts;
-import dev.lockstep.query.Cancellation;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,11 +10,13 @@ import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.service.Limits;
+import dev.lockstep.server.service.WriteTimeouts;
 import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
@@ -28,6 +26,8 @@ import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -40,8 +40,8 @@ public final class Exchange {
   static final String JSON_MEDIA_TYPE = "application/json";
 
   private static final int MIN_DIRECT_CHUNK_BYTES = 64 << 10;
- private static final int MAX_WRITE_BYTES = 256 << 10;
- private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_WRITE_BYTES = 256 << 10;
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
   private final ServerRequest request;
   private final RequestBody requestBody;
@@ -186,9 +186,11 @@ public final class Exchange {
    * exception still becomes an error response. Close the stream only after success: after a later
    * exception the connection is closed without the last chunk, so that the client sees a failure.
    *
-   * @param pauseTimeout how long a write may wait for the client, unless {@code cancellation} is set
+   * @param pauseTimeout how long a write may wait for the client, unless {@code cancellation} is
+   *     set
    */
-  public OutputStream openStream(String mediaType, Duration pauseTimeout, Cancellation cancellation) {
+  public OutputStream openStream(
+      String mediaType, Duration pauseTimeout, Cancellation cancellation) {
     Supplier<OutputStream> body =
         Suppliers.memoize(
             () -> {

@@ -227,7 +227,7 @@ public final class QueryService {
             slowPageHedges.recordPage();
             silentReplicaHedges.recordPage();
             shapes.recordLatency(shape, CLOCK.getElapsedSince(startNanos));
- successes.recordLatency(ShapeHistory.computeIdentity(request), Duration.ZERO);
+            successes.recordLatency(ShapeHistory.computeIdentity(request), Duration.ZERO);
             return page;
           }
           continue;
@@ -280,9 +280,7 @@ public final class QueryService {
       } else {
         var _ =
             startCall(
-                alternative,
-                /* isSuspect= */ !hasSucceeded(),
-                /* acceptsColdReplica= */ false);
+                alternative, /* isSuspect= */ !hasSucceeded(), /* acceptsColdReplica= */ false);
       }
       return true;
     }

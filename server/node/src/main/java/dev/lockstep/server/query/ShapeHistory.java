@@ -42,7 +42,9 @@ final class ShapeHistory {
     return hash & ~LATENCY_MASK;
   }
 
-  /** Hashes the statements with their literals and parameters, any of which can be the fatal one. */
+  /**
+   * Hashes the statements with their literals and parameters, any of which can be the fatal one.
+   */
   static long computeIdentity(QueryRequest request) {
     return (request.statements().hashCode() * 0x9E3779B97F4A7C15L + Long.MIN_VALUE) & ~LATENCY_MASK;
   }

@@ -28,7 +28,10 @@ public final class WriteTimeouts {
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("write-timeouts").daemon().factory())
             .scheduleWithFixedDelay(
-                () -> WRITES.forEach(BlockedWrite::interruptIfExpired), 250, 250, TimeUnit.MILLISECONDS);
+                () -> WRITES.forEach(BlockedWrite::interruptIfExpired),
+                250,
+                250,
+                TimeUnit.MILLISECONDS);
   }
 
   /** A blocking write to a socket. */

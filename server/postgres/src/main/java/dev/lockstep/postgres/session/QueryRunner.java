@@ -216,7 +216,9 @@ final class QueryRunner {
     try {
       query.createObjects(session, createEnvironment(context));
       return calls.executeCalls(
-          query, runSystemQuery(statement.sql(), query, statement.parameters(), context, session, scanRecorder));
+          query,
+          runSystemQuery(
+              statement.sql(), query, statement.parameters(), context, session, scanRecorder));
     } catch (RuntimeException e) {
       session.close();
       throw e;
@@ -254,7 +256,9 @@ final class QueryRunner {
   }
 
   /** The query is as untrusted as any other, and reaches only the objects that it exposes. */
-  private Rows runSystemQuery(String sql, CatalogQuery query,
+  private Rows runSystemQuery(
+      String sql,
+      CatalogQuery query,
       List<Expression> parameters,
       QueryContext context,
       InternalSession session,
@@ -263,7 +267,10 @@ final class QueryRunner {
         dialect.translateInSession(
             createStatement(query.sql(), parameters), context, session, query.objectNames());
     Runnable unregister =
-        services.statements().registerQuery(createCaller(context.cancellation()), sql, settings.getStatementTimeout());
+        services
+            .statements()
+            .registerQuery(
+                createCaller(context.cancellation()), sql, settings.getStatementTimeout());
     try {
       QueryResult result = session.query(session.bindSelect(translation.sql(), List.of()));
       scanRecorder.accept(result);

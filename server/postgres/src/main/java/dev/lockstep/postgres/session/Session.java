@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.server.service.WriteTimeouts;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.ConnectionFailure;
@@ -15,6 +14,7 @@ import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.SqlCost;
+import dev.lockstep.server.service.WriteTimeouts;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Map;
@@ -96,7 +96,12 @@ public final class Session implements AutoCloseable {
 
   /** Returns when the client sends Terminate, and otherwise throws {@link ConnectionFailure}. */
   public void serveMessages() {
-    writer.setWriteGuard(write -> WriteTimeouts.runWrite(WriteTimeouts.getPauseTimeout(settings.getStatementTimeout()), protocol::isCancelled, write::run));
+    writer.setWriteGuard(
+        write ->
+            WriteTimeouts.runWrite(
+                WriteTimeouts.getPauseTimeout(settings.getStatementTimeout()),
+                protocol::isCancelled,
+                write::run));
     sendReadyForQuery();
     for (Message message = awaitMessage();
         message.getType() != Message.TERMINATE;
@@ -147,8 +152,6 @@ public final class Session implements AutoCloseable {
       handler.accept(message);
     }
   }
-
-  
 
   /** Runs a message that may read or write data. Returns whether it succeeded. */
   private boolean runRequest(String operation, Runnable action) {

@@ -1,12 +1,12 @@
 package dev.lockstep.postgres.wire;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /**
  * Buffers backend messages. A message that is started but not finished is never sent, so an error
@@ -24,7 +24,7 @@ public final class MessageWriter {
   private static final int INITIAL_BUFFER_BYTES = 8 << 10;
 
   private final OutputStream output;
- private Consumer<Runnable> writeGuard = Runnable::run;
+  private Consumer<Runnable> writeGuard = Runnable::run;
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
   private int finishedBytes;
 
