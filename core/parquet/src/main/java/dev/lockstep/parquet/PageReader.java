@@ -171,7 +171,6 @@ final class PageReader {
     }
   }
 
-  /** A header does not record its length, and its statistics can be long. */
   /**
    * Skips all pages, and returns the heap that their reader needs: the dictionary and the largest
    * other page. Damage ends the count, because the decoder reports it with its position.
@@ -198,6 +197,7 @@ final class PageReader {
     return dictionaryBytes + maxDataBytes;
   }
 
+  /** A header does not record its length, and its statistics can be long. */
   private PageHeader readHeader() throws IOException {
     for (int maxLength = TYPICAL_HEADER_BYTES; ; maxLength *= 16) {
       ByteBuffer input = source.readRange(offset, Math.clamp(endOffset - offset, 0, maxLength));
