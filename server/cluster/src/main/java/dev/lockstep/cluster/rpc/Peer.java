@@ -195,10 +195,12 @@ final class Peer {
             DRAINING_PING_TIMEOUT.toNanos(),
             TimeUnit.NANOSECONDS);
     var _ =
-        ping.handle(
-            (_, _) ->
-                eventLoop.schedule(
-                    () -> probeStreams(draining), PING_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+        ping.whenComplete(
+            (_, _) -> {
+              var _ =
+                  eventLoop.schedule(
+                      () -> probeStreams(draining), PING_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            });
     draining.startCall(ping.call);
   }
 
