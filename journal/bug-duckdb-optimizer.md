@@ -38,6 +38,9 @@ forced fallback, as the source of DML, and through the Parquet reader.
 
 `deliminator` was disabled at first. The binder consults it too, so the plans for Java changed, and `EXISTS` no longer pruned (`ColdQueryTest`). It stays on in the nodes, and is off in the references.
 
+The reduced passes at first applied to the SQL deletes that format version 1 stored, too. `k * 1000000000 > 0` then overflowed, and rows that release 0.1.0 had deleted came back
+(`StoredDeletesTest`). `LegacyMatchFunction` now evaluates them in its own database, with the earlier passes.
+
 ## Cost
 
 Some fallbacks and DML are slower. Plain DuckDB on two threads of a busy machine, over 3 million rows of Parquet, with the old and new passes alternating (ms):

@@ -1,5 +1,9 @@
 package dev.lockstep.duckdb.child;
 
+import org.duckdb.DuckDBDriver;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.Properties;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.duckdb.LegacyPredicates;
@@ -26,6 +30,9 @@ import org.duckdb.DuckDBWritableVector;
  * <p>Within a scan's own statement, the optimizer decides from the other rows which operands are
  * evaluated, and TRY lets some errors through. So a scalar function evaluates the SQL in a separate
  * statement, which sees only the values of the rows, and bisects a batch that fails.
+ *
+ * <p>That statement runs in its own database, with the optimizer passes under which the delete was
+ * committed. They decide its rows: {@code k * 1000000000 > 0} overflows unless it is rewritten.
  */
 final class LegacyMatchFunction {
 
@@ -33,7 +40,36 @@ final class LegacyMatchFunction {
   private static final Pattern TRANSIENT_ERROR =
       Pattern.compile("(?i)(Out of Memory|IO|Interrupt|Fatal|Connection) Error");
 
+  /** One for the process, and opened only if a warehouse has such a delete. */
+  private static final Supplier<DuckDBConnection> DATABASE =
+      Suppliers.memoize(LegacyMatchFunction::openDatabase);
+
   private LegacyMatchFunction() {}
+
+  private static DuckDBConnection openDatabase() {
+    Properties properties = new Properties();
+    properties.setProperty("threads", "1");
+    properties.setProperty("temp_directory", "");
+    properties.setProperty("autoinstall_known_extensions", "false");
+    properties.setProperty("autoload_known_extensions", "false");
+    properties.setProperty("disable_database_invalidation", "true");
+    try {
+      var database = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
+      Jdbc.execute(
+          database,
+          """
+          SET GLOBAL TimeZone = 'UTC';
+          SET GLOBAL Calendar = 'gregorian';
+          SET async_threads = 0;
+          SET disabled_optimizers = 'statistics_propagation,row_group_pruner,compressed_materialization';
+          SET enable_external_access = false;
+          SET lock_configuration = true
+          """);
+      return database;
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot start DuckDB for the deletes of format version 1", e);
+    }
+  }
 
   static void registerFunction(DuckDBConnection root) throws SQLException {
     try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
@@ -41,19 +77,19 @@ final class LegacyMatchFunction {
           .withName(LegacyPredicates.FUNCTION_NAME)
           .withParameters(DuckDBColumnType.VARCHAR, DuckDBColumnType.VARCHAR)
           .withReturnType(DuckDBColumnType.BOOLEAN)
-          .withVectorizedFunction((input, output) -> evaluateChunk(root, input, output))
+          .withVectorizedFunction(LegacyMatchFunction::evaluateChunk)
           .register(root);
     }
   }
 
   private static void evaluateChunk(
-      DuckDBConnection root, DuckDBDataChunkReader input, DuckDBWritableVector output)
+      DuckDBDataChunkReader input, DuckDBWritableVector output)
       throws SQLException {
     List<String> rows = input.stream().mapToObj(input.vector(1)::getString).toList();
     if (rows.isEmpty()) {
       return;
     }
-    try (Connection connection = root.duplicate()) {
+    try (Connection connection = DATABASE.get().duplicate()) {
       Set<String> matches =
           findMatches(connection, input.vector(0).getString(0), rows.stream().distinct().toList());
       for (int index = 0; index < rows.size(); index++) {
