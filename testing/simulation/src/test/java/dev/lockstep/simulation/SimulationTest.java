@@ -17,7 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 150;
+  private static final int SEED_COUNT = 250;
+  private static final long MIN_COUNT_PER_FAULT = 75;
   private static final long MIN_DELETION_COUNT = 500;
   private static final int MAX_SEEDS_PER_BUG = 200;
 
@@ -28,7 +29,7 @@ class SimulationTest {
       runSeed(seed, NodeAdapter.NONE).forEach(totals::addAndGet);
     }
 
-    assertThat(Fault.values()).allMatch(fault -> totals.get(fault.name()) >= SEED_COUNT / 2);
+    assertThat(Fault.values()).allMatch(fault -> totals.get(fault.name()) >= MIN_COUNT_PER_FAULT);
     assertThat(totals.get("commits")).isGreaterThan(5L * SEED_COUNT);
     assertThat(totals.get("deletions")).isGreaterThan(MIN_DELETION_COUNT);
   }

@@ -1,11 +1,8 @@
 package dev.lockstep.duckdb.child;
 
-import org.duckdb.DuckDBDriver;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.Properties;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.duckdb.LegacyPredicates;
 import dev.lockstep.sql.SqlLiterals;
 import java.sql.Connection;
@@ -14,11 +11,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBWritableVector;
@@ -82,8 +82,7 @@ final class LegacyMatchFunction {
     }
   }
 
-  private static void evaluateChunk(
-      DuckDBDataChunkReader input, DuckDBWritableVector output)
+  private static void evaluateChunk(DuckDBDataChunkReader input, DuckDBWritableVector output)
       throws SQLException {
     List<String> rows = input.stream().mapToObj(input.vector(1)::getString).toList();
     if (rows.isEmpty()) {
