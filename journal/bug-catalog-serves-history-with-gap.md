@@ -23,8 +23,8 @@ A new log starts in a new epoch at each restart, so the zxids do not show the ga
 
 A majority vote on a hash of the tree was rejected: members stop at different zxids, so the damaged one can be the most advanced.
 
-One case remains undetected: a log that is cut at a restart's boundary, on a disk that also lacks an intact snapshot from after that restart.
-A disk of an earlier release can be in that state until its first start with this one.
+A second tester found that a disk of the previous release, which has no such snapshot, still revived the token. So a replay now also
+refuses to enter a new epoch from a log that ends inside a record. [The loss of whole records](bug-catalog-log-loses-whole-records.md) there remains undetected.
 
 ## Failed attempts
 

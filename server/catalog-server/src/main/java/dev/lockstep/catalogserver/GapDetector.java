@@ -1,5 +1,14 @@
 package dev.lockstep.catalogserver;
 
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import org.apache.zookeeper.server.util.ZxidUtils;
 
@@ -9,12 +18,17 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * a tree that no other member has.
  */
 final class GapDetector {
+  private static final int LOG_HEADER_BYTES = 16;
+  private static final byte END_OF_RECORD = 'B';
+
   private final NavigableSet<Long> snapshotZxids;
+  private final NavigableMap<Long, Path> logsByFirstZxid;
   private long previousZxid;
 
   /** {@code snapshotZxids} are those of all snapshot files, readable or not. */
-  GapDetector(NavigableSet<Long> snapshotZxids) {
+  GapDetector(NavigableSet<Long> snapshotZxids, NavigableMap<Long, Path> logsByFirstZxid) {
     this.snapshotZxids = snapshotZxids;
+    this.logsByFirstZxid = logsByFirstZxid;
   }
 
   /**
@@ -23,7 +37,7 @@ final class GapDetector {
    */
   void checkTransaction(long loadedZxid, long zxid) {
     previousZxid = Math.max(previousZxid, loadedZxid);
-    if (zxid > previousZxid + 1 && !isNextEpochStart(zxid)) {
+    if (zxid > previousZxid + 1 && (!isNextEpochStart(zxid) || followsTruncatedLog(zxid))) {
       throw new IllegalStateException(
           "the transaction logs have a gap between zxid=0x%x and zxid=0x%x"
               .formatted(previousZxid, zxid));
@@ -39,5 +53,35 @@ final class GapDetector {
     return ZxidUtils.getCounterFromZxid(zxid) == 1
         && snapshotZxids.subSet(previousZxid, false, zxid, false).stream()
             .allMatch(skipped -> ZxidUtils.getCounterFromZxid(skipped) == 0 && skipped != zxid - 1);
+  }
+
+  private boolean followsTruncatedLog(long zxid) {
+    Map.Entry<Long, Path> previousLog = logsByFirstZxid.lowerEntry(zxid);
+    return logsByFirstZxid.containsKey(zxid)
+        && previousLog != null
+        && endsInsideRecord(previousLog.getValue());
+  }
+
+  /**
+   * A log is preallocated, so zeros follow a record that a crash has torn. ZooKeeper's own
+   * truncation ends between two records.
+   */
+  private static boolean endsInsideRecord(Path log) {
+    try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(log)))) {
+      input.skipNBytes(LOG_HEADER_BYTES);
+      // A record is a checksum, a length, the transaction and an end marker.
+      while (input.read() >= 0) {
+        input.skipNBytes(Long.BYTES - 1);
+        input.skipNBytes(input.readInt());
+        if (input.readByte() != END_OF_RECORD) {
+          break;
+        }
+      }
+      return false;
+    } catch (EOFException _) {
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -10,12 +10,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -27,6 +26,7 @@ import org.apache.zookeeper.common.AtomicFileWritingIdiom;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.FileSnap;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -58,7 +58,7 @@ record HistoryFiles(Path root) {
   Optional<History> loadHistory() throws IOException {
     FileTxnSnapLog snapLog = new FileTxnSnapLog(root.toFile(), root.toFile());
     try {
-      GapDetector gaps = new GapDetector(listSnapshotZxids());
+      GapDetector gaps = new GapDetector(listFilesByZxid(FileSnap.SNAPSHOT_FILE_PREFIX).navigableKeySet(), listFilesByZxid(FileTxnLog.LOG_FILE_PREFIX));
       long lastZxid =
           snapLog.restore(
               new DataTree(),
@@ -168,11 +168,15 @@ record HistoryFiles(Path root) {
     return FILE_NAME.matcher(name).matches();
   }
 
-  private NavigableSet<Long> listSnapshotZxids() throws IOException {
-    return listFiles().stream()
-        .map(file -> Util.getZxidFromName(file.toFile().getName(), FileSnap.SNAPSHOT_FILE_PREFIX))
-        .filter(zxid -> zxid >= 0)
-        .collect(Collectors.toCollection(TreeSet::new));
+  private NavigableMap<Long, Path> listFilesByZxid(String prefix) throws IOException {
+    NavigableMap<Long, Path> files = new TreeMap<>();
+    for (Path file : listFiles()) {
+      long zxid = Util.getZxidFromName(file.toFile().getName(), prefix);
+      if (zxid >= 0) {
+        files.put(zxid, file);
+      }
+    }
+    return files;
   }
 
   private Path getFileDirectory() {

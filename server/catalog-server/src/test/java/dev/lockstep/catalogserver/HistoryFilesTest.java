@@ -3,19 +3,28 @@ package dev.lockstep.catalogserver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.txn.CreateSessionTxn;
 import org.apache.zookeeper.txn.TxnHeader;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HistoryFilesTest {
+  /** The size of each record of {@link #writeLog}. */
+  private static final int RECORD_BYTES = 49;
+
+  private static final int SECOND_RECORD_OFFSET = 16 + RECORD_BYTES;
+
   @TempDir Path directory;
 
   /** The first log holds the zxids 100000001 and 100000002. All zxids are hexadecimal. */
@@ -43,6 +52,73 @@ final class HistoryFilesTest {
     }
 
     assertThat(files.loadHistory().isPresent()).isEqualTo(isIntact);
+  }
+
+  @Test
+  void refusesALogThatEndsInsideARecordBeforeTheNextEpoch() throws IOException {
+    HistoryFiles files = writeLogsOfTwoEpochs();
+
+    for (int size = SECOND_RECORD_OFFSET + RECORD_BYTES - 1; size > SECOND_RECORD_OFFSET; size--) {
+      truncateFirstLog(size);
+      assertThat(files.loadHistory()).as("size=%d", size).isEmpty();
+    }
+  }
+
+  @Test
+  void loadsALogWhoseLastRecordACrashHasTorn() throws IOException {
+    HistoryFiles files = writeLogsOfTwoEpochs();
+    long preallocatedSize = Files.size(getFirstLog());
+
+    truncateFirstLog(SECOND_RECORD_OFFSET + RECORD_BYTES / 2);
+    truncateFirstLog(preallocatedSize);
+
+    assertThat(files.loadHistory()).isPresent();
+  }
+
+  @Test
+  void loadsALogFromWhichALeaderHasRemovedUncommittedRecords() throws IOException {
+    HistoryFiles files = new HistoryFiles(directory);
+    files.writeInitialSnapshot("secret");
+    writeLog(0x1_0000_0001L, 0x1_0000_0002L);
+    try (FileTxnLog log = new FileTxnLog(getFirstLog().getParent().toFile())) {
+      log.truncate(0x1_0000_0001L);
+    }
+    writeLog(0x2_0000_0001L);
+
+    assertThat(getFirstLog()).hasSize(SECOND_RECORD_OFFSET);
+    assertThat(files.loadHistory()).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-catalog-log-loses-whole-records.md",
+      withExceptions = AssertionError.class)
+  void refusesAHistoryWithoutTheLogOfOneEpoch() throws IOException {
+    HistoryFiles files = writeLogsOfTwoEpochs();
+    writeLog(0x3_0000_0001L);
+
+    Files.delete(getFirstLog().resolveSibling(Util.makeLogName(0x2_0000_0001L)));
+
+    assertThat(files.loadHistory()).isEmpty();
+  }
+
+  private HistoryFiles writeLogsOfTwoEpochs() throws IOException {
+    HistoryFiles files = new HistoryFiles(directory);
+    files.writeInitialSnapshot("secret");
+    writeLog(0x1_0000_0001L, 0x1_0000_0002L);
+    writeLog(0x2_0000_0001L);
+    return files;
+  }
+
+  private Path getFirstLog() {
+    return directory.resolve("version-2").resolve(Util.makeLogName(0x1_0000_0001L));
+  }
+
+  /** A {@code size} beyond the end appends zeros. */
+  private void truncateFirstLog(long size) throws IOException {
+    try (RandomAccessFile log = new RandomAccessFile(getFirstLog().toFile(), "rw")) {
+      log.setLength(size);
+    }
   }
 
   private void writeLog(long... zxids) throws IOException {
