@@ -16,6 +16,7 @@ One DELETE also removed the tag that another client had created after it, and th
 ## Fix
 
 The record keeps the random ids of the last 64 changes, and a repetition that finds its id changes nothing. After more changes than that, it answers `UNAVAILABLE`.
+At first it did so [without any lost response](bug-concurrent-tag-changes-refused.md).
 
 ## Failed attempts
 

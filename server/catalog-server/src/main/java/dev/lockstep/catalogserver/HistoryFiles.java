@@ -58,7 +58,10 @@ record HistoryFiles(Path root) {
   Optional<History> loadHistory() throws IOException {
     FileTxnSnapLog snapLog = new FileTxnSnapLog(root.toFile(), root.toFile());
     try {
-      GapDetector gaps = new GapDetector(listFilesByZxid(FileSnap.SNAPSHOT_FILE_PREFIX).navigableKeySet(), listFilesByZxid(FileTxnLog.LOG_FILE_PREFIX));
+      GapDetector gaps =
+          new GapDetector(
+              listFilesByZxid(FileSnap.SNAPSHOT_FILE_PREFIX).navigableKeySet(),
+              listFilesByZxid(FileTxnLog.LOG_FILE_PREFIX));
       long lastZxid =
           snapLog.restore(
               new DataTree(),

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -228,14 +229,19 @@ public final class Retention {
   private void changeSettingsOnce(
       RetentionSettings earlier, UnaryOperator<RetentionRecord> change) {
     long changeId = scheduler.getRandom().nextLong();
-    updateSettings(
+    // A rejected swap applied nothing, however many other changes have won since.
+    AtomicBoolean mayBeApplied = new AtomicBoolean();
+    UnaryOperator<RetentionRecord> guardedChange =
         record -> {
-          RetentionRecord next =
-              record.settings().hasChange(changeId, earlier) ? record : change.apply(record);
+          if (mayBeApplied.get() && record.settings().hasChange(changeId, earlier)) {
+            return record;
+          }
+          RetentionRecord next = change.apply(record);
           return next.equals(record)
               ? record
               : next.withSettings(next.settings().addChangeId(changeId));
-        });
+        };
+    backUpSettings(update(guardedChange, () -> mayBeApplied.set(true)).settings());
   }
 
   @CanIgnoreReturnValue
@@ -282,13 +288,17 @@ public final class Retention {
 
   /** Applies {@code change}, which must be idempotent because an unknown outcome is retried. */
   private RetentionRecord update(UnaryOperator<RetentionRecord> change) {
+    return update(change, () -> {});
+  }
+
+  private RetentionRecord update(UnaryOperator<RetentionRecord> change, Runnable onUnknownOutcome) {
     for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS; attempt++) {
       long startNanos = scheduler.getNanos();
       Entry entry = catalog.read(PATH).orElse(null);
       RetentionRecord current =
           entry == null ? createInitialRecord() : RetentionRecord.fromBytes(entry.value());
       RetentionRecord next = change.apply(current);
-      if ((entry != null && next.equals(current)) || swap(entry, next)) {
+      if ((entry != null && next.equals(current)) || swap(entry, next, onUnknownOutcome)) {
         confirmed = new Confirmed(next, startNanos);
         return next;
       }
@@ -299,11 +309,15 @@ public final class Retention {
         "the retention record could not be updated in %d attempts".formatted(MAX_SWAP_ATTEMPTS));
   }
 
-  private boolean swap(@Nullable Entry expected, RetentionRecord next) {
+  private boolean swap(@Nullable Entry expected, RetentionRecord next, Runnable onUnknownOutcome) {
     Operation write =
         expected == null
             ? new Operation.Create(PATH, next.toBytes())
             : new Operation.Update(PATH, expected.revision(), next.toBytes());
-    return catalog.transact(write) instanceof TransactionResult.Applied;
+    TransactionResult result = catalog.transact(write);
+    if (result instanceof TransactionResult.Unknown) {
+      onUnknownOutcome.run();
+    }
+    return result instanceof TransactionResult.Applied;
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
@@ -141,6 +142,43 @@ class RetentionTest {
   }
 
   @Test
+  void createsATagAfterLosingTheSwapToManyOtherChanges() {
+    AtomicBoolean isFirstWrite = new AtomicBoolean(true);
+    Catalog catalog =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("transact") && isFirstWrite.getAndSet(false)) {
+                createManyTags();
+              }
+              return method.invoke(context.catalog(), arguments);
+            });
+    Retention node =
+        Retention.open(catalog, warehouse.objects, context.heads(), null, warehouse.scheduler);
+    assertThat(isFirstWrite).isTrue();
+
+    node.createTag("release", oldVersion);
+
+    assertThat(isFirstWrite).isFalse();
+    assertThat(node.listTags()).containsEntry("release", oldVersion);
+  }
+
+  @Test
+  void doesNotRepeatAChangeWhoseIdManyOtherChangesHaveEvicted() {
+    Retention other = context.retention();
+    Retention node =
+        openWithLostResponse(
+            () -> {
+              other.deleteTag("draft");
+              createManyTags();
+            });
+
+    assertThat(catchThrowable(() -> node.createTag("draft", oldVersion)))
+        .hasMessageContaining("the outcome is unknown");
+    assertThat(other.listTags()).doesNotContainKey("draft");
+  }
+
+  @Test
   void expiresNothingBeforeNodesCanNoticeAVeryShortPeriod() {
     Retention node = startNode(null);
     node.setPolicy(new RetentionPolicy(Duration.ofSeconds(1)));
@@ -258,6 +296,13 @@ class RetentionTest {
               return result;
             });
     return Retention.open(catalog, warehouse.objects, context.heads(), null, warehouse.scheduler);
+  }
+
+  /** Makes more changes than the record keeps ids of. */
+  private void createManyTags() {
+    for (int index = 0; index < 70; index++) {
+      context.retention().createTag("other-" + index, oldVersion);
+    }
   }
 
   private void runRotations(Retention node, Duration interval, int count) {
