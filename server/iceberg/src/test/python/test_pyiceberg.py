@@ -3,6 +3,8 @@
 import json
 import os
 import uuid
+from datetime import UTC, datetime
+from decimal import Decimal
 from pathlib import Path
 
 import lockstep
@@ -109,15 +111,15 @@ def test_reads_column_types_before_and_after_schema_changes(row_count):
     assert_same_rows(version, table, "c < 0 AND a IS NULL")
 
 
-def import_rows(table, rows):
+def import_rows(table, rows, key_suffix="", **options):
     store = pyarrow.fs.S3FileSystem(
         access_key=STORE_CREDENTIALS["access_key_id"],
         secret_key=STORE_CREDENTIALS["secret_access_key"],
         endpoint_override=URLS_BY_ROLE["store"],
         region="us-east-1",
     )
-    pyarrow.parquet.write_table(rows, f"archive/{table}", filesystem=store)
-    uri = f"s3://archive/{table}"
+    pyarrow.parquet.write_table(rows, f"archive/{table}{key_suffix}", filesystem=store, **options)
+    uri = f"s3://archive/{table}{key_suffix}"
     operation = {"op": "import", "table": table, "uris": [uri]}
     return post_json("/v1/commits", {"operations": [operation]})["version"]
 
@@ -133,7 +135,13 @@ def test_reads_imported_file_in_place():
 
 @pytest.mark.parametrize(
     ("column_type", "arrow_type", "value"),
-    [("BLOB", pa.binary(2), b"ab"), ("JSON", pa.json_(), "[1]")],
+    [
+        ("BLOB", pa.binary(2), b"ab"),
+        ("JSON", pa.json_(), "[1]"),
+        ("TIMESTAMPTZ", pa.timestamp("us", "Asia/Tokyo"), datetime(2027, 1, 7, tzinfo=UTC)),
+        ("BIGINT", pa.duration("ms"), 5),
+        ("DECIMAL(10,2)", pa.decimal256(10, 2), Decimal("1.01")),
+    ],
 )
 def test_reads_imported_column_of_unusual_type(column_type, arrow_type, value):
     table = create_dataset() + ".archive"
@@ -143,6 +151,38 @@ def test_reads_imported_column_of_unusual_type(column_type, arrow_type, value):
     rows = open_catalog(str(version)).load_table(table).scan().to_arrow()
 
     assert rows.to_pylist() == [{"content": value}]
+
+
+@pytest.mark.parametrize("key_suffix", ["#1", "?1"])
+def test_reads_imported_file_with_delimiter_in_its_key(key_suffix):
+    table = create_dataset() + ".archive"
+    commit_sql(f"CREATE TABLE {table} (id BIGINT)")
+
+    assert_same_rows(import_rows(table, pa.table({"id": [1]}), key_suffix), table)
+
+
+@pytest.mark.parametrize(("page_version", "is_rewritten"), [("1.0", False), ("2.0", True)])
+def test_rewrites_booleans_that_spark_cannot_decode(page_version, is_rewritten):
+    table = create_dataset() + ".archive"
+    commit_sql(f"CREATE TABLE {table} (id BIGINT, active BOOLEAN, seen_at TIMESTAMPTZ)")
+    rows = pa.table({"id": [1], "active": [True], "seen_at": [datetime(2027, 1, 7, tzinfo=UTC)]})
+    version = import_rows(table, rows, data_page_version=page_version)
+
+    assert ["/exports/" in path for path in list_data_files(version, table)] == [is_rewritten]
+    assert_same_rows(version, table)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-iceberg-float-filters.md"
+)
+def test_range_includes_nan():
+    table = create_dataset() + ".readings"
+    version = commit_sql(
+        f"CREATE TABLE {table} (id BIGINT, x DOUBLE)",
+        f"INSERT INTO {table} VALUES (1, 2), (2, 'NaN')",
+    )
+
+    assert_same_rows(version, table, "x > 1")
 
 
 def test_token_reads_only_its_dataset():

@@ -1,11 +1,12 @@
 package dev.lockstep.client;
 
+import dev.lockstep.client.http.ClusterHttpClient;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /** The JSON mapper that all requests share. */
 final class Json {
-  static final ObjectMapper MAPPER = new ObjectMapper();
+  static final ObjectMapper MAPPER = ClusterHttpClient.createJsonMapper();
 
   private Json() {}
 

@@ -14,7 +14,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,7 +68,10 @@ final class Transport implements AutoCloseable {
     return sendWithRetries(
         request,
         accept,
-        BodyHandlers.buffering(BodyHandlers.ofInputStream(), STREAM_BUFFER_BYTES),
+        _ ->
+            BodySubscribers.mapping(
+                BodySubscribers.buffering(BodySubscribers.ofInputStream(), STREAM_BUFFER_BYTES),
+                input -> new TimeoutInputStream(input, config.requestTimeout())),
         config.requestTimeout(),
         config.retryTimeout());
   }

@@ -1,5 +1,8 @@
 package dev.lockstep.client;
 
+import org.junit.jupiter.api.Timeout;
+import java.time.Duration;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -206,5 +209,43 @@ class LockstepClientTest {
     assertThatThrownBy(transaction::commit)
         .isInstanceOfSatisfying(
             LockstepException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+  }
+
+  @Test
+  void readsStringAboveJacksonsDefaultLimit() {
+    String text = "x".repeat(StreamReadConstraints.DEFAULT_MAX_STRING_LEN + 1);
+    addResponses(
+        """
+        {"version": 3, "results": [{"columns": [{"name": "a", "type": "VARCHAR"}], "rows": [["%s"]]}]}
+        """
+            .formatted(text));
+
+    Object value = client.query(Query.of("FROM d.a")).getRows().getFirst().getFirst();
+
+    assertThat((String) value).hasSameSizeAs(text);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void arrowStreamOfSilentNodeTimesOut() throws IOException {
+    node.removeContext("/");
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Lockstep-Version", "3");
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().flush();
+        });
+    URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+    ClientConfig config =
+        ClientConfig.of(List.of(url), "token")
+            .withTimeouts(Duration.ofSeconds(1), Duration.ofSeconds(30));
+
+    try (LockstepClient shortTimeoutClient = LockstepClient.create(config);
+        BufferAllocator allocator = new RootAllocator();
+        ArrowResult result = shortTimeoutClient.queryArrow(Query.of("FROM d.a"), allocator)) {
+      assertThatThrownBy(result.reader()::loadNextBatch)
+          .hasMessageContaining("no data within requestTimeout=PT1S");
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.client.http;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.JsonFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -40,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterHttpClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_QUOTED_LENGTH = 200;
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectMapper MAPPER = createJsonMapper();
 
   /** 502 and 504 come from a load balancer in front of the nodes. */
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 502, 503, 504);
@@ -262,6 +264,16 @@ public final class ClusterHttpClient implements AutoCloseable {
           "HTTP status %d: %s"
               .formatted(response.statusCode(), Ascii.truncate(body, MAX_QUOTED_LENGTH, "...")));
     }
+  }
+
+  /** Returns a mapper that accepts any value or map key of a result, whose size nodes limit. */
+  public static ObjectMapper createJsonMapper() {
+    StreamReadConstraints constraints =
+        StreamReadConstraints.builder()
+            .maxStringLength(Integer.MAX_VALUE)
+            .maxNameLength(Integer.MAX_VALUE)
+            .build();
+    return new ObjectMapper(JsonFactory.builder().streamReadConstraints(constraints).build());
   }
 
   /** Converts the {@code error} object of a response. A code from a newer server is INTERNAL. */

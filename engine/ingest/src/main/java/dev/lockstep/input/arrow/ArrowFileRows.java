@@ -150,5 +150,9 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
         range ->
             hasher.putUnencodedChars(range.name()).putLong(range.start()).putLong(range.step()));
     file.hashPartitionValues(hasher);
+    // The defaults add nothing, so that stored outcomes keep their fingerprints.
+    if (!options.equals(InputOptions.DEFAULT)) {
+      hasher.putUnencodedChars(options.toFingerprintText());
+    }
   }
 }

@@ -1,5 +1,8 @@
 package dev.lockstep.iceberg.export;
 
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Encoding;
+import com.google.common.base.CharMatcher;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -30,6 +33,9 @@ final class FileChecker {
 
   /** Iceberg readers escape any other column name before they compare it. */
   private static final Pattern PLAIN_NAME = Pattern.compile("[A-Za-z_]\\w*");
+
+  /** PyIceberg takes these for the end of a location's path. */
+  private static final CharMatcher URI_DELIMITERS = CharMatcher.anyOf("#?");
 
   private record Check(FileLocation location, List<Column> columns) {}
 
@@ -76,7 +82,10 @@ final class FileChecker {
     // An imported object can be imported again with other column ids, so it is not cached.
     if (file.location().isImported()) {
       ParquetFooter footer = readFooter(file.location());
-      return !footer.getColumns().stream().allMatch(column -> isMappable(schema, file, column))
+      return URI_DELIMITERS.matchesAnyOf(file.location().objectKey())
+          || !footer.getColumns().stream().allMatch(column -> isMappable(schema, file, column))
+          || !RecordedArrowTypes.areSupported(footer)
+          || hasRunLengthBooleans(footer)
           || hidesNegativeZero(schema, file, footer);
     }
     Check check = new Check(file.location(), schema.columns());
@@ -86,6 +95,16 @@ final class FileChecker {
       results.put(check, isMisread);
     }
     return isMisread;
+  }
+
+  /** Spark's vectorized reader accepts only PLAIN, but version 2 data pages use RLE. */
+  @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
+  private static boolean hasRunLengthBooleans(ParquetFooter footer) {
+    return footer.getColumns().stream()
+        .filter(column -> column.getElement().getType() == Type.BOOLEAN)
+        .flatMap(column -> footer.getRowGroups().stream().map(column::getChunk))
+        // Every chunk lists RLE, for its definition levels.
+        .anyMatch(chunk -> !chunk.getEncodings().contains(Encoding.PLAIN));
   }
 
   private boolean hidesNegativeZero(TableSchema schema, DataFile file, ParquetFooter footer) {
