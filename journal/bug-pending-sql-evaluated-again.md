@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 1
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the operator's tools and the clients
-- Known issue: In a Java transaction or with `pending`, SQL that uses `now()`, `uuid()` or `random()` runs again for each later query and for the commit, so the committed values differ from those that the queries returned; compute such values in the client.
 
 ## Symptom
 
@@ -20,9 +19,11 @@ By the code, the same holds for a `where` with `now()`, for `LIMIT` without a to
 
 ## Fix
 
-The complete fix stages a pending statement's result once, under the client's attempt, and returns references that later queries and the commit reuse.
+`PendingResults` evaluates a statement, `where`, import or restore of a client's attempt once. The first query that sees it stages its files under the attempt's prefix, and stores
+its changes, its reads and the value of `now()` beside them, under a hash of the base version and the operations so far. Later queries and the commit apply that result.
+The object is created only if absent, so of two concurrent queries one is resent. The protocol is unchanged, so released clients have the fix too.
 
-A smaller one takes `Workspace.setNow` from the attempt in both places, and refuses a pending query after a statement with a random function. It does not cover `LIMIT`.
+A `pending` without `attempt` or without a numeric base belongs to no transaction, and is still evaluated for each request.
 
 ## Failed attempts
 
@@ -30,8 +31,9 @@ None.
 
 ## Cost
 
-Not measured.
+A query of pending operations makes one LIST, and one PUT or GET for each such operation, in place of executing it again. A client's commit with such an operation makes one more LIST.
+The small files of a queried statement are separate objects. A stored read keeps only the part of its condition that a filter can express, which can cause more conflicts. Speed was not measured.
 
 ## Tests
 
-`PendingSqlTest.commitsTheTimeThatItsQueryReturned` and `commitsTheUuidThatItsQueryReturned` are expected to fail. `commitsTheConstantThatItsQueryReturned` is their control.
+`PendingSqlTest`: the tests of the time, the UUID and the sample failed without the fix. `conflictsWithAChangeToWhatAQueriedStatementRead` covers the stored reads. The reproduction holds.

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
@@ -30,9 +31,13 @@ record Dependencies(
     QueryEngine engine,
     ObjectStore store) {
   Stager createStager(Attempt attempt) {
+    return createStager(attempt.getStagingPrefix());
+  }
+
+  Stager createStager(StagingPrefix prefix) {
     return new Stager(
         store,
-        attempt.getStagingPrefix(),
+        prefix,
         config.scratchDirectory(),
         config.scheduler().getRandom());
   }

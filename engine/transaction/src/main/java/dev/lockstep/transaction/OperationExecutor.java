@@ -1,5 +1,7 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.format.schema.TableName;
+import java.util.function.Supplier;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.TableTarget;
@@ -34,9 +36,15 @@ final class OperationExecutor {
   private final DmlExecutor dmlExecutor;
   private final DdlExecutor ddlExecutor;
   private final TableRestorer restorer;
+  private final @Nullable PendingResults pendingResults;
 
+  /** {@code isPreview} is set if the workspace serves a query of the client's attempt. */
   OperationExecutor(
-      Dependencies dependencies, Workspace workspace, @Nullable String clientAttemptId) {
+      Dependencies dependencies, Workspace workspace, @Nullable String clientAttemptId, boolean isPreview) {
+    this.pendingResults =
+        clientAttemptId != null && workspace.hasNumericBase()
+            ? new PendingResults(dependencies.store(), workspace, clientAttemptId, isPreview)
+            : null;
     RandomGenerator random = dependencies.config().scheduler().getRandom();
     this.workspace = workspace;
     this.rowLoader = new RowLoader(dependencies.store(), workspace, clientAttemptId);
@@ -47,27 +55,38 @@ final class OperationExecutor {
   }
 
   OptionalLong execute(Operation operation) {
+    if (pendingResults != null) {
+      pendingResults.startOperation(operation);
+    }
     return switch (operation) {
       case Operation.Append(var name, var rows) ->
           writeRows(checkKey(workspace.resolveWritableTable(name), false), rows);
       case Operation.Upsert(var name, var rows) ->
           writeRows(checkKey(workspace.resolveWritableTable(name), true), rows);
       case Operation.Overwrite(var name, String where, var rows) -> {
-        dmlExecutor.deleteWhere(name, SqlFragment.parse(where));
+        var _ = deleteWhere(name, where);
         yield writeRows(workspace.resolveWritableTable(name), rows);
       }
       case Operation.Delete(var name, String where) ->
-          dmlExecutor.deleteWhere(name, SqlFragment.parse(where));
+          deleteWhere(name, where);
       case Operation.Import(var name, var uris) -> {
         BoundTable table = workspace.resolveWritableTable(name);
-        yield addFiles(table.toTarget(), importLoader.loadFiles(table, uris));
+        yield evaluateOnce(() -> addFiles(table.toTarget(), importLoader.loadFiles(table, uris)));
       }
-      case Operation.Restore(var names, _, var version) -> {
+      case Operation.Restore(var names, _, var version) -> evaluateOnce(() -> {
         restorer.restoreTables(names, version.getAsLong());
-        yield OptionalLong.empty();
-      }
-      case Operation.Sql sql -> executeSql(sql);
+        return OptionalLong.empty();
+      });
+      case Operation.Sql sql -> evaluateOnce(() -> executeSql(sql));
     };
+  }
+
+  private OptionalLong deleteWhere(TableName name, String where) {
+    return evaluateOnce(() -> dmlExecutor.deleteWhere(name, SqlFragment.parse(where)));
+  }
+
+  private OptionalLong evaluateOnce(Supplier<OptionalLong> evaluation) {
+    return pendingResults == null ? evaluation.get() : pendingResults.evaluateOnce(evaluation);
   }
 
   void declareRead(DeclaredRead read) {

@@ -66,9 +66,11 @@ public final class Transaction implements AutoCloseable {
             rights,
             OptionalLong.of(baseVersion),
             () -> snapshot,
-            () -> dependencies.createStager(getAttempt()),
+            () -> clientAttemptId == null
+                    ? dependencies.createStager(getAttempt())
+                    : dependencies.createStager(new StagingPrefix(clientAttemptId)).withoutPacking(),
             Map.of());
-    this.executor = new OperationExecutor(dependencies, workspace, clientAttemptId);
+    this.executor = new OperationExecutor(dependencies, workspace, clientAttemptId, /* isPreview= */ true);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.workspace;
 
+import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.TableRead;
@@ -59,6 +60,17 @@ public final class ReadTracker {
   public void recordQuery(List<TableScan> scans) {
     recordScans(scans);
     scans.forEach(scan -> recordSchema(scan.table().getName()));
+  }
+
+  /** Records what an earlier execution on the same base version has read. */
+  public void recordReadSet(ReadSet readSet) {
+    for (TableRead read : readSet.reads()) {
+      Reads reads =
+          readsByTableId.computeIfAbsent(read.target().tableId(), _ -> new Reads(read.target()));
+      reads.predicates.addAll(read.predicates());
+      reads.coversWrittenKeys |= read.readsWrittenKeys();
+    }
+    readSet.definitions().forEach(read -> recordDefinition(read.definition()));
   }
 
   public void recordDefinition(Definition definition) {

@@ -122,6 +122,10 @@ public final class Workspace {
     return stager;
   }
 
+  public boolean hasNumericBase() {
+    return numericBase.isPresent();
+  }
+
   public long getBaseVersion() {
     return numericBase.orElseGet(() -> baseSnapshot.get().getVersion());
   }

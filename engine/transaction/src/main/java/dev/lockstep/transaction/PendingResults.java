@@ -1,0 +1,132 @@
+package dev.lockstep.transaction;
+
+import com.google.common.base.Suppliers;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.storage.ObjectAlreadyExistsException;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.transaction.workspace.DatasetRights;
+import dev.lockstep.transaction.workspace.Workspace;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Evaluates each operation of a client's attempt once. A second evaluation could differ, through
+ * the clock, random values or the order of rows. So the first query that sees an operation stores
+ * its result under the attempt's prefix, and later queries and the commit reuse it.
+ *
+ * <p>A result is a pack with the operation's changes and the reads so far. Its message is the value
+ * of {@code now()}. Not thread-safe.
+ */
+final class PendingResults {
+  private static final String NAME_PREFIX = "pending-";
+
+  private final ObjectStore store;
+  private final Workspace workspace;
+  private final StagingPrefix prefix;
+  private final boolean isPreview;
+  private final Supplier<Set<String>> storedKeys;
+
+  /** Covers the base version and all operations so far, on which the next result depends. */
+  private HashCode historyHash;
+
+  private boolean hasEvaluated;
+
+  /** With {@code isPreview}, the workspace must upload each file that it stages. */
+  PendingResults(ObjectStore store, Workspace workspace, String attemptId, boolean isPreview) {
+    StagingPrefix attemptPrefix = new StagingPrefix(attemptId);
+    this.store = store;
+    this.workspace = workspace;
+    this.prefix = attemptPrefix;
+    this.isPreview = isPreview;
+    this.storedKeys =
+        Suppliers.memoize(
+            () ->
+                store
+                    .streamObjects(attemptPrefix.getPrefix() + NAME_PREFIX)
+                    .map(ObjectSummary::key)
+                    .collect(Collectors.toSet()));
+    this.historyHash = HashCode.fromLong(workspace.getBaseVersion());
+  }
+
+  /** Starts the next operation. Call it for each one, in order. */
+  void startOperation(Operation operation) {
+    historyHash =
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(historyHash.asBytes())
+            .putLong(RequestFingerprints.computeForWrites(List.of(operation)).value())
+            .hash();
+  }
+
+  /** Applies the stored result of the current operation, or else runs {@code evaluation}. */
+  OptionalLong evaluateOnce(Supplier<OptionalLong> evaluation) {
+    String key = prefix.getPrefix() + NAME_PREFIX + historyHash + StagingPrefix.PACK_SUFFIX;
+    // After an evaluation, a stored result would depend on another one of the same operation.
+    if (!hasEvaluated && storedKeys.get().contains(key)) {
+      applyResult(ChangeSet.fromBytes(DataPack.readChangeSet(key, store.getObject(key))));
+      return OptionalLong.empty();
+    }
+    hasEvaluated = true;
+    int changeCount = workspace.getChangeCount();
+    OptionalLong rowCount = evaluation.get();
+    if (isPreview) {
+      storeResult(key, changeCount);
+    }
+    return rowCount;
+  }
+
+  private void storeResult(String key, int firstChangeIndex) {
+    ChangeSet all = workspace.toChangeSet(workspace.getNow().toString());
+    List<Change> changes = all.changes().subList(firstChangeIndex, all.changes().size());
+    ChangeSet result = new ChangeSet(changes, all.readSet(), all.message());
+    try {
+      store.putIfAbsent(key, new DataPack(key).finish(result.toBytes()));
+    } catch (ObjectAlreadyExistsException e) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "a concurrent query has evaluated the pending operations of attempt=%s; resend the request"
+              .formatted(prefix.attemptId()),
+          e);
+    }
+  }
+
+  private void applyResult(ChangeSet result) {
+    for (Change change : result.changes()) {
+      checkWritable(change, workspace.getRights());
+      workspace.addDefinitionChange(change);
+    }
+    workspace.getReads().recordReadSet(result.readSet());
+    workspace.setNow(Instant.parse(result.message()));
+  }
+
+  /** The request that stored the change may have had another token. */
+  private static void checkWritable(Change change, DatasetRights rights) {
+    List<String> datasets =
+        switch (change) {
+          case Change.CreateDataset(String name) -> List.of(name);
+          case Change.DropDataset(String name) -> List.of(name);
+          case Change.CreateTable(var name, _, _) -> List.of(name.dataset());
+          case Change.PutView(var name, _, _) -> List.of(name.dataset());
+          case Change.DropView(var name) -> List.of(name.dataset());
+          case Change.RenameTable(var target, var newName) ->
+              List.of(target.name().dataset(), newName.dataset());
+          case Change.Maintenance _ ->
+              throw new LockstepException(
+                  ErrorCode.DATA_CORRUPTED, "a pending result holds a maintenance change");
+          case Change.OnTable onTable -> List.of(onTable.target().name().dataset());
+        };
+    datasets.forEach(rights::checkWritable);
+  }
+}
