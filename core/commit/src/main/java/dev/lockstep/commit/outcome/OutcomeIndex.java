@@ -1,5 +1,8 @@
 package dev.lockstep.commit.outcome;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.ArrayList;
 import dev.lockstep.commit.outcome.OutcomeNodes.Run;
 import dev.lockstep.commit.outcome.OutcomeNodes.RunList;
 import dev.lockstep.format.pack.NodeReader;
@@ -14,8 +17,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * except after a false positive, and an old key costs at most two. Lookups are thread-safe.
  */
 public final class OutcomeIndex {
+  private static final Pattern RUN_KEY = Pattern.compile("(.*#)([0-9]{1,9})");
+
   /** Replaced whole, so that a lookup never falls between the recent outcomes and a new run. */
-  private record View(Map<KeyHash, KeyOutcome> recent, List<Run> runs, List<KeyFilter> filters) {}
+  private record View(Map<KeyHash, KeyOutcome> recent, RunList runList, List<KeyFilter> filters) {}
 
   private final NodeReader reader;
   private final FilterCache filterCache;
@@ -26,21 +31,50 @@ public final class OutcomeIndex {
   public OutcomeIndex(NodeReader reader, FilterCache filterCache, List<KeyOutcome> recent) {
     this.reader = reader;
     this.filterCache = filterCache;
-    View initial = new View(new ConcurrentHashMap<>(), List.of(), List.of());
+    View initial = new View(new ConcurrentHashMap<>(), new RunList(0, List.of()), List.of());
     recent.forEach(outcome -> initial.recent().put(outcome.keyHash(), outcome));
     this.view = initial;
   }
 
   public Optional<KeyOutcome> findOutcome(KeyHash keyHash) {
+    return findStored(keyHash).map(StoredOutcome::keyOutcome);
+  }
+
+  /**
+   * Returns the refusals of {@code key#N-1}, {@code key#N-2} and so on, if {@code runKey} is {@code
+   * key#N}. A client finds the commit of that key only through them, so they must expire with it.
+   */
+  public List<StoredOutcome> listEarlierRefusals(String runKey) {
+    Matcher parts = RUN_KEY.matcher(runKey);
+    List<StoredOutcome> refusals = new ArrayList<>();
+    int runIndex = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
+    for (int index = runIndex - 1; index >= 0; index--) {
+      StoredOutcome stored = findStored(KeyHash.of(parts.group(1) + index)).orElse(null);
+      if (stored == null || !(stored.keyOutcome().outcome() instanceof Outcome.Refused)) {
+        break;
+      }
+      refusals.add(stored);
+    }
+    return refusals;
+  }
+
+  private Optional<StoredOutcome> findStored(KeyHash keyHash) {
     View current = view;
-    Optional<KeyOutcome> outcome = Optional.ofNullable(current.recent().get(keyHash));
-    for (int index = current.runs().size() - 1; index >= 0 && outcome.isEmpty(); index--) {
+    Optional<StoredOutcome> stored =
+        Optional.ofNullable(current.recent().get(keyHash))
+            .map(outcome -> new StoredOutcome(outcome, current.runList().getNextRunId()));
+    List<Run> runs = current.runList().runs();
+    for (int index = runs.size() - 1; index >= 0 && stored.isEmpty(); index--) {
       if (current.filters().get(index).mayContain(keyHash)) {
-        SortedRun run = reader.read(current.runs().get(index).directory(), SortedRun.CODEC);
-        outcome = run.findOutcome(reader, keyHash);
+        Run run = runs.get(index);
+        stored =
+            reader
+                .read(run.directory(), SortedRun.CODEC)
+                .findOutcome(reader, keyHash)
+                .map(outcome -> new StoredOutcome(outcome, run.id()));
       }
     }
-    return outcome;
+    return stored;
   }
 
   /**
@@ -73,8 +107,8 @@ public final class OutcomeIndex {
       filterCache.addFilter(update.runs.runs().getLast().id(), update.newRunFilter);
       recent = new ConcurrentHashMap<>();
     }
-    if (!update.runs.runs().equals(current.runs())) {
-      view = new View(recent, update.runs.runs(), filterCache.loadFilters(update.runs));
+    if (!update.runs.equals(current.runList())) {
+      view = new View(recent, update.runs, filterCache.loadFilters(update.runs));
     }
   }
 }

@@ -30,6 +30,7 @@ public final class OutcomeWriter {
   private final long startNanos;
   private final long startMillis;
   private final List<KeyOutcome> recent = new ArrayList<>();
+  private RunList writtenRuns = new RunList(0, List.of());
 
   /** Continues from {@code outcomes}, the reference in the published head. */
   public OutcomeWriter(
@@ -52,6 +53,15 @@ public final class OutcomeWriter {
   /** Returns the outcomes that are in no run yet. */
   public List<KeyOutcome> listRecent() {
     return List.copyOf(recent);
+  }
+
+  /**
+   * Returns whether the next {@link #writeOutcomes} may add {@code stored} again, to extend its
+   * retention. A recent outcome has no need, and the key of an expired one may have a new outcome.
+   */
+  public boolean canRenew(StoredOutcome stored) {
+    return stored.runId() >= writtenRuns.firstRunId()
+        && stored.runId() < writtenRuns.getNextRunId();
   }
 
   /**
@@ -86,6 +96,7 @@ public final class OutcomeWriter {
     } else if (!added.isEmpty()) {
       appendSegment(writer, segments, added.size());
     }
+    writtenRuns = runs;
     NodeRef runsRef =
         runs.equals(storedRuns) ? manifest.runs() : writer.write(OutcomeNodes.RUN_LIST, runs);
     Manifest next = new Manifest(nowMillis, recentSinceMillis, segments, runsRef);

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.commit.outcome.StoredOutcome;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.OutcomeUpdate;
@@ -47,6 +48,10 @@ final class BatchBuilder {
 
   private final WriteLog writeLog;
   private final CallerRunsPool pool;
+
+  /** The earlier refusals of the commits in {@code batch}. */
+  private final List<StoredOutcome> renewedRefusals = new ArrayList<>();
+
   private Batch batch = new Batch();
   private HeadEditor editor;
 
@@ -209,7 +214,12 @@ final class BatchBuilder {
 
   /** Hands the batch to the publisher, with a pack even if it is empty. */
   private CompletableFuture<RootPointer> sealPack() {
-    List<KeyOutcome> outcomes = batch.listOutcomes();
+    List<KeyOutcome> outcomes = new ArrayList<>(batch.listOutcomes());
+    renewedRefusals.stream()
+        .filter(outcomeWriter::canRenew)
+        .map(StoredOutcome::keyOutcome)
+        .forEach(outcomes::add);
+    renewedRefusals.clear();
     OutcomeUpdate update =
         outcomeWriter.writeOutcomes(editor.getSharedWriter(), editor.getOutcomes(), outcomes);
     editor.setOutcomes(update.getRef());
@@ -259,6 +269,7 @@ final class BatchBuilder {
       OpenIntent intent, Proposal.Commit commit, long version) {
     writeLog.addCommit(version, commit.writes());
     latestPublication = batch.getPublication();
+    renewedRefusals.addAll(intent.getEarlierRefusals());
     return recordOutcome(intent, new Outcome.Committed(version));
   }
 

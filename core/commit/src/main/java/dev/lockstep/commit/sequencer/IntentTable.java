@@ -77,6 +77,7 @@ final class IntentTable {
       if (outcome.isPresent()) {
         return Responses.createFinished(outcome.get());
       }
+      created.loadEarlierRefusals(outcomes);
       isUnused = true;
     } finally {
       if (!isUnused) {

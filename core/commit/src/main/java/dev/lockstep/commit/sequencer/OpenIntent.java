@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.commit.outcome.OutcomeIndex;
+import dev.lockstep.commit.outcome.StoredOutcome;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -58,6 +60,7 @@ final class OpenIntent {
   private State state = State.WRITING;
   private Intent intent;
   private volatile @Nullable DecodedChanges decodedChanges;
+  private volatile List<StoredOutcome> earlierRefusals = List.of();
   private @Nullable Revision revision;
   private long renewedAtNanos;
   private Duration downtime = Duration.ZERO;
@@ -164,6 +167,16 @@ final class OpenIntent {
     intent = intent.toDiscarded();
     return Optional.of(
         new Operation.Update(intent.getPath(), requireNonNull(revision), intent.toBytes()));
+  }
+
+  /** Returns the refusals that a commit of this intent renews. */
+  List<StoredOutcome> getEarlierRefusals() {
+    return earlierRefusals;
+  }
+
+  /** May read the store, so the serial section must not call it. */
+  void loadEarlierRefusals(OutcomeIndex outcomes) {
+    earlierRefusals = outcomes.listEarlierRefusals(getIntent().key());
   }
 
   synchronized KeyOutcome createOutcome(Outcome outcome) {

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import java.util.List;
 import dev.lockstep.commit.outcome.FilterCache;
 import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
@@ -97,7 +98,11 @@ final class Term {
     firstPackPublished.complete(true);
     scheduler.getResult(marking);
     intents.addInherited(
-        store.callWithRetries(() -> OpenIntent.loadAll(context.catalog(), scheduler)));
+        store.callWithRetries(() -> {
+List<OpenIntent> inherited = OpenIntent.loadAll(context.catalog(), scheduler);
+inherited.forEach(intent -> intent.loadEarlierRefusals(outcomes));
+return inherited;
+}));
     // The rest of the adopted ones, and any that a damaged catalog has brought back.
     intents.deleteAll(store.callWithRetries(intents::listFinished));
 

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.testing;
 
+import java.util.function.UnaryOperator;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.CommitConfig;
 import dev.lockstep.commit.CommitService;
@@ -45,13 +46,17 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts a node with an empty cache. */
   public CommitService startNode(String name, SequencerHooks hooks) {
+    return startConfiguredNode(name, config -> config.withHooks(hooks));
+  }
+
+  public CommitService startConfiguredNode(String name, UnaryOperator<CommitConfig> settings) {
     CommitConfig config =
         CommitConfig.of(
             new NodeIdentity(name, name),
             (address, request) -> nodes.get(address).getSequencerService().handleRequest(request));
     CommitService node =
         CommitService.start(
-            config.withHooks(hooks),
+            settings.apply(config),
             catalog.openSession(),
             store,
             new NodeCache(
