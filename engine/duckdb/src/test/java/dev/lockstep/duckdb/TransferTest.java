@@ -118,6 +118,7 @@ final class TransferTest {
         "-170141183460469231731687303715884105727::HUGEINT",
         "INTERVAL 3000000 HOUR",
         "{'a': [-INTERVAL 3000000 HOUR]}",
+        "[TIMETZ '12:00:30+02:30']",
         "[340282366920938463463374607431768211455::UHUGEINT]"
       })
   void refusesAValueThatArrowCannotHold(String value) {
@@ -127,6 +128,18 @@ final class TransferTest {
             () -> execution.startArrowQuery("SELECT " + value).writeTo(new ByteArrayOutputStream()))
         .isInstanceOf(LockstepException.class)
         .hasMessageContaining("cast it to VARCHAR");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TIMETZ, 12:00:30+02:30", "BIT, 0101", "BIGNUM, -12345"})
+  void exportsTypeWithoutArrowCounterpartAsText(String type, String text) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    database
+        .openExecution(Duration.ofMinutes(1))
+        .startArrowQuery("SELECT '%s'::%s".formatted(text, type))
+        .writeTo(output);
+
+    assertThat(readArrow(output).getLast()).hasToString(text);
   }
 
   @Test
