@@ -105,6 +105,7 @@ class Transport:
         """
         all_headers = {
             "Authorization": f"Bearer {self._token}",
+            "User-Agent": "lockstep-python",  # Nodes take a request without it for release 0.1.0.
             "Content-Type": "application/json",
             "Content-Length": str(sum(map(len, body_chunks))),
             **(headers or {}),

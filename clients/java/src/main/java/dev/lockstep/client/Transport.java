@@ -86,6 +86,7 @@ final class Transport implements AutoCloseable {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder()
             .header("Accept", accept)
+            .header("User-Agent", "lockstep-java")
             .header("Content-Type", "application/json")
             .method(
                 request.method(),

@@ -19,12 +19,16 @@ final class ReplayMatcher {
   static boolean matchesOutcome(
       CommitRequest request, KeyReusedException recorded, MonotonicClock clock) {
     Fingerprint fingerprint = recorded.getRecordedFingerprint();
-    return request.writesFingerprint() == null
+    Fingerprint writes = request.writesFingerprint();
+    if (writes != null && RequestFingerprints.coversOnlyWrites(fingerprint)) {
+      return RequestFingerprints.markImplied(writes)
+          .equals(RequestFingerprints.markImplied(fingerprint));
+    }
+    return writes == null
         ? matchesResolvedRestore(request, fingerprint)
         : RunKeys.isRunKey(request.key())
             && request.clientAttemptId() == null
             && !request.operations().isEmpty()
-            && !RequestFingerprints.coversOnlyWrites(fingerprint)
             && recorded.getOutcome() instanceof Outcome.Committed(long version)
             && matchesWithEarlierBase(request, fingerprint, version, clock);
   }

@@ -1,5 +1,7 @@
 package dev.lockstep.server;
 
+import java.util.Scanner;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
@@ -40,6 +42,44 @@ class RunKeyTest extends SingleNodeTest {
   }
 
   @Test
+  void makesUnmarkedClientSendItsRowsUnlessItComparesThem() throws IOException {
+    long base = client.append(events, "[{\"id\": 0}]").expectVersion();
+    String compare = "\"compare\": \"operations\",";
+    assertThat(commitWithoutUserAgent(formatRun(base, "", 1))).endsWith("200");
+    long version = client.commit(key, formatRun(base, compare, 1)).expectVersion();
+    client.commit(dataset + "#1", formatRun(version, compare, 2)).expectOk();
+
+    assertThat(lookUpWithoutUserAgent(0)).contains("\"committed\"").doesNotContain("\"version\"");
+    assertThat(lookUpWithoutUserAgent(1)).contains("\"committed\"", "\"version\"");
+    assertThat(client.get("/v1/commits/" + dataset + "%230").expectVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void refusesIntentOfUnmarkedClientUnlessTheCommitHasADigest() {
+    long base = client.append(events, "[{\"id\": 0}]").expectVersion();
+    client.commit(key, formatRun(base, "", 1)).expectOk();
+    String digestKey = dataset + "#1";
+    long version =
+        client.commit(digestKey, formatRun(base, "\"content_digest\": \"a\",", 2)).expectVersion();
+
+    client
+        .send("POST", "/v1/intents", "{}", "Idempotency-Key", key)
+        .expectError(ErrorCode.IDEMPOTENCY_KEY_REUSED, "upgrade");
+    assertThat(client.send("POST", "/v1/intents", "{}", "Idempotency-Key", digestKey).expectVersion())
+        .isEqualTo(version);
+  }
+
+  private String lookUpWithoutUserAgent(int runIndex) throws IOException {
+    try (Socket socket = new Socket(client.url().getHost(), client.url().getPort())) {
+      String request =
+          "GET /v1/commits/%s%%23%d HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(dataset, runIndex, client.token());
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new Scanner(socket.getInputStream(), UTF_8).useDelimiter("}").next();
+    }
+  }
+
+  @Test
   void refusesLookupByTokenThatCannotHaveCommitted() {
     TestClient owner = createWriter(dataset);
     TestClient other = createWriter(createDataset());
@@ -54,7 +94,8 @@ class RunKeyTest extends SingleNodeTest {
   }
 
   private ApiResponse openAttempt(TestClient writer) {
-    return writer.send("POST", "/v1/intents", "", "Idempotency-Key", key);
+    return writer.send(
+        "POST", "/v1/intents", "", "Idempotency-Key", key, "User-Agent", "lockstep-java");
   }
 
   private TestClient createWriter(String writableDataset) {

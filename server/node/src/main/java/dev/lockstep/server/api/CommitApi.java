@@ -135,6 +135,11 @@ final class CommitApi {
       services
           .transactions()
           .checkReplayRights(key, version, exchange.getPrincipal().getDatasetRights());
+      if (UncheckedReplays.isPythonLookup(exchange, services.commits().getCommitter(), key)) {
+        // Without the version, that client sends its commit, which is then compared.
+        exchange.sendJson(OutcomeJson.formatState("committed"));
+        return;
+      }
     }
     exchange.sendJson(
         switch (state) {

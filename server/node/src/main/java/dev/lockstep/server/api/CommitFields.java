@@ -21,6 +21,7 @@ final class CommitFields {
   private @Nullable String attempt;
   private @Nullable String contentDigest;
   private boolean comparesOnlyOperations;
+  private boolean isComparisonImplied;
   private List<OperationFields> operations = List.of();
   private List<DeclaredRead> reads = List.of();
 
@@ -34,13 +35,12 @@ final class CommitFields {
 
   /** Implies {@code "compare"} for a numeric base, and returns whether that changed the request. */
   boolean enableOperationComparison() {
-    boolean isImplied =
+    isComparisonImplied =
         !comparesOnlyOperations
             && contentDigest == null
             && attempt == null
             && base instanceof BaseVersion.Numbered;
-    comparesOnlyOperations |= isImplied;
-    return isImplied;
+    return isComparisonImplied;
   }
 
   CommitRequest toRequest(
@@ -53,6 +53,10 @@ final class CommitFields {
             key, base, message, boundOperations, reads, principal.getDatasetRights(), attempt);
     if (contentDigest != null) {
       return request.withWritesFingerprint(RequestFingerprints.computeForDigest(contentDigest));
+    }
+    if (isComparisonImplied) {
+      return request.withWritesFingerprint(
+          RequestFingerprints.markImplied(RequestFingerprints.computeForWrites(boundOperations)));
     }
     return comparesOnlyOperations
         ? request.withWritesFingerprint(RequestFingerprints.computeForWrites(boundOperations))

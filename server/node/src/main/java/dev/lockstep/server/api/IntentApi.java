@@ -1,5 +1,7 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
@@ -58,6 +60,12 @@ final class IntentApi {
     OpenResult result = commits.getCommitter().openClientAttempt(key);
     if (result instanceof OpenResult.Finished(Outcome.Committed(long version))) {
       transactions.checkReplayRights(key, version, exchange.getPrincipal().getDatasetRights());
+      if (UncheckedReplays.isJavaLookup(exchange, commits.getCommitter(), key)) {
+        throw new LockstepException(
+            ErrorCode.IDEMPOTENCY_KEY_REUSED,
+            "idempotency key '%s' was committed as version %d without a content_digest, so its rows cannot be compared; upgrade a client of release 0.1.0"
+                .formatted(key, version));
+      }
     }
     exchange.sendJson(
         switch (result) {
