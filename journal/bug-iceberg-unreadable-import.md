@@ -27,4 +27,4 @@ These files are copied once for each export. Speed was not measured.
 
 ## Tests
 
-`test_reads_imported_column_of_unusual_type`, `test_reads_imported_file_with_delimiter_in_its_key` and `test_rewrites_booleans_that_spark_cannot_decode` in `test_pyiceberg.py` failed without the fix. The PyIceberg reproduction holds.
+`test_reads_imported_column_of_unusual_type`, `test_reads_imported_file_with_delimiter_in_its_key` and `test_rewrites_booleans_that_spark_cannot_decode` in `test_pyiceberg.py` failed without the fix. The PyIceberg reproduction holds; the one with Spark was not run.

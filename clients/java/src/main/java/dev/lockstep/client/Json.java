@@ -1,8 +1,8 @@
 package dev.lockstep.client;
 
-import dev.lockstep.client.http.ClusterHttpClient;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.client.http.ClusterHttpClient;
 
 /** The JSON mapper that all requests share. */
 final class Json {

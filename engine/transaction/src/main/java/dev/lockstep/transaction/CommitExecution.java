@@ -230,7 +230,8 @@ final class CommitExecution {
             cachedTables);
     workspace.setCancellation(cancellation);
     OperationExecutor executor =
-        new OperationExecutor(dependencies, workspace, request.clientAttemptId(), /* isPreview= */ false);
+        new OperationExecutor(
+            dependencies, workspace, request.clientAttemptId(), /* isPreview= */ false);
     ListMultimap<Long, Integer> readIndexes =
         Multimaps.index(
             IntStream.range(0, request.reads().size()).iterator(),

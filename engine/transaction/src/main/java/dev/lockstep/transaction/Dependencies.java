@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
@@ -11,6 +10,7 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.FileLocation;
@@ -35,11 +35,7 @@ record Dependencies(
   }
 
   Stager createStager(StagingPrefix prefix) {
-    return new Stager(
-        store,
-        prefix,
-        config.scratchDirectory(),
-        config.scheduler().getRandom());
+    return new Stager(store, prefix, config.scratchDirectory(), config.scheduler().getRandom());
   }
 
   /** Completes {@code attempt} with its data pack, and submits it. */

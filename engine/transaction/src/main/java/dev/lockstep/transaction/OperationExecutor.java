@@ -1,12 +1,11 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.format.schema.TableName;
-import java.util.function.Supplier;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Definition;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.StagedFile;
@@ -25,6 +24,7 @@ import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,10 @@ final class OperationExecutor {
 
   /** {@code isPreview} is set if the workspace serves a query of the client's attempt. */
   OperationExecutor(
-      Dependencies dependencies, Workspace workspace, @Nullable String clientAttemptId, boolean isPreview) {
+      Dependencies dependencies,
+      Workspace workspace,
+      @Nullable String clientAttemptId,
+      boolean isPreview) {
     this.pendingResults =
         clientAttemptId != null && workspace.hasNumericBase()
             ? new PendingResults(dependencies.store(), workspace, clientAttemptId, isPreview)
@@ -67,16 +70,17 @@ final class OperationExecutor {
         var _ = deleteWhere(name, where);
         yield writeRows(workspace.resolveWritableTable(name), rows);
       }
-      case Operation.Delete(var name, String where) ->
-          deleteWhere(name, where);
+      case Operation.Delete(var name, String where) -> deleteWhere(name, where);
       case Operation.Import(var name, var uris) -> {
         BoundTable table = workspace.resolveWritableTable(name);
         yield evaluateOnce(() -> addFiles(table.toTarget(), importLoader.loadFiles(table, uris)));
       }
-      case Operation.Restore(var names, _, var version) -> evaluateOnce(() -> {
-        restorer.restoreTables(names, version.getAsLong());
-        return OptionalLong.empty();
-      });
+      case Operation.Restore(var names, _, var version) ->
+          evaluateOnce(
+              () -> {
+                restorer.restoreTables(names, version.getAsLong());
+                return OptionalLong.empty();
+              });
       case Operation.Sql sql -> evaluateOnce(() -> executeSql(sql));
     };
   }

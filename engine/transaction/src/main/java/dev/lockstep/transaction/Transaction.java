@@ -66,11 +66,15 @@ public final class Transaction implements AutoCloseable {
             rights,
             OptionalLong.of(baseVersion),
             () -> snapshot,
-            () -> clientAttemptId == null
+            () ->
+                clientAttemptId == null
                     ? dependencies.createStager(getAttempt())
-                    : dependencies.createStager(new StagingPrefix(clientAttemptId)).withoutPacking(),
+                    : dependencies
+                        .createStager(new StagingPrefix(clientAttemptId))
+                        .withoutPacking(),
             Map.of());
-    this.executor = new OperationExecutor(dependencies, workspace, clientAttemptId, /* isPreview= */ true);
+    this.executor =
+        new OperationExecutor(dependencies, workspace, clientAttemptId, /* isPreview= */ true);
   }
 
   /**

@@ -1,12 +1,12 @@
 package dev.lockstep.server;
 
-import java.util.Scanner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.Scanner;
 import org.junit.jupiter.api.Test;
 
 /** The keys of transaction functions replay only the writes that they committed. */
@@ -65,7 +65,8 @@ class RunKeyTest extends SingleNodeTest {
     client
         .send("POST", "/v1/intents", "{}", "Idempotency-Key", key)
         .expectError(ErrorCode.IDEMPOTENCY_KEY_REUSED, "upgrade");
-    assertThat(client.send("POST", "/v1/intents", "{}", "Idempotency-Key", digestKey).expectVersion())
+    assertThat(
+            client.send("POST", "/v1/intents", "{}", "Idempotency-Key", digestKey).expectVersion())
         .isEqualTo(version);
   }
 

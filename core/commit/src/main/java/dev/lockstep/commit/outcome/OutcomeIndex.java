@@ -1,16 +1,16 @@
 package dev.lockstep.commit.outcome;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.ArrayList;
 import dev.lockstep.commit.outcome.OutcomeNodes.Run;
 import dev.lockstep.commit.outcome.OutcomeNodes.RunList;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Finds published outcomes. Recent ones and all filters are in memory, so a new key costs no GET

@@ -1,10 +1,10 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.commit.outcome.StoredOutcome;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.OutcomeUpdate;
 import dev.lockstep.commit.outcome.OutcomeWriter;
+import dev.lockstep.commit.outcome.StoredOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.CallerRunsPool;

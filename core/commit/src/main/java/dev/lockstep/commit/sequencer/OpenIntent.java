@@ -1,7 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.commit.outcome.OutcomeIndex;
-import dev.lockstep.commit.outcome.StoredOutcome;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +12,8 @@ import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.outcome.KeyHash;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.outcome.OutcomeIndex;
+import dev.lockstep.commit.outcome.StoredOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.runtime.Deadline;

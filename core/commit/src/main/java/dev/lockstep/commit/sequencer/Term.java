@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import java.util.List;
 import dev.lockstep.commit.outcome.FilterCache;
 import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
@@ -19,6 +18,7 @@ import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -98,11 +98,12 @@ final class Term {
     firstPackPublished.complete(true);
     scheduler.getResult(marking);
     intents.addInherited(
-        store.callWithRetries(() -> {
-List<OpenIntent> inherited = OpenIntent.loadAll(context.catalog(), scheduler);
-inherited.forEach(intent -> intent.loadEarlierRefusals(outcomes));
-return inherited;
-}));
+        store.callWithRetries(
+            () -> {
+              List<OpenIntent> inherited = OpenIntent.loadAll(context.catalog(), scheduler);
+              inherited.forEach(intent -> intent.loadEarlierRefusals(outcomes));
+              return inherited;
+            }));
     // The rest of the adopted ones, and any that a damaged catalog has brought back.
     intents.deleteAll(store.callWithRetries(intents::listFinished));
 

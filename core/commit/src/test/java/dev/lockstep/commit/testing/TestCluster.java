@@ -1,6 +1,5 @@
 package dev.lockstep.commit.testing;
 
-import java.util.function.UnaryOperator;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.CommitConfig;
 import dev.lockstep.commit.CommitService;
@@ -18,6 +17,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /** Nodes in one process, on real threads, that share an in-memory catalog and a store. */
 public final class TestCluster implements AutoCloseable {

@@ -1,8 +1,8 @@
 package dev.lockstep.transaction.workspace;
 
-import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.DefinitionRead;
+import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.RowPredicate;

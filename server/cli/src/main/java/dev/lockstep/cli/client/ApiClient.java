@@ -2,8 +2,6 @@ package dev.lockstep.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,13 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the HTTP API, and moves to the next node when one is unavailable. */
 final class ApiClient implements AutoCloseable {
-  static final ObjectMapper JSON =
-      new ObjectMapper(
-          JsonFactory.builder()
-              // The node limits the size of a result.
-              .streamReadConstraints(
-                  StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
-              .build());
+  static final ObjectMapper JSON = ClusterHttpClient.createJsonMapper();
 
   private static final String STATUS_PATH = "/v1/status";
   private static final int MAX_ATTEMPTS_PER_NODE = 8;

@@ -1,14 +1,14 @@
 package dev.lockstep.cli.javaclient;
 
-import java.util.Map;
-import dev.lockstep.input.MemoryRows;
-import dev.lockstep.common.ErrorCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.Query;
 import dev.lockstep.client.Transaction;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.input.MemoryRows;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A transaction commits the rows that its queries have seen of its own SQL. */

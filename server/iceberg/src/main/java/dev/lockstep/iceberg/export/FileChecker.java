@@ -1,10 +1,8 @@
 package dev.lockstep.iceberg.export;
 
-import org.apache.parquet.format.Type;
-import org.apache.parquet.format.Encoding;
-import com.google.common.base.CharMatcher;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.Checksums;
@@ -25,6 +23,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Type;
 
 /** Finds the standalone files that Iceberg readers would misread. Blocking and thread-safe. */
 final class FileChecker {

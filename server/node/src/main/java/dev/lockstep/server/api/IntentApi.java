@@ -1,7 +1,5 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
@@ -9,6 +7,8 @@ import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.Backends;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
