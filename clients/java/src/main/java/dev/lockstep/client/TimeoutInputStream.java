@@ -33,7 +33,7 @@ final class TimeoutInputStream extends FilterInputStream {
     try {
       return super.read(buffer, offset, length);
     } catch (IOException e) {
-      throw hasTimedOut.getNow(false)
+      throw hasTimedOut.isDone()
           ? new IOException("the node sent no data within requestTimeout=" + timeout, e)
           : e;
     } finally {

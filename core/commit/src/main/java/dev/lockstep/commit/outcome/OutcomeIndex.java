@@ -1,5 +1,7 @@
 package dev.lockstep.commit.outcome;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.commit.outcome.OutcomeNodes.Run;
 import dev.lockstep.commit.outcome.OutcomeNodes.RunList;
 import dev.lockstep.format.pack.NodeReader;
@@ -47,7 +49,7 @@ public final class OutcomeIndex {
   public List<StoredOutcome> listEarlierRefusals(String runKey) {
     Matcher parts = RUN_KEY.matcher(runKey);
     List<StoredOutcome> refusals = new ArrayList<>();
-    int runIndex = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
+    int runIndex = parts.matches() ? Integer.parseInt(requireNonNull(parts.group(2))) : 0;
     for (int index = runIndex - 1; index >= 0; index--) {
       StoredOutcome stored = findStored(KeyHash.of(parts.group(1) + index)).orElse(null);
       if (stored == null || !(stored.keyOutcome().outcome() instanceof Outcome.Refused)) {
