@@ -30,4 +30,4 @@ Such a lookup reads the commit's root. A token that writes one dataset can no lo
 ## Tests
 
 `SharedNamesTest.replaysTheReasonOfARefusalOnlyToAReaderOfItsTable` and `doesNotReportTheCommitOfAnotherDatasetToAWriter` failed without the
-fixes.
+fixes. The reproduction of the replay holds. That of the occupied key now stops at its lookup, which gets `IDEMPOTENCY_KEY_REUSED`.

@@ -30,4 +30,5 @@ None; the protocol is unchanged. The replica at the other end of a lost connecti
 
 ## Tests
 
-The three tests of `StalledConnectionTest` failed without the fixes.
+The three tests of `StalledConnectionTest` failed without the fixes. The three reproductions hold; the lost connection gave its error after
+11 s.

@@ -30,4 +30,5 @@ concurrent set; not measured.
 ## Tests
 
 `InterruptedRequestTest.releasesACancelledStreamThatItsClientDoesNotRead` and
-`ActivityTest.endsTheSessionOfATimedOutQueryThatItsClientDoesNotRead` failed without the fix. Only the reproduction waits for the 60 s.
+`ActivityTest.endsTheSessionOfATimedOutQueryThatItsClientDoesNotRead` failed without the fix. Only the reproduction waits for the 60 s. It
+holds.

@@ -27,4 +27,4 @@ Not measured.
 
 ## Tests
 
-`ActivityTest.listsAndCancelsAQueryThatCallsASystemFunction` failed without the fix.
+`ActivityTest.listsAndCancelsAQueryThatCallsASystemFunction` failed without the fix. The reproduction holds.

@@ -28,4 +28,4 @@ None.
 ## Tests
 
 `InterruptedRequestTest.answersARetryableErrorIfAnUploadCannotBeSpooled` failed without the fix. It removes the directory instead of filling
-the disk.
+the disk. Both reproductions, which fill a disk, hold.

@@ -29,4 +29,5 @@ Large loads beyond the permits wait, also behind one that takes hours. Throughpu
 
 ## Tests
 
-`LargeLoadTest.boundsTheLargeLoadsThatStageAtOnceAndLetsSmallOnesPass` failed without the fix.
+`LargeLoadTest.boundsTheLargeLoadsThatStageAtOnceAndLetsSmallOnesPass` failed without the fix. The reproduction holds. On 32 cores with a 1
+GiB heap, 24 concurrent uploads of a million rows all committed (one run).

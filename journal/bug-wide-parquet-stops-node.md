@@ -28,4 +28,4 @@ Each page header is read twice. A file that needed between a quarter and all of 
 
 ## Tests
 
-`WideParquetTest` failed without the fix.
+`WideParquetTest` failed without the fix. The reproduction holds.
