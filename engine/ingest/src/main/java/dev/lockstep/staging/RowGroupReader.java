@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** Cuts rows into row groups that fit in memory, checks NOT NULL and deduplicates keys. */
 final class RowGroupReader {
   private static final long MAX_HEAP_BYTES = 32 << 20;
-  private static final int HEAP_BYTES_PER_VALUE = 32;
 
   private final List<Column> columns;
   private final RowReader reader;
@@ -35,7 +34,8 @@ final class RowGroupReader {
       if (row == null) {
         exhausted = true;
       } else {
-        heapBytes += checkAndMeasureRow(row);
+        checkRow(row);
+        heapBytes += RowReader.measureRow(row);
         rows.add(row);
       }
     }
@@ -46,18 +46,12 @@ final class RowGroupReader {
     return exhausted;
   }
 
-  private long checkAndMeasureRow(@Nullable Object[] row) {
-    long heapBytes = (long) HEAP_BYTES_PER_VALUE * row.length;
+  private void checkRow(@Nullable Object[] row) {
     for (int i = 0; i < row.length; i++) {
-      if (row[i] instanceof String text) {
-        heapBytes += text.length();
-      } else if (row[i] instanceof byte[] bytes) {
-        heapBytes += bytes.length;
-      } else if (row[i] == null && !columns.get(i).nullable()) {
+      if (row[i] == null && !columns.get(i).nullable()) {
         throw InvalidInputException.forNullValue(columns.get(i))
             .withPosition(reader.describePosition());
       }
     }
-    return heapBytes;
   }
 }

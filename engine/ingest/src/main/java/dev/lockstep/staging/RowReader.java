@@ -20,4 +20,17 @@ public interface RowReader extends AutoCloseable {
 
   @Override
   void close();
+
+  /** Estimates the heap of {@code row}: its texts and blobs, and 32 bytes for each boxed value. */
+  static long measureRow(@Nullable Object[] row) {
+    long heapBytes = 32L * row.length;
+    for (Object value : row) {
+      if (value instanceof String text) {
+        heapBytes += text.length();
+      } else if (value instanceof byte[] bytes) {
+        heapBytes += bytes.length;
+      }
+    }
+    return heapBytes;
+  }
 }

@@ -39,7 +39,6 @@ final class ThrottledSource implements RowSource, AutoCloseable {
   /** A load of up to this size never waits. */
   private static final long MAX_SMALL_LOAD_BYTES = 4 << 20;
 
-  private static final int BYTES_PER_VALUE = 32;
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, /* fair= */ true);
@@ -63,7 +62,7 @@ final class ThrottledSource implements RowSource, AutoCloseable {
         cancellation.checkActive();
         @Nullable Object[] row = reader.readRow();
         if (row != null && !hasPermit) {
-          readBytes += measureRow(row);
+          readBytes += RowReader.measureRow(row);
           if (readBytes > MAX_SMALL_LOAD_BYTES) {
             acquirePermit();
           }
@@ -97,17 +96,6 @@ final class ThrottledSource implements RowSource, AutoCloseable {
   @Override
   public void updateFingerprint(Hasher hasher) {
     source.updateFingerprint(hasher);
-  }
-
-  private static long measureRow(@Nullable Object[] row) {
-    long byteCount = (long) BYTES_PER_VALUE * row.length;
-    for (Object value : row) {
-      byteCount +=
-          value instanceof String text
-              ? text.length()
-              : value instanceof byte[] bytes ? bytes.length : 0;
-    }
-    return byteCount;
   }
 
   private void acquirePermit() {
