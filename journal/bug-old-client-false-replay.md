@@ -26,7 +26,8 @@ None.
 
 ## Cost
 
-An honest retry of the 0.1.0 Java client now fails with `IDEMPOTENCY_KEY_REUSED`, and names the version. The previous Python client's `find_outcome` has no version for a `key#N` that a plain `commit` used.
+An honest retry of the 0.1.0 Java client now fails with `IDEMPOTENCY_KEY_REUSED`, and names the version. So does that of the Python client, with `INVALID_REQUEST`, if its rows depend on what it has already written.
+`bin/test-upgrade` asserted the unchecked replays, and now asserts these errors. The previous Python client's `find_outcome` has no version for a `key#N` that a plain `commit` used.
 An unmarked lookup of a committed `key#N` makes one more call to the sequencer.
 
 ## Tests

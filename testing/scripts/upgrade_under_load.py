@@ -43,11 +43,15 @@ import dev.lockstep.input.*;
 void main(String[] arguments) throws IOException {
   try (var client = LockstepClient.create(ClientConfig.fromClusterDirectory(Path.of(".")))) {
     for (String batch : arguments) {
-      IO.println(client.runTransaction("java-" + batch, transaction -> {
-        var rows = MemoryRows.of(List.of(Map.of("batch", Integer.valueOf(batch))));
-        transaction.append("up.jobs", rows);
-        transaction.executeSql("INSERT INTO up.jobs SELECT -max(batch) FROM up.jobs");
-      }).replayed());
+      try {
+        IO.println(client.runTransaction("java-" + batch, transaction -> {
+          var rows = MemoryRows.of(List.of(Map.of("batch", Integer.valueOf(batch))));
+          transaction.append("up.jobs", rows);
+          transaction.executeSql("INSERT INTO up.jobs SELECT -max(batch) FROM up.jobs");
+        }).replayed());
+      } catch (dev.lockstep.common.LockstepException e) {
+        IO.println(e.getCode());
+      }
     }
   }
 }
@@ -202,8 +206,10 @@ def main() -> None:
         assert run_previous_java_job("1") == ["false"]
         assert run_python_job(PREVIOUS_TREE / "python", "0") == ["False"]
         upgrade_cluster()
-        assert run_previous_java_job("1", "2", "2") == ["true", "false", "true"]
-        assert run_python_job(PREVIOUS_TREE / "python", "0") == ["True"]
+        # That Java client sends no rows for a committed key, so a replay cannot be confirmed.
+        outcomes = run_previous_java_job("1", "2", "2")
+        assert outcomes == ["IDEMPOTENCY_KEY_REUSED", "false", "IDEMPOTENCY_KEY_REUSED"], outcomes
+        assert run_python_job(PREVIOUS_TREE / "python", "0", "9") == ["True", "INVALID_REQUEST"]
         outcomes = run_python_job(CURRENT_TREE / "clients/python", "0", "9")
         assert outcomes == ["True", "IDEMPOTENCY_KEY_REUSED"], outcomes
         jobs = create_client().query("FROM up.jobs ORDER BY batch").table
