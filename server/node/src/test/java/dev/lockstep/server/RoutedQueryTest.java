@@ -63,6 +63,8 @@ class RoutedQueryTest {
       strings = {
         "/* lockstep version=%2$d */ %1$s",
         "%s /*LOCKSTEP version = '%d'*/;",
+        "-- lockstep version=%2$d\r\n%1$s",
+        "%s; --lockstep tag = 'first'",
         "SELECT * FROM (/* lockstep tag='first' */ %s) panel",
         "/* lockstep min_version=1 */ %s; /* lockstep version=%d */"
       })
@@ -79,6 +81,7 @@ class RoutedQueryTest {
         "%s WHERE '/* lockstep version=1 */' <> ''",
         "/* /* lockstep version=1 */ */ %s",
         "%s -- /* lockstep version=1 */",
+        "-- Lockstep counts the rows.\n%s",
         "/* lockstep_version() */ %s"
       })
   void ignoresTextThatIsNoSelector(String template) {
@@ -104,6 +107,19 @@ class RoutedQueryTest {
     gateway
         .query("/* lockstep " + text + " */ SELECT 1")
         .expectError(ErrorCode.INVALID_SQL, text, "must hold one of");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" vresion=1", " version=1 at noon", ": version=1", " tag=first"})
+  void refusesAMalformedLineComment(String text) {
+    gateway.query("SELECT 1 -- lockstep" + text).expectError(ErrorCode.INVALID_SQL, text);
+  }
+
+  @Test
+  void refusesASelectorInAWrite() {
+    gateway
+        .commitSql("DELETE FROM fleet.events WHERE id = 9 /* lockstep tag='first' */")
+        .expectError(ErrorCode.INVALID_SQL, "base_version");
   }
 
   @Test

@@ -59,7 +59,7 @@ public final class Lexer {
     return tokens;
   }
 
-  /** Returns the text inside each outermost block comment of {@code sql}. */
+  /** Returns each line comment and outermost block comment of {@code sql}, with its delimiters. */
   public static List<String> listComments(String sql) {
     List<String> comments = new ArrayList<>();
     Lexer lexer = new Lexer(sql, comments::add);
@@ -75,7 +75,9 @@ public final class Lexer {
     while (true) {
       skipWhile(CharMatcher.whitespace());
       if (sql.startsWith("--", position)) {
+        int commentStart = position;
         skipWhile(LINE_PART);
+        commentConsumer.accept(sql.substring(commentStart, position));
       } else if (sql.startsWith("/*", position)) {
         skipBlockComment();
       } else if (position == start) {
@@ -102,7 +104,7 @@ public final class Lexer {
         position++;
       }
     } while (depth > 0);
-    commentConsumer.accept(sql.substring(start + 2, position - 2));
+    commentConsumer.accept(sql.substring(start, position));
   }
 
   private Kind scanToken() {

@@ -1,5 +1,6 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.server.query.SelectorComments;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonToken;
@@ -105,8 +106,8 @@ final class OperationFields {
     switch (name) {
       case "op" -> op = reader.readString();
       case "table" -> table = TableName.parse(reader.readString());
-      case "where" -> where = reader.readString();
-      case "sql" -> sql = reader.readString();
+      case "where" -> where = readSql(reader);
+      case "sql" -> sql = readSql(reader);
       case "parameters" -> parameters = JsonValues.readParameters(reader);
       case "uris" -> uris = reader.readStrings();
       case "rows" -> rows = JsonRows.read(reader.getParser());
@@ -118,6 +119,16 @@ final class OperationFields {
           keyHashes = reader.readList(Limits.MAX_LIST_LENGTH, OperationFields::readKeyHashes);
       default -> selector.readField(name, reader);
     }
+  }
+
+  private static String readSql(JsonReader reader) throws IOException {
+    String text = reader.readString();
+    if (!(SelectorComments.parseSelector(text) instanceof VersionSelector.Latest)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "a lockstep comment cannot select a version in a write, which reads its base_version");
+    }
+    return text;
   }
 
   private static DataFile readFile(JsonReader reader) throws IOException {

@@ -18,8 +18,12 @@ import java.util.regex.Pattern;
 
 /** Reads version selectors from SQL comments whose first word is {@code lockstep}. */
 public final class SelectorComments {
-  private static final Pattern MARKER =
-      Pattern.compile("\\s*+lockstep(?![\\w-])", Pattern.CASE_INSENSITIVE);
+  /** A line comment is often prose, so it counts only if an assignment follows that word. */
+  private static final Pattern SELECTOR_COMMENT =
+      Pattern.compile(
+          "/\\*\\s*+lockstep(?![\\w-])(.*)\\*/|--\\s*+lockstep([\\s:]++\\w++\\s*+=.*)",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
   private static final Pattern ASSIGNMENT =
       Pattern.compile("\\s++(\\w++)\\s*+=\\s*+(?:(\\d++)|'((?:[^']|'')++)')\\s*+");
   private static final int MAX_QUOTED_LENGTH = 100;
@@ -29,13 +33,14 @@ public final class SelectorComments {
   /** Returns the selector in the comments of {@code sql}, or {@code Latest} if it has none. */
   public static VersionSelector parseSelector(String sql) {
     VersionSelector selector = new VersionSelector.Latest();
-    if (!sql.contains("/*")) {
+    if (!sql.contains("/*") && !sql.contains("--")) {
       return selector;
     }
     for (String comment : Lexer.listComments(sql)) {
-      Matcher marker = MARKER.matcher(comment);
-      if (marker.lookingAt()) {
-        selector = mergeSelectors(selector, parseAssignment(comment.substring(marker.end())));
+      Matcher match = SELECTOR_COMMENT.matcher(comment);
+      if (match.matches()) {
+        String text = requireNonNullElse(match.group(1), match.group(2));
+        selector = mergeSelectors(selector, parseAssignment(text));
       }
     }
     return selector;
