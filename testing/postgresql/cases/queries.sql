@@ -131,3 +131,15 @@ count(*) FROM (SELECT (random() * 10)::int::text::int AS v FROM generate_series(
 count(DISTINCT v) <= 2 FROM (SELECT round(random()) AS v FROM generate_series(1, 200)) t
 id FROM events WHERE (customer_id, n) IN (SELECT customer_id, n FROM events)
 id FROM events TABLESAMPLE BERNOULLI (100)
+(3, 1) < ANY (SELECT 3, NULL::int)
+(3, 1) >= ALL (SELECT 3, NULL::int)
+(3, 1) <> ANY (SELECT 3, NULL::int), (3, 1) = ALL (SELECT 3, NULL::int)
+(3, 1) IN (SELECT 3, NULL::int), (4, 1) NOT IN (SELECT 3, NULL::int), (3, NULL::int) = ANY (SELECT 3, NULL::int)
+(3, 1) <> ALL (SELECT 3, NULL::int), (4, 1) <> ALL (SELECT 3, NULL::int)
+(3, 1) < (SELECT 3, NULL::int)
+(3, 1) = (SELECT 3, NULL::int)
+DISTINCT ON (customer_id) customer_id, unnest(ARRAY[id, n]) FROM events ORDER BY customer_id, id DESC
+DISTINCT ON (customer_id) customer_id, 1 + generate_series(1, 2) FROM events ORDER BY customer_id, id
+WITH RECURSIVE r(n, path) AS (SELECT 1, ARRAY[1.0] UNION ALL SELECT 2, path || 0.25 FROM r WHERE n = 1) SELECT * FROM r
+count(*) FROM events TABLESAMPLE SYSTEM (101)
+CREATE VIEW scratch AS SELECT payload::jsonb AS document FROM events WHERE id = 5 ;; SELECT document || '{"b": 2}' FROM scratch

@@ -16,6 +16,7 @@ FAULTS = {
     Verdict.INTERNAL_ERROR,
 }
 REQUIRED_VERDICTS = {
+    "coercions.sql": Verdict.SAME,
     "dashboards.sql": Verdict.SAME,
     "names.sql": Verdict.SAME,
     "transactions.sql": Verdict.SAME,

@@ -275,6 +275,6 @@ class DialectTest extends EndpointTestBase {
     assertSqlState(
         "54001", () -> execute("SELECT " + "abs(".repeat(5_000) + "1" + ")".repeat(5_000)));
     assertSqlState("54001", () -> execute("SELECT 1" + " + 1".repeat(5_000)));
-    assertSqlState("54001", () -> execute("SELECT random()" + "::text::float8".repeat(40)));
+    assertSqlState("54001", () -> execute("SELECT pi()" + "::text::float8".repeat(40)));
   }
 }

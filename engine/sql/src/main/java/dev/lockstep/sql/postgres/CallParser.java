@@ -28,6 +28,9 @@ final class CallParser {
   /** Translates a call. {@code receiver} has the operand of DuckDB's form {@code x.f()}, if any. */
   Expression readFunction(String name, List<Expression> receiver) {
     Call call = readCall(name, receiver);
+    if (SetFunctions.isSetReturning(name)) {
+      scope.countSetFunction();
+    }
     return Operators.evaluateOperands(
             Calls.translateCall(call),
             Set.of("coalesce", "if", "ifnull").contains(name) ? List.of() : call.arguments())

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.FunctionRules;
+import dev.lockstep.sql.postgres.function.Templates;
 import java.util.List;
 
 /** Dispatches a call to its rule, and translates the calls that are syntax in PostgreSQL. */
@@ -11,6 +12,10 @@ final class Calls {
   private Calls() {}
 
   static Expression translateCall(Call call) {
+    return VolatileOperands.translateCall(call, Calls::applyRule);
+  }
+
+  private static Expression applyRule(Call call) {
     Context context = call.context();
     return switch (call.name()) {
       case "coalesce" ->
@@ -67,7 +72,11 @@ final class Calls {
                     ? context.cast(values.getFirst(), SqlType.DOUBLE)
                     : context.castToNumeric(values.getFirst())
                 : values.getFirst();
-        yield call.render("nullif", first, values.getLast())
+        // DuckDB's nullif evaluates its first argument twice.
+        yield (Templates.isVolatile(first.getSql())
+                ? context.format(
+                    "CASE WHEN %1$s = %2$s THEN NULL ELSE %1$s END", first, values.getLast())
+                : call.render("nullif", first, values.getLast()))
             .withType(first.getKind() == Kind.UNKNOWN ? type : first.getType());
       }
       case "bool", "date", "float4", "float8", "int2", "int4", "int8", "text" -> {

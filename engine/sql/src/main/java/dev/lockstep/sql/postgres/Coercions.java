@@ -81,7 +81,8 @@ final class Coercions {
     if (value.getType().holdsNumericKeys()) {
       return Numerics.replaceKeys(context, context.cast(value, type));
     }
-    return type.kind() == Kind.TIMESTAMPTZ && !context.isUtc()
+    return (type.kind() == Kind.TIMESTAMPTZ || type.getElementType().kind() == Kind.TIMESTAMPTZ)
+            && !context.isUtc()
         ? context.cast(value, type)
         : resolveUnknown(context, value, type);
   }

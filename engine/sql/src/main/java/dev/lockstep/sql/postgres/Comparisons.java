@@ -66,6 +66,9 @@ final class Comparisons {
     if (left.isRow() && right.isRow()) {
       return compareRows(context, operator, left.getElements(), right.getElements());
     }
+    if (left.isRow() && right.getSql().startsWith("(SELECT ")) {
+      throw createRowQueryError(operator);
+    }
     if ((operator.equals("=") || operator.equals("<>"))
         && Coercions.findCommonType(List.of(left, right)).equals(SqlType.JSONB)) {
       Expression isEqual = context.callFunction("jsonb_eq", left, right);
@@ -144,12 +147,21 @@ final class Comparisons {
   }
 
   static Expression testMembership(Context context, Expression value, List<Expression> candidates) {
+    return VolatileOperands.applyRepeatingRule(
+        context,
+        Stream.concat(Stream.of(value), candidates.stream()).toList(),
+        values -> renderMembership(context, values));
+  }
+
+  /** The first of {@code values} is compared with the others. */
+  private static Expression renderMembership(Context context, List<Expression> values) {
+    Expression value = values.getFirst();
+    List<Expression> candidates = values.subList(1, values.size());
     if (value.isRow() || candidates.size() == 1) {
       return joinConditions(
           "OR",
           Lists.transform(candidates, candidate -> compareValues(context, "=", value, candidate)));
     }
-    List<Expression> values = Stream.concat(Stream.of(value), candidates.stream()).toList();
     // A list takes the common type, even if that is real.
     List<Expression> operands =
         value.getKind() == Kind.REAL ? context.unifyTypes(values) : coerceOperands(context, values);
@@ -169,6 +181,9 @@ final class Comparisons {
   static Expression compareWithQuery(
       Context context, Expression value, String operator, Query query) {
     List<Expression> fields = value.isRow() ? value.getElements() : List.of(value);
+    if (fields.size() > 1 && !Set.of("IN", "= ANY", "<> ALL").contains(operator)) {
+      throw createRowQueryError(operator);
+    }
     List<Expression> columns = query.listColumns();
     if (fields.size() != columns.size()) {
       return Expression.ofPredicate(value + " " + operator + " (" + query.render() + ")");
@@ -186,6 +201,12 @@ final class Comparisons {
                 coerceOperands(context, List.of(fields.get(index), output)).getLast());
     return Expression.ofPredicate(
         "(" + Expression.joinSql(operands) + ") " + operator + " (" + sql + ")");
+  }
+
+  /** DuckDB would compare structs, in which NULL is the greatest value. */
+  private static DialectException createRowQueryError(String operator) {
+    return DialectException.createUnsupported(
+        operator + " of a row and a subquery", "compare the rows within EXISTS");
   }
 
   static Expression compareWithArray(

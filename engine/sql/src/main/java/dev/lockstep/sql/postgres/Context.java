@@ -30,6 +30,7 @@ public final class Context {
   private final FloatArithmetic floatArithmetic = new FloatArithmetic();
   private List<String> defaultQualifier = List.of();
   private final NumericUsage numericUsage;
+  private final ParameterUsage parameterUsage;
   private final Map<Integer, Set<String>> qualifiedNames;
   private final TextBudget textBudget;
   private final Set<SessionInput> sessionInputs = EnumSet.noneOf(SessionInput.class);
@@ -42,11 +43,13 @@ public final class Context {
       Cache<String, SqlType> probedTypes,
       List<Expression> parameters,
       NumericUsage numericUsage,
+      ParameterUsage parameterUsage,
       Map<Integer, Set<String>> qualifiedNames,
       TextBudget textBudget) {
     this.qualifiedNames = qualifiedNames;
     this.textBudget = textBudget;
     this.numericUsage = numericUsage;
+    this.parameterUsage = parameterUsage;
     this.parameters = parameters;
     this.environment = environment;
     this.probedTypes = probedTypes;
@@ -112,17 +115,25 @@ public final class Context {
    * Returns PostgreSQL's {@code CAST(value AS type)}, which is {@code value} if it has the type.
    */
   public Expression cast(Expression value, SqlType type) {
-    return Casts.castValue(this, value, type);
+    parameterUsage.recordType(value, type);
+    return value.findConstant().isPresent() || value.getType().equals(type)
+        ? Casts.castValue(this, value, type)
+        : VolatileOperands.applyRule(
+            this, List.of(value), operands -> Casts.castValue(this, operands.getFirst(), type));
   }
 
   /** Returns PostgreSQL's cast to a numeric without a precision. */
   public Expression castToNumeric(Expression value) {
+    parameterUsage.recordType(value, SqlType.UNSCALED_NUMERIC);
     return Numbers.castToNumeric(this, value);
   }
 
   /** Returns the translation of PostgreSQL's binary {@code operator}. */
   public Expression applyOperator(String operator, Expression left, Expression right) {
-    return Operators.applyBinary(this, operator, left, right);
+    return VolatileOperands.applyRule(
+        this,
+        List.of(left, right),
+        operands -> Operators.applyBinary(this, operator, operands.getFirst(), operands.getLast()));
   }
 
   /** Returns the translation of a call of PostgreSQL's function {@code name}. */
@@ -167,7 +178,10 @@ public final class Context {
   public Expression toLocal(Expression instant, ZoneId zone) {
     if (!zone.getRules().isFixedOffset()) {
       return format(
-          SqlType.TIMESTAMP, "timezone(%s, %s)", Expression.ofString(zone.getId()), instant);
+          SqlType.TIMESTAMP,
+          "timezone(%s, %s)",
+          Expression.ofString(TimeZones.getName(zone)),
+          instant);
     }
     return addOffset(format(SqlType.TIMESTAMP, "CAST(%s AS TIMESTAMP)", instant), zone, 1);
   }
@@ -176,7 +190,10 @@ public final class Context {
   public Expression toInstant(Expression local, ZoneId zone) {
     if (!zone.getRules().isFixedOffset()) {
       return format(
-          SqlType.TIMESTAMPTZ, "timezone(%s, %s)", Expression.ofString(zone.getId()), local);
+          SqlType.TIMESTAMPTZ,
+          "timezone(%s, %s)",
+          Expression.ofString(TimeZones.getName(zone)),
+          local);
     }
     return format(SqlType.TIMESTAMPTZ, "CAST(%s AS TIMESTAMPTZ)", addOffset(local, zone, -1));
   }
@@ -220,7 +237,10 @@ public final class Context {
     Expression value = parameters.get(number - 1);
     return value.getType().equals(SqlType.JSONB) && !value.isNull()
         ? JsonRules.normalizeDocument(value)
-        : value;
+        : parameterUsage
+            .findFixedType(value)
+            .map(type -> Coercions.resolveUnknown(this, value, type))
+            .orElse(value);
   }
 
   /** Also true for a parameter that is declared as text. */
@@ -285,13 +305,16 @@ public final class Context {
           List<Expression> columns = convertColumns(environment.describeRelation(path));
           // A view does not record which of its columns are computed.
           return isInNewTable && environment.isTable(path)
-              ? columns.stream().map(Context::markDeclaredPrecision).toList()
+              ? columns.stream().map(column -> markDeclaredModifier(path, column)).toList()
               : columns;
         });
   }
 
-  /** The engine gives the maximum precision to sums and products. */
-  private static Expression markDeclaredPrecision(Expression column) {
+  private Expression markDeclaredModifier(List<String> table, Expression column) {
+    if (column.getKind() == SqlType.Kind.TEXT) {
+      return column.withMaxLength(environment.getMaxLength(table, column.getLabel()));
+    }
+    // The engine gives the maximum precision to sums and products.
     return column.getType().getPrecision() < SqlType.MAX_PRECISION
         ? column.withDeclaredPrecision()
         : column;
@@ -342,7 +365,7 @@ public final class Context {
     }
   }
 
-  /** Makes later tables tell which of their columns have a declared precision. */
+  /** Makes later tables tell which of their columns have a declared precision or length. */
   void startNewTable() {
     isInNewTable = true;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Translates the column types and the queries in DDL. The engine validates the rest. */
 final class DdlParser {
@@ -53,7 +54,7 @@ final class DdlParser {
             ? " (" + String.join(",", cursor.readListUntil(")", this::readColumn)).strip() + ")"
             : "";
     String options = cursor.copyUntil(Set.of("as"));
-    String query = cursor.accept("as") ? " AS " + readStoredQuery() : "";
+    String query = cursor.accept("as") ? readStoredQuery() : "";
     return header + columns + options + query + cursor.copyUntil(Set.of());
   }
 
@@ -69,7 +70,20 @@ final class DdlParser {
       query = new Query(_ -> sql, query.outputs(), false);
     }
     Supplier<List<Expression>> outputs = query.outputs();
-    return query.render((index, value) -> convertStoredValue(value, outputs.get().get(index)));
+    return renderMaxLengths(outputs.get())
+        + " AS "
+        + query.render((index, value) -> convertStoredValue(value, outputs.get().get(index)));
+  }
+
+  /** Returns the clause that gives a new table the lengths of its {@code varchar(n)} columns. */
+  private String renderMaxLengths(List<Expression> outputs) {
+    return context.isInView()
+            || outputs.contains(Scope.OPAQUE_COLUMNS)
+            || outputs.stream().allMatch(output -> output.getMaxLength() == 0)
+        ? ""
+        : outputs.stream()
+            .map(output -> Integer.toString(output.getMaxLength()))
+            .collect(Collectors.joining(", ", " POSTGRESQL LENGTHS (", ")"));
   }
 
   private Expression convertStoredValue(Expression value, Expression source) {

@@ -32,12 +32,14 @@ public final class Expression {
    * @param isDefault whether the name, such as a type's, yields to an outer cast
    * @param hasDeclaredPrecision whether the value comes unchanged from a table's column or from a
    *     cast with a precision
+   * @param maxLength the n of the {@code varchar(n)} that the value comes unchanged from, or 0
    */
-  private record Label(String name, boolean isDefault, boolean hasDeclaredPrecision) {
+  private record Label(
+      String name, boolean isDefault, boolean hasDeclaredPrecision, int maxLength) {
     static final Label NONE = new Label("?column?", true);
 
     Label(String name, boolean isDefault) {
-      this(name, isDefault, false);
+      this(name, isDefault, false, 0);
     }
   }
 
@@ -251,7 +253,12 @@ public final class Expression {
   /** Like {@link #withLabel}, for another name of the same column. */
   Expression withAlias(String name) {
     return new Expression(
-        sql, type, constant, form, new Label(name, false, label.hasDeclaredPrecision()), elements);
+        sql,
+        type,
+        constant,
+        form,
+        new Label(name, false, label.hasDeclaredPrecision(), label.maxLength()),
+        elements);
   }
 
   /** Makes this a reference to {@code column}. */
@@ -262,7 +269,21 @@ public final class Expression {
 
   Expression withDeclaredPrecision() {
     return new Expression(
-        sql, type, constant, form, new Label(label.name(), label.isDefault(), true), elements);
+        sql, type, constant, form, new Label(label.name(), label.isDefault(), true, 0), elements);
+  }
+
+  Expression withMaxLength(int maxLength) {
+    return new Expression(
+        sql,
+        type,
+        constant,
+        form,
+        new Label(label.name(), label.isDefault(), false, maxLength),
+        elements);
+  }
+
+  int getMaxLength() {
+    return label.maxLength();
   }
 
   boolean hasDeclaredPrecision() {

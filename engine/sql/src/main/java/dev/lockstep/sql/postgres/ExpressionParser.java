@@ -238,7 +238,12 @@ final class ExpressionParser {
         queries.isAtQuery()
             ? Comparisons.compareWithQuery(
                 context, left, operator + (isAll ? " ALL" : " ANY"), queries.readQuery(scope))
-            : Comparisons.compareWithArray(context, left, operator, isAll, readExpression());
+            : VolatileOperands.applyRule(
+                context,
+                List.of(left, readExpression()),
+                operands ->
+                    Comparisons.compareWithArray(
+                        context, operands.getFirst(), operator, isAll, operands.getLast()));
     cursor.expect(")");
     return result;
   }

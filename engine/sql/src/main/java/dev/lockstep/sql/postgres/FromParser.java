@@ -129,9 +129,16 @@ final class FromParser {
             "USING on a real or a quotient and a number of another type",
             "write the condition with ON");
       }
-      columns.add(
-          Expression.of(Cursor.quoteName(name), () -> Coercions.findCommonType(pair))
-              .withLabel(name));
+      SqlType type = Coercions.findCommonType(pair);
+      Expression column = Expression.of(Cursor.quoteName(name), type);
+      // DuckDB takes the column of one side, with that side's type.
+      if (!type.equals(SqlType.OPAQUE)
+          && (pair.stream().anyMatch(side -> side.getKind() != type.kind())
+              || pair.stream().anyMatch(side -> side.getSql().startsWith("CAST(")))) {
+        scope.setMergedType(name, type);
+        column = Casts.renderCast(column, type);
+      }
+      columns.add(column.withLabel(name));
     }
     Stream.concat(left.stream(), right.stream())
         .filter(
@@ -224,12 +231,13 @@ final class FromParser {
     }
     if (cursor.isAt("tablesample")) {
       sql +=
-          cursor.copyUntil(
-              ImmutableSet.<String>builder()
-                  .addAll(JOIN_KEYWORDS)
-                  .addAll(QueryParser.CLAUSE_KEYWORDS)
-                  .add(",", "using")
-                  .build());
+          new SampleParser(cursor, context)
+              .readClause(
+                  ImmutableSet.<String>builder()
+                      .addAll(JOIN_KEYWORDS)
+                      .addAll(QueryParser.CLAUSE_KEYWORDS)
+                      .add(",", "using")
+                      .build());
     }
     Scope.Relation qualified = relation.qualifyColumns();
     scope.addRelation(qualified);

@@ -4,6 +4,7 @@ import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.FunctionRules;
 import java.math.BigDecimal;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -94,6 +95,12 @@ final class Operators {
         && (context.isUntypedParameter(left) || context.isUntypedParameter(right))) {
       throw DialectException.createUnsupported(
           "|| of JSON and a string parameter", "cast the parameter to jsonb or text");
+    }
+    // The jsonb column of a view or of CREATE TABLE AS is stored as json.
+    if (operator.equals("||")
+        && Set.of(Kind.JSON, Kind.UNKNOWN).equals(EnumSet.of(left.getKind(), right.getKind()))) {
+      throw DialectException.createUnsupported(
+          "|| of json and a literal without a type", "cast the json value to jsonb or text");
     }
     // Only jsonb has its own ||, and text takes precedence.
     boolean isTextConcatenation =

@@ -138,11 +138,16 @@ final class QueryParser {
 
   /** DuckDB rounds the rows of the recursive operand to the types of the first one. */
   private static void checkRecursiveColumn(Expression anchor, Expression result) {
-    SqlType type = result.getType();
-    if (anchor.getType().isNumber()
-        && !anchor.getType().isFloat()
-        && !anchor.getType().isUnscaled()
-        && (type.isFloat() || type.isUnscaled() || type.getScale() > anchor.getType().getScale())) {
+    checkRecursiveType(anchor.getType(), result.getType());
+  }
+
+  private static void checkRecursiveType(SqlType anchor, SqlType type) {
+    if (anchor.kind() == SqlType.Kind.ARRAY) {
+      checkRecursiveType(anchor.getElementType(), type.getElementType());
+    } else if (anchor.isNumber()
+        && !anchor.isFloat()
+        && !anchor.isUnscaled()
+        && (type.isFloat() || type.isUnscaled() || type.getScale() > anchor.getScale())) {
       throw DialectException.createUnsupported(
           "a recursive column whose scale grows",
           "cast it to the same numeric(p,s) or to double precision in both operands of the UNION");

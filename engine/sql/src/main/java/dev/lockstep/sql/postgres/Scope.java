@@ -70,6 +70,7 @@ final class Scope {
   private final @Nullable Scope parent;
   private final List<Relation> relations = new ArrayList<>();
   private final Map<String, Relation> commonTables = new HashMap<>();
+  private final Map<String, SqlType> mergedTypes = new HashMap<>();
   private final Set<String> nullExtendedNames = new HashSet<>();
   private final List<Expression> aliases = new ArrayList<>();
   private final List<Expression> functionValues = new ArrayList<>();
@@ -81,6 +82,7 @@ final class Scope {
 
   private boolean isInHaving;
   private int expansionCount;
+  private int setFunctionCount;
   private boolean hasMergedColumns;
 
   Scope(@Nullable Scope parent) {
@@ -94,6 +96,7 @@ final class Scope {
   void addRelations(Scope other) {
     relations.addAll(other.relations);
     functionValues.addAll(other.functionValues);
+    mergedTypes.putAll(other.mergedTypes);
     nullExtendedNames.addAll(other.nullExtendedNames);
   }
 
@@ -190,6 +193,26 @@ final class Scope {
 
   int getExpansionCount() {
     return expansionCount;
+  }
+
+  /** Counts a call of a set-returning function outside FROM. */
+  void countSetFunction() {
+    setFunctionCount++;
+  }
+
+  int getSetFunctionCount() {
+    return setFunctionCount;
+  }
+
+  /** Records that USING has converted the column {@code name} of one side to {@code type}. */
+  void setMergedType(String name, SqlType type) {
+    mergedTypes.put(Ascii.toLowerCase(name), type);
+  }
+
+  Optional<SqlType> findMergedType(String name) {
+    return parent != null && listLocalColumns(name).isEmpty()
+        ? parent.findMergedType(name)
+        : Optional.ofNullable(mergedTypes.get(Ascii.toLowerCase(name)));
   }
 
   /** Records a join with USING or NATURAL. */
@@ -291,6 +314,15 @@ final class Scope {
 
   /** Returns a reference to a column. If there is none, only asking for its type fails. */
   Expression createReference(List<String> path, boolean isInView) {
+    Expression reference = resolvePath(path, isInView);
+    return path.size() > 1
+        ? reference
+        : findMergedType(path.getFirst())
+            .map(type -> Casts.renderCast(reference, type).withLabel(path.getFirst()))
+            .orElse(reference);
+  }
+
+  private Expression resolvePath(List<String> path, boolean isInView) {
     String name = path.getLast();
     Optional<Expression> functionValue = findFunctionValue(name);
     if (functionValue.isPresent() && path.size() == 1 && findInputColumn(name).isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ final class SelectParser {
   private final Scope scope;
   private final ExpressionParser expressions;
   private final KeyParser keys;
+  private final List<Expression> setValues = new ArrayList<>();
   private List<Item> items = List.of();
   private Supplier<List<Expression>> inputColumns = () -> List.of(Scope.OPAQUE_COLUMNS);
 
@@ -119,9 +121,20 @@ final class SelectParser {
 
   private String readQuantifier() {
     if (cursor.accept("distinct", "on", "(")) {
-      return " DISTINCT ON ("
-          + Expression.joinSql(cursor.readListUntil(")", () -> keys.readSortKey(listOutputs())))
-          + ")";
+      int setFunctionCount = scope.getSetFunctionCount();
+      List<Expression> distinctKeys =
+          cursor.readListUntil(")", () -> keys.readSortKey(listOutputs()));
+      // Unless a key returns a set, PostgreSQL expands sets after DISTINCT ON, and DuckDB before.
+      if (!setValues.isEmpty()
+          && scope.getSetFunctionCount() == setFunctionCount
+          && distinctKeys.stream()
+              .flatMap(key -> Query.findOutput(listOutputs(), key).stream())
+              .noneMatch(setValues::contains)) {
+        throw DialectException.createUnsupported(
+            "DISTINCT ON with a set-returning function in the select list",
+            "call the function in an outer query");
+      }
+      return " DISTINCT ON (" + Expression.joinSql(distinctKeys) + ")";
     }
     return cursor.accept("all") ? "" : cursor.copyOptional("distinct");
   }
@@ -143,6 +156,7 @@ final class SelectParser {
       cursor.expect(":");
     }
     int expansionCount = scope.getExpansionCount();
+    int setFunctionCount = scope.getSetFunctionCount();
     Expression value = expressions.readExpression();
     if (value.isRow() || value.isWholeRow() || isRowArray(value)) {
       throw DialectException.createUnsupported(
@@ -163,6 +177,9 @@ final class SelectParser {
     if (alias != null) {
       value = value.withAlias(alias);
       scope.addAlias(value);
+    }
+    if (scope.getSetFunctionCount() > setFunctionCount) {
+      setValues.add(value);
     }
     return new Item(value, null);
   }
@@ -191,7 +208,9 @@ final class SelectParser {
             || (context.isInView() && hasDistinctNames(columns.get())))
         && !cursor.isAtAny(STAR_MODIFIERS)
         && !columns.get().contains(Scope.OPAQUE_COLUMNS)) {
-      return new Item(Expression.of(Expression.joinSql(columns.get()), SqlType.OPAQUE), columns);
+      List<Item> expanded = Lists.transform(columns.get(), column -> new Item(column, null));
+      return new Item(
+          Expression.of(renderItems(expanded, Query.Conversion.NONE), SqlType.OPAQUE), columns);
     }
     StringBuilder sql = new StringBuilder(cursor.copyFrom(start).strip());
     int excludeStart = cursor.getPosition();

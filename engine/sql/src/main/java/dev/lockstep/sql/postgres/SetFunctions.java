@@ -11,10 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /** Translates set-returning functions, in FROM and in a select list. */
 final class SetFunctions {
   private static final String UNNEST = "unnest(";
+  private static final Pattern NAMES =
+      Pattern.compile(
+          "unnest|generate_(series|subscripts)|regexp_matches|\\w+_to_table|jsonb?_(array_elements(_text)?|object_keys)");
 
   /** The elements of DuckDB's function {@code list}, each converted by {@code mapper}. */
   private record Series(Expression list, UnaryOperator<Expression> mapper) {
@@ -24,6 +28,10 @@ final class SetFunctions {
   }
 
   private SetFunctions() {}
+
+  static boolean isSetReturning(String name) {
+    return NAMES.matcher(name).matches();
+  }
 
   static Expression translateSeries(Call call) {
     Series series = createSeries(call);

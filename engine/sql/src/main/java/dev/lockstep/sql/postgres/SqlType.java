@@ -16,6 +16,9 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
   /** The type of a string literal, a NULL or a parameter, until its context gives it one. */
   public static final SqlType UNKNOWN = new SqlType(Kind.UNKNOWN, "VARCHAR");
 
+  /** Like {@link #UNKNOWN}, for a parameter of type text, each use of which converts that text. */
+  public static final SqlType DECLARED_TEXT = new SqlType(Kind.UNKNOWN, "TEXT");
+
   /** The type of a value that only DuckDB can bind, such as the parameter of a lambda. */
   public static final SqlType OPAQUE = new SqlType(Kind.OTHER, "ANY");
 

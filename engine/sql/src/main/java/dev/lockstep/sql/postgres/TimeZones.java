@@ -27,7 +27,7 @@ public final class TimeZones {
           """);
 
   private static final ImmutableMap<String, String> IDS_BY_LOWERCASE_NAME =
-      Maps.uniqueIndex(ZoneId.getAvailableZoneIds(), Ascii::toLowerCase);
+      Maps.uniqueIndex(EngineZoneRules.listNames(), Ascii::toLowerCase);
   private static final Pattern POSIX_ZONE =
       Pattern.compile("(?:[a-z]{3,}|<[-+:\\w]+>)?([+-]?)(0?\\d|1[0-7])(?::([0-5]\\d))?");
   private static final Pattern FINAL_OFFSET =
@@ -55,7 +55,7 @@ public final class TimeZones {
     String lowercaseName = Ascii.toLowerCase(name);
     String id = IDS_BY_LOWERCASE_NAME.get(lowercaseName);
     if (id != null) {
-      return Optional.of(ZoneId.of(id));
+      return Optional.of(EngineZoneRules.getZone(id));
     }
     // Java omits these IANA names.
     if (List.of("est", "hst", "mst").contains(lowercaseName)) {
@@ -70,6 +70,11 @@ public final class TimeZones {
         ZoneOffset.ofHoursMinutes(
             sign * Integer.parseInt(Objects.requireNonNull(posix.group(2))),
             sign * Integer.parseInt(Objects.requireNonNullElse(posix.group(3), "0"))));
+  }
+
+  /** Returns the IANA name or the offset of a zone that this class has resolved. */
+  public static String getName(ZoneId zone) {
+    return EngineZoneRules.getName(zone.getId());
   }
 
   private static ImmutableMap<String, ZoneId> parseAbbreviations(String table) {

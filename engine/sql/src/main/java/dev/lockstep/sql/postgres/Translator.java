@@ -32,6 +32,7 @@ public final class Translator {
     Map<Integer, Set<String>> qualifiedNames = new HashMap<>();
     long sourceLength =
         sql.length() + parameters.stream().mapToLong(value -> value.getBareSql().length()).sum();
+    ParameterUsage parameterUsage = new ParameterUsage(parameters);
     Function<NumericUsage, Translation> pass =
         usage ->
             readStatement(
@@ -41,11 +42,13 @@ public final class Translator {
                     probedTypes,
                     parameters,
                     usage,
+                    parameterUsage,
                     qualifiedNames,
                     new TextBudget(environment, sourceLength)));
     NumericUsage numericUsage = new NumericUsage();
     Translation translation = pass.apply(numericUsage);
-    if (!qualifiedNames.values().stream().allMatch(Set::isEmpty)) {
+    if (parameterUsage.needsSecondPass()
+        || !qualifiedNames.values().stream().allMatch(Set::isEmpty)) {
       // A later clause has changed the text of the earlier ones, and so of the group keys.
       numericUsage = new NumericUsage();
       translation = pass.apply(numericUsage);

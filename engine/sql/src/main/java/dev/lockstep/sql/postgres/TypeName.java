@@ -197,7 +197,12 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
       result = Casts.renderConstantCast(result, result.getType());
     }
     result = result.withDefaultLabel(value, name);
-    return modifiers.isEmpty() ? result : result.withDeclaredPrecision();
+    if (modifiers.isEmpty()) {
+      return result;
+    }
+    return type.kind() == Kind.TEXT
+        ? result.withMaxLength(modifiers.getFirst())
+        : result.withDeclaredPrecision();
   }
 
   private Expression applyModifier(Context context, Expression value) {

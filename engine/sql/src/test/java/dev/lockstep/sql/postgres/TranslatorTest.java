@@ -86,6 +86,11 @@ class TranslatorTest {
     }
 
     @Override
+    public int getMaxLength(List<String> name, String column) {
+      return 0;
+    }
+
+    @Override
     public boolean isTable(List<String> name) {
       return true;
     }

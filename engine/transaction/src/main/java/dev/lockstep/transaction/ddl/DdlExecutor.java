@@ -115,7 +115,8 @@ public final class DdlExecutor {
     TableSchema schema =
         new SchemaDefinitions(name)
             .createSchema(
-                DerivedColumns.defineColumns(name, description.columns(), create.columnNames()),
+                DerivedColumns.defineColumns(
+                    name, description.columns(), create.columnNames(), create.maxLengths()),
                 create.primaryKey(),
                 create.clustering());
     // The query may read the table that it replaces, so the new one is filled under another name.

@@ -16,7 +16,10 @@ final class DerivedColumns {
   private DerivedColumns() {}
 
   static List<ColumnDefinition> defineColumns(
-      TableName table, List<ResultColumn> resultColumns, List<String> names) {
+      TableName table,
+      List<ResultColumn> resultColumns,
+      List<String> names,
+      List<Integer> maxLengths) {
     if (names.size() > resultColumns.size()) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
@@ -31,7 +34,7 @@ final class DerivedColumns {
                   i < names.size() ? names.get(i) : column.name(),
                   chooseType(table, column),
                   true,
-                  0);
+                  i < maxLengths.size() ? maxLengths.get(i) : 0);
             })
         .toList();
   }

@@ -114,6 +114,10 @@ final class DdlParser {
       return new CreateTable(table, mode, columns, primaryKey, clustering);
     }
     List<String> clustering = parseTableOptions();
+    List<Integer> maxLengths =
+        cursor.accept("POSTGRESQL LENGTHS")
+            ? cursor.readParenthesizedList(this::readLength)
+            : List.of();
     if (!cursor.accept("AS")) {
       throw cursor.createSyntaxError("a list of columns with types, or AS and a query");
     }
@@ -122,7 +126,8 @@ final class DdlParser {
     cursor.readFragment("a query", "WITH DATA", "WITH NO DATA");
     SqlFragment query = cursor.getFragmentSince(queryStart);
     boolean withData = cursor.accept("WITH DATA") || !cursor.accept("WITH NO DATA");
-    return new CreateTableAs(table, mode, columnNames, primaryKey, clustering, query, withData);
+    return new CreateTableAs(
+        table, mode, columnNames, maxLengths, primaryKey, clustering, query, withData);
   }
 
   private Optional<List<String>> parseUntypedColumns() {
@@ -180,9 +185,10 @@ final class DdlParser {
    * DuckDB ignores the n of {@code VARCHAR(n)}, so a translation from PostgreSQL has this clause.
    */
   private int parseMaxLength() {
-    if (!cursor.accept("POSTGRESQL LENGTH")) {
-      return 0;
-    }
+    return cursor.accept("POSTGRESQL LENGTH") ? readLength() : 0;
+  }
+
+  private int readLength() {
     return cursor
         .acceptToken(Token.Kind.NUMBER)
         .map(token -> Ints.tryParse(token.text()))

@@ -31,11 +31,13 @@ public sealed interface DdlStatement extends Statement {
    * CREATE TABLE AS.
    *
    * @param columnNames replacements for the names of the first columns of {@code query}
+   * @param maxLengths for each of the first columns, the n of PostgreSQL's {@code varchar(n)}, or 0
    */
   record CreateTableAs(
       TableName table,
       CreateMode mode,
       List<String> columnNames,
+      List<Integer> maxLengths,
       List<String> primaryKey,
       List<String> clustering,
       SqlFragment query,

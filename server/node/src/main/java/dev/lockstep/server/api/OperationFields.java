@@ -1,6 +1,5 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.server.query.SelectorComments;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonToken;
@@ -17,6 +16,7 @@ import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.JsonRows;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
+import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.staging.RowSource;

@@ -70,6 +70,16 @@ record SessionEnvironment(
   }
 
   @Override
+  public int getMaxLength(List<String> name, String column) {
+    return context.get().snapshot().findTable(statement.qualifyName(name)).stream()
+        .flatMap(table -> table.getSchema().columns().stream())
+        .filter(candidate -> candidate.name().equals(column))
+        .mapToInt(candidate -> candidate.maxLength())
+        .findFirst()
+        .orElse(0);
+  }
+
+  @Override
   public void reserveMemory(long byteCount) {
     memory.reserveBytes(byteCount);
   }

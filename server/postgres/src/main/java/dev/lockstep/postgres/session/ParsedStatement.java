@@ -136,7 +136,13 @@ final class ParsedStatement {
   List<Expression> bindParameters(List<Parameter> values) {
     return IntStream.range(0, values.size())
         .mapToObj(
-            index -> Constants.createConstant(values.get(index).value(), getParameterType(index)))
+            index -> {
+              Expression value =
+                  Constants.createConstant(values.get(index).value(), getParameterType(index));
+              return value.getType().equals(SqlType.UNKNOWN) && !isUntyped(parameterOids[index])
+                  ? value.withType(SqlType.DECLARED_TEXT)
+                  : value;
+            })
         .toList();
   }
 
@@ -202,8 +208,11 @@ final class ParsedStatement {
   }
 
   boolean hasUntypedParameter() {
-    return IntStream.of(parameterOids)
-        .anyMatch(oid -> oid == UNSPECIFIED_OID || oid == UNKNOWN_OID);
+    return IntStream.of(parameterOids).anyMatch(ParsedStatement::isUntyped);
+  }
+
+  private static boolean isUntyped(int oid) {
+    return oid == UNSPECIFIED_OID || oid == UNKNOWN_OID;
   }
 
   int getParameterCount() {
@@ -217,7 +226,7 @@ final class ParsedStatement {
   /** Gives each parameter without a declared type its inferred one, or text. */
   void resolveParameterTypes(List<String> inferredTypes) {
     for (int index = 0; index < parameterOids.length; index++) {
-      if (parameterOids[index] == UNSPECIFIED_OID || parameterOids[index] == UNKNOWN_OID) {
+      if (isUntyped(parameterOids[index])) {
         parameterOids[index] =
             (index < inferredTypes.size()
                     ? PostgresType.fromEngineName(inferredTypes.get(index))

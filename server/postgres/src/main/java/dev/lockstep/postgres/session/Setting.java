@@ -188,7 +188,8 @@ enum Setting {
       return "<%s>%s".formatted(formatOffset(seconds), formatOffset(-seconds));
     }
     return TimeZones.findSessionZone(value)
-        .map(zone -> zone instanceof ZoneOffset ? Ascii.toUpperCase(value) : zone.getId())
+        .map(
+            zone -> zone instanceof ZoneOffset ? Ascii.toUpperCase(value) : TimeZones.getName(zone))
         .orElseThrow(() -> createValueError(value, "a time zone such as 'Europe/Berlin'"));
   }
 

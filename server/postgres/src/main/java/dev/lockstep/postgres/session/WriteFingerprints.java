@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.sql.postgres.SessionInput;
+import dev.lockstep.sql.postgres.TimeZones;
 import dev.lockstep.transaction.RequestFingerprints;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ final class WriteFingerprints {
   private Fingerprint computeFingerprint(Set<SessionInput> inputs) {
     Hasher hasher = Hashing.sha256().newHasher();
     for (Entry entry : entries) {
-      String zone = inputs.contains(SessionInput.TIME_ZONE) ? entry.zone().getId() : "";
+      String zone = inputs.contains(SessionInput.TIME_ZONE) ? TimeZones.getName(entry.zone()) : "";
       String path = inputs.contains(SessionInput.SEARCH_PATH) ? entry.searchPath().toString() : "";
       hasher.putBytes(entry.content().asBytes());
       hasher.putInt(zone.length()).putUnencodedChars(zone);

@@ -61,15 +61,15 @@ final class ArrayRules {
         "array_position",
         call ->
             call.arguments().size() == 2
-                ? call.render("list_position", call.getArgument(0), resolveElement(call, 0, 1))
+                ? call.render("list_position", resolveArray(call, 0, 1), resolveElement(call, 0, 1))
                 : call.render());
     rules.addRule(
         "array_remove",
         call ->
             expandTemplate(
-                call.getArgumentType(0),
+                resolveArray(call, 0, 1).getType(),
                 "list_filter(%s, lambda lockstep_array_element: lockstep_array_element IS DISTINCT FROM %s)",
-                call.getArgument(0),
+                resolveArray(call, 0, 1),
                 resolveElement(call, 0, 1)));
     rules.addRule("array_to_string", ArrayRules::translateJoin);
     rules.addRule("string_to_array", ArrayRules::translateSplit);
@@ -87,9 +87,17 @@ final class ArrayRules {
         : array;
   }
 
+  /** DuckDB would convert a date or a timestamp to a timestamptz in UTC. */
+  private static Expression resolveArray(Call call, int arrayIndex, int elementIndex) {
+    return call.getArgumentType(arrayIndex).getElementType().isDateOrTimestamp()
+            && call.getArgumentType(elementIndex).equals(SqlType.TIMESTAMPTZ)
+        ? Templates.castArgument(call, arrayIndex, SqlType.TIMESTAMPTZ.toArrayType())
+        : call.getArgument(arrayIndex);
+  }
+
   private static Expression resolveElement(Call call, int arrayIndex, int elementIndex) {
     SqlType type = call.getArgumentType(arrayIndex);
-    if (type.holdsNumericKeys()) {
+    if (type.holdsNumericKeys() || type.getElementType().equals(SqlType.TIMESTAMPTZ)) {
       return Templates.castArgument(call, elementIndex, type.getElementType());
     }
     if (call.getArgumentType(elementIndex).isUnscaled()) {
@@ -103,7 +111,10 @@ final class ArrayRules {
 
   private static Expression addElement(Call call, int arrayIndex, int elementIndex) {
     Expression element = resolveElement(call, arrayIndex, elementIndex);
-    Expression array = resolveArgument(call, arrayIndex, element.getType().toArrayType());
+    Expression array =
+        call.context()
+            .resolveUnknown(
+                resolveArray(call, arrayIndex, elementIndex), element.getType().toArrayType());
     return call.render(
         call.name(), arrayIndex == 0 ? List.of(array, element) : List.of(element, array));
   }

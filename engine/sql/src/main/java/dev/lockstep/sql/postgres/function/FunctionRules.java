@@ -3,6 +3,7 @@ package dev.lockstep.sql.postgres.function;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.sql.postgres.FunctionRule;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The rules by lower-case function name or operator symbol. A call without one is unchanged. */
@@ -17,7 +18,20 @@ public final class FunctionRules {
           |to_char|concat(_ws)?|format|quote_\\w+|pg_typeof|pg_size_pretty|\\w*to_jsonb?|jsonb?_(build_\\w+|(object_)?agg)\
           |array_(agg|append|prepend|cat|position|remove|to_string)|unnest""");
 
+  private static final Set<String> AGGREGATE_NAMES = listAggregateNames();
+
   private FunctionRules() {}
+
+  /** Returns whether {@code name} is an aggregate or a window function that has a rule. */
+  public static boolean isAggregate(String name) {
+    return AGGREGATE_NAMES.contains(name) || name.endsWith("_agg");
+  }
+
+  private static Set<String> listAggregateNames() {
+    RuleTable rules = new RuleTable();
+    AggregateRules.addRules(rules);
+    return rules.build().keySet();
+  }
 
   /** Returns false if such an argument must be cast to double precision first. */
   public static boolean acceptsUnscaledNumeric(String name) {

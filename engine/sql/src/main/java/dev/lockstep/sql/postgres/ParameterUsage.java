@@ -1,0 +1,44 @@
+package dev.lockstep.sql.postgres;
+
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The types that a pass over a statement gives to bound parameters without a declared type. In
+ * PostgreSQL the first use decides, so a parameter whose uses differ needs another pass.
+ */
+final class ParameterUsage {
+  private final Set<Expression> untypedParameters =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<Expression, SqlType> firstTypes = new IdentityHashMap<>();
+  private final Map<Expression, SqlType> fixedTypes = new IdentityHashMap<>();
+
+  ParameterUsage(List<Expression> parameters) {
+    parameters.stream()
+        .filter(value -> value.findConstant().isPresent())
+        .filter(value -> value.getType().equals(SqlType.UNKNOWN))
+        .forEach(untypedParameters::add);
+  }
+
+  void recordType(Expression value, SqlType type) {
+    if (untypedParameters.contains(value)) {
+      SqlType firstType = firstTypes.computeIfAbsent(value, _ -> type);
+      if (firstType.kind() != type.kind() && firstType.kind() != SqlType.Kind.TEXT) {
+        fixedTypes.put(value, firstType);
+      }
+    }
+  }
+
+  /** Returns the type of the first use of {@code parameter}, if a later use has had another. */
+  Optional<SqlType> findFixedType(Expression parameter) {
+    return Optional.ofNullable(fixedTypes.get(parameter));
+  }
+
+  boolean needsSecondPass() {
+    return !fixedTypes.isEmpty();
+  }
+}
