@@ -1,7 +1,7 @@
 package dev.lockstep.sql.postgres;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,10 +12,9 @@ import java.util.Set;
  * PostgreSQL the first use decides, so a parameter whose uses differ needs another pass.
  */
 final class ParameterUsage {
-  private final Set<Expression> untypedParameters =
-      Collections.newSetFromMap(new IdentityHashMap<>());
-  private final Map<Expression, SqlType> firstTypes = new IdentityHashMap<>();
-  private final Map<Expression, SqlType> fixedTypes = new IdentityHashMap<>();
+  private final Set<Expression> untypedParameters = new HashSet<>();
+  private final Map<Expression, SqlType> firstTypes = new HashMap<>();
+  private final Map<Expression, SqlType> fixedTypes = new HashMap<>();
 
   ParameterUsage(List<Expression> parameters) {
     parameters.stream()
