@@ -29,4 +29,4 @@ While a foreign directory is running, a neighbor that restarts stays out too, as
 store's disk has the same id, and is not detected.
 
 ## Tests
-`ForeignDiskTest`. The reproduction holds.
+`ForeignDiskTest.neitherVotesNorIsCopied` failed without the fix. The reproduction holds.

@@ -34,4 +34,4 @@ A GET reads its first 16 MiB twice, rounded to blocks of at least 64 KiB; from a
 staged file once more. A register grows by up to 4 KiB. The time was not measured separately. Members of the previous release keep the new field.
 
 ## Tests
-`DamagedContentTest` and `S3CompatibilityTest.verifiesCrc64Nvme`. The reproduction of N4 holds.
+Nine of the ten cases of `DamagedContentTest`, and `S3CompatibilityTest.verifiesCrc64Nvme`, failed without the fix. Both reproductions hold.
