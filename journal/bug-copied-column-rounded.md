@@ -20,6 +20,7 @@ None.
 
 ## Cost
 Statements that relied on the rounding of a copied column now get `INVALID_DATA`.
+So does a computed column behind `UNPIVOT`, `COLUMNS`, a struct field, a generated name, or a union with a table's `*`. A tester found these, and a union of two `SELECT *, x`, which is now traced.
 
 ## Tests
 `CopiedValueTest.refusesACopiedColumnBesideAComputedOne` failed without the fix; `roundsTheSameColumnIfItIsComputed` checks the other direction. The reproduction holds.

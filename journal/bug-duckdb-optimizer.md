@@ -52,6 +52,7 @@ Some fallbacks and DML are slower. Plain DuckDB on two threads of a busy machine
 | `QUALIFY row_number() = 1` | 42, 57, 43 | 496, 556, 495 |
 
 A join whose equality is spelled `NOT (a <> b)` or `a IN (b)` compares all pairs of rows in DuckDB. The last digit of some averages changes.
+A tester found more such joins: see [bug-joins-compare-all-pairs.md](bug-joins-compare-all-pairs.md) and [bug-unsimplified-join-condition.md](bug-unsimplified-join-condition.md).
 
 ## Tests
 

@@ -22,7 +22,7 @@ including those that `ChangeQuery` generates for the target's key and unassigned
 
 All such tables are renamed, and `TableRenamer` resolves each `table.column`, `table.*` and EXCLUDE or RENAME entry in its scope.
 A name that two items of one FROM share is refused as ambiguous, as in DuckDB. An UPDATE or DELETE with other tables names its
-target with the dataset.
+target with the dataset. Whole-row references are not resolved: see [bug-duplicate-table-row-reference.md](bug-duplicate-table-row-reference.md).
 
 ## Failed attempts
 

@@ -15,7 +15,8 @@ DuckDB's `filter_pushdown` moves a volatile filter onto the one row of a subquer
 
 ## Fix
 
-A statement with a random function in a condition, also in a view, runs without the optimizer, on a connection of its own.
+A statement with a random function in an ON condition, also in a view, runs without the optimizer, on a connection of its own.
+For other conditions that made joins quadratic, so they are rewritten instead: see [bug-joins-compare-all-pairs.md](bug-joins-compare-all-pairs.md).
 
 ## Failed attempts
 

@@ -19,6 +19,7 @@ class CopiedValueTest extends WarehouseTestBase {
           "INSERT INTO fleet.t (id, n) SELECT * REPLACE (%s AS v) FROM (SELECT id + 0 AS id, v FROM fleet.s)",
           "INSERT INTO fleet.t (id, n) SELECT a, b FROM (SELECT id + 0, %s FROM fleet.s) AS q(a, b)",
           "INSERT INTO fleet.t (id, n) SELECT 3, 1 WHERE false UNION ALL SELECT id + 0, %s FROM fleet.s",
+          "INSERT INTO fleet.t (id, n) SELECT id, x FROM (SELECT *, %s AS x FROM fleet.s UNION ALL SELECT *, 1 FROM fleet.s)",
           "WITH a(k, x) AS (SELECT id + 0, %s FROM fleet.s), b AS (SELECT k, x y FROM a) INSERT INTO fleet.t (id, n) SELECT k, y FROM b",
           "INSERT INTO fleet.t (id, n) SELECT 2, q.x FROM (SELECT %s AS x FROM fleet.s) q, (SELECT 1 + 1 AS x) p",
           "WITH a AS (SELECT id + 0 AS k, %s AS x FROM fleet.s) UPDATE fleet.t SET n = (SELECT x FROM a)",

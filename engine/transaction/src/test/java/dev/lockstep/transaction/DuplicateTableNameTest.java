@@ -10,8 +10,10 @@ import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares statements on tables of one name, in different datasets, with plain DuckDB. */
 class DuplicateTableNameTest extends WarehouseTestBase {
@@ -89,6 +91,14 @@ class DuplicateTableNameTest extends WarehouseTestBase {
     assertThatThrownBy(() -> warehouse.execute(sql))
         .isInstanceOf(LockstepException.class)
         .hasMessageContaining("ambiguous");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-duplicate-table-row-reference.md",
+      withExceptions = AssertionError.class)
+  void bindsAWholeRowToTheInnermostTable() throws SQLException {
+    assertEqualRows("SELECT (SELECT t::VARCHAR FROM b.t WHERE b.t.id = 7) FROM a.t");
   }
 
   private void executeOnBoth(String sql) throws SQLException {

@@ -12,8 +12,8 @@ import java.util.function.Function;
  * @param scans every scan of a base table, those inside views included
  * @param relationNames the tables and views that it names
  * @param deterministic whether its text and the content of {@code scans} determine its result
- * @param hasRandomFilter whether it must run without the optimizer, which would move such a filter
- *     below DISTINCT, a set operation or a join
+ * @param hasRandomFilter whether an ON condition calls a random function; the optimizer would move
+ *     it to one side of the join
  */
 public record BoundStatement(
     Renderer renderer,

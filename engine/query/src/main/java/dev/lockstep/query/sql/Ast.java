@@ -108,7 +108,15 @@ final class Ast {
     return formatQuery(execution, createSelect(expression)).substring("SELECT ".length());
   }
 
-  private static ObjectNode createSelect(JsonNode expression) {
+  static ObjectNode createCast(JsonNode expression, String typeName) {
+    ObjectNode cast = MAPPER.createObjectNode().put("class", "CAST").put("type", "OPERATOR_CAST");
+    cast.put("try_cast", false).set("child", expression);
+    ObjectNode type = cast.putObject("type_expr").put("class", "TYPE").put("type", "TYPE");
+    type.put("type_name", typeName).putObject("qualified_name").putArray("path").add(typeName);
+    return cast;
+  }
+
+  static ObjectNode createSelect(JsonNode expression) {
     ObjectNode select = MAPPER.createObjectNode().put("type", "SELECT_NODE");
     select.putObject("cte_map");
     select

@@ -23,14 +23,9 @@ final class ClockFunctions {
     ArrayNode arguments = call.withArray("arguments");
     if (!isAge) {
       ObjectNode argument = (ObjectNode) arguments.path(0);
-      ObjectNode cast = call.objectNode().put("class", "CAST").put("type", "OPERATOR_CAST");
-      cast.put("try_cast", false).set("child", argument.path("expression"));
-      ObjectNode type = cast.putObject("type_expr").put("class", "TYPE").put("type", "TYPE");
-      type.put("type_name", "INTERVAL")
-          .putObject("qualified_name")
-          .putArray("path")
-          .add("INTERVAL");
-      argument.put("name", "").set("expression", cast);
+      argument
+          .put("name", "")
+          .set("expression", Ast.createCast(argument.path("expression"), "INTERVAL"));
       call.put("function_name", "-").put("schema", "").put("catalog", "").put("is_operator", true);
       call.putObject("qualified_name").putArray("path").add("-");
     }

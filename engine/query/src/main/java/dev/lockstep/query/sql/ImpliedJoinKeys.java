@@ -2,6 +2,7 @@ package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.format.schema.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,6 +14,8 @@ import java.util.List;
 final class ImpliedJoinKeys {
   private static final String AND = "CONJUNCTION_AND";
   private static final String OR = "CONJUNCTION_OR";
+  private static final String EQUAL = "COMPARE_EQUAL";
+  private static final String NOT_DISTINCT = "COMPARE_NOT_DISTINCT_FROM";
 
   /** Bounds the comparisons of subtrees for one OR. */
   private static final int MAX_CANDIDATE_COUNT = 32;
@@ -21,6 +24,10 @@ final class ImpliedJoinKeys {
 
   static boolean appliesTo(JsonNode node) {
     return !findKeys(node).isEmpty();
+  }
+
+  static int countKeys(JsonNode query) {
+    return Ast.listNodes(query).stream().mapToInt(node -> findKeys(node).size()).sum();
   }
 
   /** Extends the WHERE or ON condition of {@code node}, if it has one. */
@@ -54,7 +61,10 @@ final class ImpliedJoinKeys {
             .forEach(
                 key -> {
                   if (keys.stream().noneMatch(earlier -> impliesKey(earlier, key))) {
-                    keys.add(key.put("type", "COMPARE_NOT_DISTINCT_FROM"));
+                    // Matching NULL with NULL would pair all rows that have no key.
+                    boolean rejectsNull =
+                        branches.stream().allMatch(branch -> hasEquality(branch, key));
+                    keys.add(key.put("type", rejectsNull ? EQUAL : NOT_DISTINCT));
                   }
                 });
       }
@@ -67,7 +77,7 @@ final class ImpliedJoinKeys {
   }
 
   private static boolean isKeyComparison(JsonNode node) {
-    return (Ast.hasType(node, "COMPARE_EQUAL") || Ast.hasType(node, "COMPARE_NOT_DISTINCT_FROM"))
+    return (Ast.hasType(node, EQUAL) || Ast.hasType(node, NOT_DISTINCT))
         && isKey(node.path("left"))
         && isKey(node.path("right"));
   }
@@ -90,7 +100,7 @@ final class ImpliedJoinKeys {
     List<List<String>> nullOperands = new ArrayList<>();
     for (JsonNode test : listOperands(branch, AND)) {
       if (Ast.hasType(test, "OPERATOR_IS_NULL")) {
-        nullOperands.add(Ast.listScalars(test.path("children")));
+        nullOperands.add(describeOperand(test.path("children")));
       } else if (isKeyComparison(test) && describeOperands(test).containsAll(operands)) {
         return true;
       }
@@ -98,8 +108,19 @@ final class ImpliedJoinKeys {
     return nullOperands.containsAll(operands);
   }
 
+  private static boolean hasEquality(JsonNode branch, JsonNode comparison) {
+    return listOperands(branch, AND).stream()
+        .anyMatch(test -> Ast.hasType(test, EQUAL) && impliesKey(test, comparison));
+  }
+
   private static List<List<String>> describeOperands(JsonNode comparison) {
     return List.of(
-        Ast.listScalars(comparison.path("left")), Ast.listScalars(comparison.path("right")));
+        describeOperand(comparison.path("left")), describeOperand(comparison.path("right")));
+  }
+
+  private static List<String> describeOperand(JsonNode operand) {
+    return Ast.listScalars(operand).stream()
+        .map(scalar -> scalar.startsWith("column_names=") ? Identifiers.normalize(scalar) : scalar)
+        .toList();
   }
 }

@@ -185,6 +185,7 @@ public final class StatementParser {
   /**
    * Parses the statement with a placeholder for each literal. Returns empty unless the two trees
    * differ in exactly those constants: in {@code FROM 'name'} or {@code #1}, a literal is syntax.
+   * Also returns empty if a join key is implied only because two literals are equal.
    */
   private static Optional<ObjectNode> generalize(
       Execution execution, JsonNode query, String sql, List<Literal> literals, Slots slots) {
@@ -222,6 +223,7 @@ public final class StatementParser {
       }
     }
     return Optional.of(generalized)
-        .filter(_ -> unseen.isEmpty() && Ast.listScalars(restored).equals(Ast.listScalars(query)));
+        .filter(_ -> unseen.isEmpty() && Ast.listScalars(restored).equals(Ast.listScalars(query)))
+        .filter(tree -> ImpliedJoinKeys.countKeys(tree) == ImpliedJoinKeys.countKeys(query));
   }
 }

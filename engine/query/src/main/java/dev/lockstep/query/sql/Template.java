@@ -7,7 +7,7 @@ import java.util.List;
  * on no version and no user.
  *
  * @param deterministic whether equal arguments and table contents give an equal result
- * @param hasRandomFilter whether a condition calls a random function
+ * @param hasRandomFilter whether an ON condition calls a random function
  * @param hasAliasedSeries whether the alias of a table function also names its column
  */
 public record Template(

@@ -11,7 +11,6 @@ import dev.lockstep.format.schema.Identifiers;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Validates one syntax tree, rewrites it and has DuckDB format it. Used once. */
 final class TemplateCompiler {
@@ -62,21 +61,16 @@ final class TemplateCompiler {
                         pushdown.getCondition(table.node())))
             .toList();
     Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
+    Ast.listNodes(query).forEach(RandomFilters::rewriteFilters);
     return new Template(
         slots.split(formatChecked(query)),
         scans,
         parameterCount,
         deterministic,
-        Ast.containsNode(query, TemplateCompiler::hasRandomFilter),
+        Ast.containsNode(query, RandomFilters::hasRandomJoinCondition),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
         keywords,
         new SlotAnalysis(query, slots));
-  }
-
-  private static boolean hasRandomFilter(JsonNode node) {
-    return Stream.of("where_clause", "condition", "having", "qualify")
-        .flatMap(field -> Ast.listNodes(node.path(field), child -> !child.has("cte_map")).stream())
-        .anyMatch(child -> Functions.isRandom(Ast.getFunctionName(child)));
   }
 
   private static boolean isAliasedSeries(JsonNode node) {
@@ -136,6 +130,7 @@ final class TemplateCompiler {
         || ClockFunctions.appliesTo(node)
         || GroupingCalls.appliesTo(node)
         || ImpliedJoinKeys.appliesTo(node)
+        || RandomFilters.appliesTo(node)
         || RowCounts.isRowCount(node)
         || SessionValue.find(node).isPresent();
   }

@@ -200,9 +200,13 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
 
   private static List<Output> mergeOutputs(
       List<Output> first, List<Output> second, boolean isByName) {
+    // With one entry for stored columns at the same index, the other entries align too.
+    int storedIndex = first.indexOf(STORED_COLUMNS);
     if (isByName
         || first.size() != second.size()
-        || concat(first, second).contains(STORED_COLUMNS)) {
+        || storedIndex != first.lastIndexOf(STORED_COLUMNS)
+        || storedIndex != second.indexOf(STORED_COLUMNS)
+        || storedIndex != second.lastIndexOf(STORED_COLUMNS)) {
       return first.isEmpty() || isByName
           ? concat(first, second)
           : first.contains(STORED_COLUMNS) ? second : first;

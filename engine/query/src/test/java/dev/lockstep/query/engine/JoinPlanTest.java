@@ -1,0 +1,72 @@
+package dev.lockstep.query.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.query.InternalSession;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Joins that DuckDB must run without comparing all pairs of rows. */
+final class JoinPlanTest extends EngineTestBase {
+  private static final String QUERY =
+      "WITH a(k) AS (SELECT nullif(range, 0) FROM range(1001)), b AS (FROM a) SELECT count(*) FROM ";
+  private static final String ALL_PAIRS_OPERATOR = "(?i)cross.product|nested.loop|blockwise";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a, b WHERE a.k = b.k AND random() < 2",
+        "a, b WHERE a.k = b.k AND a.k IN (SELECT k FROM a WHERE random() < 2)",
+        "a WHERE random() < 2 AND EXISTS (FROM b WHERE b.k = a.k)",
+        "(SELECT a.k FROM a, b WHERE a.k = b.k GROUP BY a.k HAVING random() < 2)"
+      })
+  void hashesAJoinBesideARandomFilter(String join) {
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a JOIN b ON a.k = b.k OR (A.K IS NULL AND B.K IS NULL)",
+        "a JOIN b ON a.k + 1 = b.k + 1 OR (a.k + 1 IS NULL AND b.k + 1 IS NULL)"
+      })
+  void hashesANullSafeJoin(String join) {
+    assertThat(explainJoin(join, 1001)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  @Test
+  void impliesNoKeyFromLiteralsThatDiffer() {
+    String join = "a JOIN b ON (a.k + %d = b.k AND a.k < 10) OR (a.k + 1 = b.k AND a.k >= 10)";
+
+    assertThat(explainJoin(join.formatted(1), 999)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+    assertThat(query(QUERY + join.formatted(2))).isEqualTo("999");
+  }
+
+  @Test
+  void pairsNoNullKeysIfEachBranchHasAnEquality() {
+    assertThat(explainJoin("a JOIN b ON (a.k = b.k AND a.k < 3) OR (b.k = a.k AND b.k > 2)", 1000))
+        .doesNotContainPattern(ALL_PAIRS_OPERATOR)
+        .doesNotContain("DISTINCT FROM");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-unsimplified-join-condition.md",
+      withExceptions = AssertionError.class)
+  void hashesAJoinWithAConstantBranch() {
+    assertThat(explainJoin("a JOIN b ON 'one' = 'all' OR a.k = b.k", 1000))
+        .doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  private String explainJoin(String join, int expectedRowCount) {
+    try (InternalSession session = engine.openSession(createContext())) {
+      String bound = "FROM " + session.bindSelect(QUERY + join, List.of());
+      assertThat(format(session.query(bound).readAllRows()))
+          .isEqualTo(Integer.toString(expectedRowCount));
+      return format(session.query("EXPLAIN (FORMAT json) " + bound).readAllRows());
+    }
+  }
+}
