@@ -25,9 +25,8 @@ fingerprint covered things that the client does not control: inferred parameter 
 - No error for a committed key advises a new key, on any interface. A mismatch after a query has the new state `22L01`.
 - A `SELECT` of only `set_config` calls no longer fixes the version, so it can set the key.
 
-The port cannot know whether a transaction will write. To keep other readers from an old version, N-1 is used only after `BEGIN` or
-for a first write, not under `READ ONLY`, and not once the session has seen the key's commit. A transaction that read tables at N-1 and
-wrote nothing fails at `COMMIT`.
+The port cannot know whether a transaction will write, so N-1 is used only if its first statement is a write. Using it for a first query
+too gave stale reads: see `bug-committed-key-reads-stale.md`. A retry that computes other values from a first query gets `22L01`.
 
 The writes of a replay still report 0 rows, as documented: programs detect a replay by that. So a job that branches on a row count, or
 sends the result of `SELECT now()`, gets an error that names the commit.

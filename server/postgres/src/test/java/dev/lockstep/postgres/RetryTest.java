@@ -75,13 +75,13 @@ class RetryTest extends EndpointTestBase {
   }
 
   @Test
-  void replaysWritesThatAreComputedFromQueries() throws Exception {
+  void replaysWritesThatAreComputedFromQueriesAfterAWrite() throws Exception {
     assertReplays(
         client -> {
-          execute(client, "BEGIN");
+          execute(client, "BEGIN; INSERT INTO times VALUES (now())");
           withdrawAmount(client, 10);
           withdrawAmount(client, 5);
-          execute(client, "INSERT INTO times VALUES (now()); COMMIT");
+          execute(client, "COMMIT");
           assertThat(query(client, "SELECT balance FROM accounts")).containsExactly("85");
         });
   }
@@ -91,9 +91,27 @@ class RetryTest extends EndpointTestBase {
     for (int run = 0; run < 2; run++) {
       execute("BEGIN");
       query("SELECT set_config('lockstep.idempotency_key', ?, true)", dataset);
+      execute("INSERT INTO times VALUES (now())");
       withdrawAmount(connection, 10);
       execute("COMMIT");
     }
+    assertThat(query("SELECT balance FROM accounts")).containsExactly("90");
+  }
+
+  @Test
+  void namesTheCommitIfAWriteIsComputedFromAFirstQuery() throws Exception {
+    Job job =
+        client -> {
+          execute(client, "BEGIN");
+          withdrawAmount(client, 10);
+          execute(client, "COMMIT");
+        };
+    String version = runWithKey(job);
+
+    assertThatThrownBy(() -> runWithKey(job))
+        .hasFieldOrPropertyWithValue("SQLState", "22L01")
+        .hasMessageContaining("has already committed as version " + version)
+        .hasMessageNotContaining("new key");
     assertThat(query("SELECT balance FROM accounts")).containsExactly("90");
   }
 
@@ -121,23 +139,41 @@ class RetryTest extends EndpointTestBase {
         .hasMessageNotContaining("new key");
   }
 
-  @Test
-  void readsTheLatestVersionUnlessTheTransactionCanBeARetry() throws Exception {
-    try (Connection client = connectWithKey()) {
-      execute(client, "INSERT INTO log VALUES (1); BEGIN; COMMIT; BEGIN");
-      assertThat(query(client, "TABLE log")).containsExactly("1");
-      execute(client, "COMMIT");
-    }
-    try (Connection client = connectWithKey()) {
-      assertThat(query(client, "TABLE log")).containsExactly("1");
-      execute(client, "BEGIN READ ONLY");
-      assertThat(query(client, "TABLE log")).containsExactly("1");
-      execute(client, "COMMIT; BEGIN; SELECT 1; COMMIT");
+  @ParameterizedTest
+  @CsvSource({
+    "'', COMMIT",
+    "BEGIN, COMMIT",
+    "BEGIN, ROLLBACK",
+    "BEGIN READ ONLY, COMMIT",
+    "BEGIN; SET LOCAL lockstep.idempotency_key = 'KEY', ROLLBACK"
+  })
+  void readsTheLatestVersionBeforeAnyWrite(String start, String end) throws Exception {
+    runWithKey(createJob("INSERT INTO log VALUES (1)"));
 
-      assertSqlState("22L01", () -> execute(client, "BEGIN; TABLE log; COMMIT"));
-      execute(client, "BEGIN");
+    try (Connection client = connectWithKey()) {
+      execute(client, start.replace("KEY", dataset));
       assertThat(query(client, "TABLE log")).containsExactly("1");
+      execute(client, end);
     }
+  }
+
+  @Test
+  void describesALoneWriteOnTheLatestVersion() throws Exception {
+    try (Connection client = connectWithKey()) {
+      execute(client, "CREATE TABLE s (id int)");
+      try (PreparedStatement insert = client.prepareStatement("INSERT INTO s VALUES (?)")) {
+        assertThat(insert.getParameterMetaData().getParameterTypeName(1)).isEqualTo("int4");
+      }
+    }
+  }
+
+  @Test
+  void refusesToCommitOldReadsAfterARollbackOfTheKey() throws Exception {
+    runWithKey(createJob("INSERT INTO log VALUES (1)"));
+    execute("BEGIN; SAVEPOINT s; SET LOCAL lockstep.idempotency_key = '" + dataset + "'");
+    execute("INSERT INTO log VALUES (1); ROLLBACK TO s; TABLE log");
+
+    assertSqlState("22L01", () -> execute("COMMIT"));
   }
 
   @ParameterizedTest

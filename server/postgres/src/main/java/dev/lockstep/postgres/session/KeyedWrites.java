@@ -48,7 +48,6 @@ final class KeyedWrites {
       earlierCommit = transaction.claimKey(key).orElse(null);
     } catch (AlreadyCommittedException e) {
       settings.recordVersion(Setting.COMMITTED_VERSION, e.getVersion());
-      settings.markKeyFinished();
       throw e;
     }
     if (earlierCommit != null) {
@@ -142,11 +141,8 @@ final class KeyedWrites {
    */
   long commit(String message, boolean hasQueried) {
     if (earlierCommit == null) {
-      long version = transaction.commit(message, fingerprints.computeFingerprint());
-      settings.markKeyFinished();
-      return version;
+      return transaction.commit(message, fingerprints.computeFingerprint());
     }
-    settings.markKeyFinished();
     if (fingerprints.matchesFingerprint(earlierCommit.fingerprint())
         || operationFingerprints.finishWrites().equals(earlierCommit.fingerprint())) {
       return getVersion(earlierCommit);

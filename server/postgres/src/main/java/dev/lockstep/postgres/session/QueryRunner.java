@@ -395,7 +395,8 @@ final class QueryRunner {
     }
     // The commit that a retry repeats may have dropped or altered the statement's tables.
     Optional<VersionSelector> replayVersion =
-        block.mayBeRetry() || statement.getCommand() instanceof Command.Write
+        block.getState() != TransactionBlock.State.IDLE
+                && statement.getCommand() instanceof Command.Write
             ? block.findReplayVersion(statement.getSelector())
             : Optional.empty();
     VersionSelector selector = replayVersion.orElse(block.mergeSelector(statement.getSelector()));

@@ -34,9 +34,6 @@ final class Settings {
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private long maxCommittedVersion;
 
-  /** The session's idempotency key, if the session has seen its commit since it was assigned. */
-  private String finishedKey = "";
-
   Settings(Map<String, String> startupValues) {
     startupValues.forEach(
         (name, value) -> {
@@ -69,9 +66,6 @@ final class Settings {
   /** Sets a value, or the default if it is null. A local value ends with the transaction. */
   void assignValue(Setting setting, @Nullable String value, boolean isLocal) {
     String parsedValue = setting.parseValue(value == null ? getDefault(setting) : value);
-    if (setting == Setting.IDEMPOTENCY_KEY && !isLocal && parsedValue.equals(finishedKey)) {
-      finishedKey = "";
-    }
     localValues.remove(setting);
     (isLocal || setting == Setting.READ_ONLY ? localValues : uncommittedValues)
         .put(setting, parsedValue);
@@ -85,19 +79,6 @@ final class Settings {
         .distinct()
         .toList()
         .forEach(setting -> assignValue(setting, null, /* isLocal= */ false));
-  }
-
-  /** Records that the session has seen the commit of its current idempotency key. */
-  void markKeyFinished() {
-    if (!localValues.containsKey(Setting.IDEMPOTENCY_KEY)) {
-      finishedKey = getValue(Setting.IDEMPOTENCY_KEY);
-    }
-  }
-
-  /** Returns whether the key is merely left over from an earlier transaction of the session. */
-  boolean isKeyFinished() {
-    return !localValues.containsKey(Setting.IDEMPOTENCY_KEY)
-        && finishedKey.equals(getValue(Setting.IDEMPOTENCY_KEY));
   }
 
   /** Returns an action that undoes the later assignments of this transaction. */

@@ -144,9 +144,8 @@ final class TransactionBlock {
     }
     String replayedKey = version.getReplayedKey();
     if (setting == Setting.IDEMPOTENCY_KEY && replayedKey != null && !replayedKey.equals(value)) {
-      settings.markKeyFinished();
       throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
-          "this transaction is a retry of idempotency key '%s'; set another key before the first query",
+          "this transaction is a retry of idempotency key '%s'; set another key before the first write",
           replayedKey);
     }
     if (setting == Setting.READ_ONLY
@@ -208,9 +207,6 @@ final class TransactionBlock {
   void selectVersion(VersionSelector selector) {
     beginImplicit();
     recordSelector(selector);
-    if (mayBeRetry()) {
-      version.openReplayVersion();
-    }
     // After a savepoint, the transaction outlives a query that fails without naming its version.
     if (!hasVersion()
         && (!savepoints.isEmpty()
@@ -229,11 +225,6 @@ final class TransactionBlock {
   /** Combines the {@code selector} of a statement with those of its transaction and session. */
   VersionSelector mergeSelector(VersionSelector selector) {
     return version.mergeSelector(selector);
-  }
-
-  /** Returns whether a query may be the start of a transaction that its client repeats. */
-  boolean mayBeRetry() {
-    return state == State.EXPLICIT && !settings.isReadOnly() && !settings.isKeyFinished();
   }
 
   /** See {@link TransactionVersion#findReplayVersion}. */
@@ -314,7 +305,10 @@ final class TransactionBlock {
     }
   }
 
-  /** Opens the transaction, and claims its key. */
+  /**
+   * Opens the transaction, and claims its key. Only a write can choose the version of a replay: a
+   * transaction that starts with a query may never write or commit, and must see all commits.
+   */
   void prepareWrite(VersionSelector selector) {
     beginImplicit();
     recordSelector(selector);
@@ -391,11 +385,10 @@ final class TransactionBlock {
     if (current.hasReads()) {
       long committedVersion = current.getBaseVersion() + 1;
       settings.recordVersion(Setting.COMMITTED_VERSION, committedVersion);
-      settings.markKeyFinished();
       throw KeyedWrites.createCommittedError(
           key,
           committedVersion,
-          "it has read the version before that commit, and repeated no write; to read the latest version, reset the key or use BEGIN READ ONLY");
+          "it has read the version before that commit, and repeated no write; to read the latest version, start a new transaction");
     }
   }
 

@@ -139,7 +139,6 @@ record WriteRunner(
             ? commitOrReplay(request, write, cancellation)
             : commitRequest(request, cancellation);
     settings.recordVersion(Setting.COMMITTED_VERSION, result.version());
-    settings.markKeyFinished();
     if (result.replayed()) {
       writer.sendNotice(
           "the statement has already committed as version %d with idempotency key '%s'"
@@ -170,7 +169,6 @@ record WriteRunner(
       }
       if (e.getOutcome() instanceof Outcome.Committed(long version)) {
         settings.recordVersion(Setting.COMMITTED_VERSION, version);
-        settings.markKeyFinished();
       }
       throw e;
     }
