@@ -16,8 +16,8 @@ segments whose key ranges all overlap compares N² / 2 pairs of them.
 `BacklogThrottle` counts packed files and deletes, so nothing slows a writer of large files. `DeletionVectors` tests
 each segment against each newer one that may share a key.
 
-N20 also notes that the stand-in store never purges its tombstones. That is a separate matter of the store server, and
-is not covered here.
+N20 also notes that the stand-in store never purges its tombstones. That is in
+bug-store-tombstones-never-purged.md.
 
 ## Fix
 
