@@ -125,19 +125,24 @@ final class ColumnFilter implements CompiledFilter {
     if (filters.size() == 1) {
       return first;
     }
-    List<Range<Value>> merged = new ArrayList<>(first.ranges);
-    boolean matchesNull = first.matchesNull;
-    for (ColumnFilter filter : filters.subList(1, filters.size())) {
-      if (isConjunction) {
-        merged = intersectRanges(merged, filter.ranges);
-        matchesNull &= filter.matchesNull;
-      } else {
-        merged.addAll(filter.ranges);
-        matchesNull |= filter.matchesNull;
-      }
+    if (isConjunction) {
+      boolean matchesNull = Iterables.all(filters, filter -> filter.matchesNull);
+      return new ColumnFilter(first.column.id(), first.type, intersectAll(filters), matchesNull);
     }
-    return new ColumnFilter(
-        first.column.id(), first.type, isConjunction ? merged : uniteRanges(merged), matchesNull);
+    List<Range<Value>> merged = new ArrayList<>();
+    filters.forEach(filter -> merged.addAll(filter.ranges));
+    boolean matchesNull = Iterables.any(filters, filter -> filter.matchesNull);
+    return new ColumnFilter(first.column.id(), first.type, uniteRanges(merged), matchesNull);
+  }
+
+  /** Intersects by halves, because each value of a NOT IN list adds a range to the result. */
+  private static List<Range<Value>> intersectAll(List<ColumnFilter> filters) {
+    int middle = filters.size() / 2;
+    return middle == 0
+        ? filters.getFirst().ranges
+        : intersectRanges(
+            intersectAll(filters.subList(0, middle)),
+            intersectAll(filters.subList(middle, filters.size())));
   }
 
   @Override
