@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
@@ -147,6 +148,11 @@ final class PageReader {
 
   /** Returns the next page, or the next part of a streamed data page. */
   Page readPage() throws IOException {
+    return readPage(_ -> {});
+  }
+
+  /** Also calls {@code sizeListener} with the size of each whole page, before it is allocated. */
+  Page readPage(IntConsumer sizeListener) throws IOException {
     while (true) {
       if (startStreaming()) {
         Page part = streamedPage.readPart();
@@ -154,8 +160,9 @@ final class PageReader {
         return part;
       }
       PageHeader header = readHeader();
-      ByteBuffer content = readContent(header);
       int size = header.getUncompressed_page_size();
+      sizeListener.accept(size);
+      ByteBuffer content = readContent(header);
       switch (header.getType()) {
         case DICTIONARY_PAGE -> {
           return openDictionaryPage(header, decompress(content, size));

@@ -56,15 +56,17 @@ public final class VectorDecoder {
       converter.deferDictionary(dictionary.getRemainingCount());
     }
     long skipCount = firstRow;
+    try (PagePermit permit = new PagePermit()) {
     while (decoder.rowCount < values.length) {
       skipCount -= pages.skipDataPages(skipCount);
-      Page page = pages.readPage();
+      Page page = pages.readPage(permit::acquireForPage);
       if (page.isDictionary()) {
         converter.readDictionary(page);
       } else {
         decoder.decodePage(page, Math.toIntExact(skipCount));
         skipCount = 0;
       }
+    }
     }
     if (dictionary != null) {
       converter.readUsedEntries(dictionary);

@@ -2,11 +2,20 @@ package dev.lockstep.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.scan.vector.Batch;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.Base64;
 import java.util.List;
@@ -40,10 +49,31 @@ class LargeRowGroupTest extends ScanTestBase {
         });
   }
 
+  /** Equal row counts would put all long values, which exceed a decoder's limit, in one segment. */
+  @Test
+  void readsImportWithAdjacentLongValues() throws IOException {
+    history.createTable(0, List.of(BIGINT, ColumnType.of(TypeKind.VARCHAR)));
+    IntFunction<String> values = row -> row < 270 ? row + "x".repeat(1 << 20) : null;
+    ParquetEncoder encoder = new ParquetEncoder(history.getColumns());
+    encoder.writeRowGroup(createRows(values));
+    Path file = Files.write(directory.resolve("import.parquet"), encoder.finish());
+    FileLocation location = ParquetTail.describeImport(file, "s3://archive/events");
+    history.objects.overwriteObject(location.objectKey(), Files.readAllBytes(file));
+    history.writeEntries(
+        new EntryContent.Rows(
+            new DataFile(location, ROW_COUNT, 1, List.of(1, 2), List.of("c1", "c2"), Bounds.UNKNOWN)));
+
+    checkScan(values);
+  }
+
   private void checkRows(IntFunction<String> values) {
     history.createTable(0, List.of(BIGINT, ColumnType.of(TypeKind.VARCHAR)));
-    List<Object[]> rows =
-        new AbstractList<>() {
+    history.writeEntries(history.stageRows(createRows(values), ROW_COUNT));
+    checkScan(values);
+  }
+
+  private static List<Object[]> createRows(IntFunction<String> values) {
+    return         new AbstractList<>() {
           @Override
           public Object[] get(int row) {
             return new Object[] {(long) row, values.apply(row)};
@@ -54,7 +84,9 @@ class LargeRowGroupTest extends ScanTestBase {
             return ROW_COUNT;
           }
         };
-    history.writeEntries(history.stageRows(rows, ROW_COUNT));
+  }
+
+  private void checkScan(IntFunction<String> values) {
     scanner = openScanner(store, "small", 16 << 20, 1 << 30);
 
     int rowCount = 0;

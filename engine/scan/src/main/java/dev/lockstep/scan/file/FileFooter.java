@@ -127,8 +127,7 @@ record FileFooter(
       totalBytes += Math.max(chunk.uncompressedLength(), rowCount * DataFile.BYTES_PER_VALUE);
       // Long values can be adjacent, so equal row counts would not bound the segments.
       if (chunk.uncompressedLength() > RowGroupLimits.MAX_BYTES
-          && column.getElement().getType() == Type.BYTE_ARRAY
-          && !file.location().isImported()) {
+          && column.getElement().getType() == Type.BYTE_ARRAY) {
         ends.addAll(
             new ChunkSource(context, source, index, chunk, Map.of())
                 .decodeWith(bytes -> ValueSizes.measureChunk(bytes, column, chunk, rowCount))
