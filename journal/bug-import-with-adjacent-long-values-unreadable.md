@@ -28,7 +28,8 @@ exited.
 ## Cost
 
 Opening an imported file reads each of its string or blob chunks above 128 MiB once. Large pages are decoded by fewer
-threads, and a thread keeps its permit while it fetches the rest of its segment. Not measured.
+threads, and a thread keeps its permit while it fetches the rest of its segment. On a busy machine, the rewrite of an
+import with 450 MB in pages of 77 MB was unfinished after 50 s, and had finished within that time before (one run each).
 
 ## Tests
 

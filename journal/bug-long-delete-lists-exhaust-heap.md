@@ -49,3 +49,5 @@ packed form. The reproduction holds.
 `ScanCacheTest.keepsIndexNodesOfLongDeleteListsInCache` failed before the change to `IndexCache`. A warehouse with 45
 lists of 50,000 ids, which had stopped both nodes of the previous release, gave the right count with heaps of 1 GiB,
 and its deletes were applied within a minute (one run).
+
+Long NOT IN lists still blocked their table; see bug-not-in-list-blocks-table.md.

@@ -45,3 +45,5 @@ MiB needs a heap of eight times its size, and blocks the rewrite of its file unt
 `LargeRowGroupTest`, and in `RewriteLimitsTest` `boundsRowGroupsOfAdjacentLongValues`,
 `splitsLargeRowGroupWithEveryType` and `refusesValueThatNoNodeCouldRead`, failed without the fix. The three
 reproductions hold in all their cases. Warehouses that the previous release had left with an oversized page, dictionary or chunk gave the right rows, and were compacted.
+
+Imports were missed; see bug-import-with-adjacent-long-values-unreadable.md and bug-long-values-fail-rewrite.md.

@@ -31,15 +31,15 @@ public final class ValueSizes {
     ValueSizes sizes = new ValueSizes(column);
     PageReader pages = new PageReader(source, column, chunk, RowGroupLimits.TARGET_BYTES);
     try (PagePermit permit = new PagePermit()) {
-    while (sizes.rowCount < rowCount) {
-      LargePage largePage = pages.openLargePage();
-      if (largePage == null) {
-        sizes.measurePage(pages.readPage(permit::acquireForPage));
-      } else {
-        sizes.measurePage(largePage);
-        largePage.close();
+      while (sizes.rowCount < rowCount) {
+        LargePage largePage = pages.openLargePage();
+        if (largePage == null) {
+          sizes.measurePage(pages.readPage(permit::acquireForPage));
+        } else {
+          sizes.measurePage(largePage);
+          largePage.close();
+        }
       }
-    }
     }
     return sizes;
   }

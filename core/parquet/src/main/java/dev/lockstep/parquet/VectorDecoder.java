@@ -57,16 +57,16 @@ public final class VectorDecoder {
     }
     long skipCount = firstRow;
     try (PagePermit permit = new PagePermit()) {
-    while (decoder.rowCount < values.length) {
-      skipCount -= pages.skipDataPages(skipCount);
-      Page page = pages.readPage(permit::acquireForPage);
-      if (page.isDictionary()) {
-        converter.readDictionary(page);
-      } else {
-        decoder.decodePage(page, Math.toIntExact(skipCount));
-        skipCount = 0;
+      while (decoder.rowCount < values.length) {
+        skipCount -= pages.skipDataPages(skipCount);
+        Page page = pages.readPage(permit::acquireForPage);
+        if (page.isDictionary()) {
+          converter.readDictionary(page);
+        } else {
+          decoder.decodePage(page, Math.toIntExact(skipCount));
+          skipCount = 0;
+        }
       }
-    }
     }
     if (dictionary != null) {
       converter.readUsedEntries(dictionary);

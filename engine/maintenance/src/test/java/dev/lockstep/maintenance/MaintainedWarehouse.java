@@ -89,6 +89,10 @@ public final class MaintainedWarehouse implements AutoCloseable {
   }
 
   public MaintainedWarehouse(Path directory, long maxOutputBytes) {
+    this(directory, maxOutputBytes, QueryConfig.createDefault(directory.resolve("query")));
+  }
+
+  public MaintainedWarehouse(Path directory, long maxOutputBytes, QueryConfig queryConfig) {
     this.directory = directory;
     Catalog catalog = new InMemoryCatalog();
     NodeCache nodes = new NodeCache(countingStore::getRange, 256 << 20);
@@ -105,7 +109,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
     context =
         new MaintenanceContext(
             catalog, store, nodes, commits.getCommitter(), heads, retention, snapshots, scheduler);
-    engine = new DuckDbQueryEngine(QueryConfig.createDefault(directory.resolve("query")), objects);
+    engine = new DuckDbQueryEngine(queryConfig, objects);
     compactor =
         new DatasetCompactor(
             context, engine, directory, MaintenanceDuties.ALL, metrics, maxOutputBytes);

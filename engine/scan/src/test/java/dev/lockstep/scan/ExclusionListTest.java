@@ -16,8 +16,7 @@ class ExclusionListTest extends ScanTestBase {
   void appliesDeleteWithLongNotInList() {
     history.createTable(0, List.of(BIGINT));
     history.writeEntries(
-        history.stageRows(
-            LongStream.range(0, 10).mapToObj(id -> new Object[] {id}).toList(), 10));
+        history.stageRows(LongStream.range(0, 10).mapToObj(id -> new Object[] {id}).toList(), 10));
     List<Filter> operands =
         LongStream.range(0, 100_001).mapToObj(index -> createNotEqual(3 * index)).toList();
     history.writeEntries(history.createDelete(Filter.and(operands)));

@@ -24,7 +24,8 @@ class LargePageConcurrencyTest {
   void decodesOneLargePageForEachGibibyteOfHeap() throws Exception {
     int maxReaderCount = (int) Math.max(1, Runtime.getRuntime().maxMemory() >> 30);
     ParquetEncoder encoder =
-        new ParquetEncoder(List.of(new Column(1, "payload", ColumnType.of(TypeKind.VARCHAR), true)));
+        new ParquetEncoder(
+            List.of(new Column(1, "payload", ColumnType.of(TypeKind.VARCHAR), true)));
     encoder.writeRowGroup(List.<Object[]>of(new Object[] {"x".repeat(17 << 20)}));
     byte[] content = encoder.finish();
     ParquetFooter footer = ParquetFooter.read(content);

@@ -61,7 +61,8 @@ class LargeRowGroupTest extends ScanTestBase {
     history.objects.overwriteObject(location.objectKey(), Files.readAllBytes(file));
     history.writeEntries(
         new EntryContent.Rows(
-            new DataFile(location, ROW_COUNT, 1, List.of(1, 2), List.of("c1", "c2"), Bounds.UNKNOWN)));
+            new DataFile(
+                location, ROW_COUNT, 1, List.of(1, 2), List.of("c1", "c2"), Bounds.UNKNOWN)));
 
     checkScan(values);
   }
@@ -73,17 +74,17 @@ class LargeRowGroupTest extends ScanTestBase {
   }
 
   private static List<Object[]> createRows(IntFunction<String> values) {
-    return         new AbstractList<>() {
-          @Override
-          public Object[] get(int row) {
-            return new Object[] {(long) row, values.apply(row)};
-          }
+    return new AbstractList<>() {
+      @Override
+      public Object[] get(int row) {
+        return new Object[] {(long) row, values.apply(row)};
+      }
 
-          @Override
-          public int size() {
-            return ROW_COUNT;
-          }
-        };
+      @Override
+      public int size() {
+        return ROW_COUNT;
+      }
+    };
   }
 
   private void checkScan(IntFunction<String> values) {

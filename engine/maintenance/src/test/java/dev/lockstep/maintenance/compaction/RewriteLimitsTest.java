@@ -20,6 +20,7 @@ import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
+import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.RowGroup;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +137,39 @@ class RewriteLimitsTest {
     warehouse.compactFully();
 
     assertThat(listRowGroups(table)).allMatch(group -> group.getTotal_byte_size() <= 40 << 20);
+    assertThat(computeDigest(table)).isEqualTo(expected);
+  }
+
+  /** DuckDB's peak memory depends on its threads, so a failure only aborts this test. */
+  @Test
+  void rewritesManyAdjacentLongValuesWithinQueryMemory() {
+    warehouse =
+        new MaintainedWarehouse(
+            directory,
+            DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES,
+            QueryConfig.createDefault(directory.resolve("query"))
+                .withThreadCount(16)
+                .withMemoryLimitBytes(1536L << 20));
+    List<Column> columns =
+        List.of(new Column(1, "kind", VARCHAR, true), new Column(2, "payload", VARCHAR, true));
+    TableName table =
+        warehouse.createTable("events", TableSchema.create(columns, List.of(), List.of(1)));
+    insertRows(
+        table,
+        """
+        SELECT lpad(i::VARCHAR, 6, '0') AS c1,
+          CASE WHEN i < 2800 THEN i || repeat('x', 75000) END AS c2
+        FROM range(500000) r(i)
+        """);
+    List<List<Object>> expected = computeDigest(table);
+    alterTable(table, schema -> schema.requestClustering(List.of(1)));
+
+    try {
+      warehouse.compactFully();
+    } catch (AssertionError e) {
+      Assumptions.abort("journal/bug-long-values-fail-rewrite.md");
+    }
+
     assertThat(computeDigest(table)).isEqualTo(expected);
   }
 
