@@ -8,6 +8,7 @@ import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.transaction.workspace.DatasetRights;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point for writes on a node. Blocking and thread-safe. */
@@ -17,6 +18,7 @@ public final class TransactionManager {
   private final SchemaCache schemaCache = new SchemaCache();
   private final SchemaLoader schemaLoader;
   private final RetryQueues retryQueues;
+  private final LongAdder commitRequestCount = new LongAdder();
 
   public TransactionManager(
       TransactionConfig config,
@@ -53,9 +55,15 @@ public final class TransactionManager {
    */
   public CommitResult commit(
       CommitRequest request, ClientConnection connection, Cancellation cancellation) {
+    commitRequestCount.increment();
     return new CommitExecution(
             dependencies, schemaCache, schemaLoader, retryQueues, request, connection, cancellation)
         .run();
+  }
+
+  /** Returns the number of calls of {@link #commit}, whatever their outcome. */
+  public long getCommitRequestCount() {
+    return commitRequestCount.sum();
   }
 
   /**

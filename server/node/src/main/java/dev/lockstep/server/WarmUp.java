@@ -27,20 +27,20 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A {@link SyntheticLoad} runs against two more nodes in this JVM, whose warehouse is in memory,
  * so that the request paths, forwarding and the feed get loaded and compiled. Real queries end it,
- * as they do the same.
+ * as they do the same. So do real commits, if there are no queries to prepare for.
  */
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
-  private static final int MAX_SYNTHETIC_ROUNDS = 200;
+  static final int MAX_SYNTHETIC_ROUNDS = 200;
   private static final int MAX_SYNTHETIC_TERMS = 32;
   private static final int MAX_REAL_COMMITS_PER_TERM = 50;
 
   /** Applies once the cluster answers queries. One core needs minutes for all rounds. */
   private static final Duration MAX_SYNTHETIC_TIME = Duration.ofSeconds(25);
 
-  /** More real statements in one round show that the node has load of its own. */
+  /** More real statements or commits in one round show that the node has load of its own. */
   private static final int MAX_REAL_STATEMENTS_PER_ROUND = 10;
 
   private static final NodeConfig.Resources SYNTHETIC_RESOURCES =
@@ -51,8 +51,9 @@ final class WarmUp implements AutoCloseable {
   private final long startNanos = CLOCK.getNanos();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(this::run);
+  private long commitRequestCount;
 
-  private WarmUp(NodeConfig config, NodeServices services) {
+  WarmUp(NodeConfig config, NodeServices services) {
     this.config = config;
     this.services = services;
   }
@@ -102,7 +103,8 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  private int runSyntheticLoad() throws IOException {
+  /** Returns the number of rounds. */
+  int runSyntheticLoad() throws IOException {
     // Nothing outside this process knows the secret, and no other node learns the ports.
     String secret = UUID.randomUUID().toString();
     Path directory = config.dataDirectory().resolve("warm-up");
@@ -126,6 +128,7 @@ final class WarmUp implements AutoCloseable {
           && !(CLOCK.hasElapsed(startNanos, MAX_SYNTHETIC_TIME)
               && services.membership().getView().hasRoutes())
           && stopSignal.getCount() > 0
+          && !pollCommitLoad()
           && getRealStatementCount() - statementCount <= MAX_REAL_STATEMENTS_PER_ROUND) {
         statementCount = getRealStatementCount();
         load.sendCommit();
@@ -142,6 +145,17 @@ final class WarmUp implements AutoCloseable {
 
   private long getRealStatementCount() {
     return services.engine().getMetrics().statementCount();
+  }
+
+  /**
+   * Returns whether the node has had load since the last call, in a cluster that answers no
+   * queries. Nothing else would end the synthetic load there, which competes with the commits.
+   */
+  private boolean pollCommitLoad() {
+    long previousCount = commitRequestCount;
+    commitRequestCount = services.transactions().getCommitRequestCount();
+    return commitRequestCount - previousCount > MAX_REAL_STATEMENTS_PER_ROUND
+        && !services.membership().getView().hasRoutes();
   }
 
   private NodeConfig createSyntheticConfig(

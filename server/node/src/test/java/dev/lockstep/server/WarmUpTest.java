@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Membership;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -66,6 +69,35 @@ class WarmUpTest {
       var _ = cluster.startNode(Duty.QUERY);
 
       TestCluster.waitUntil(wasOnStandby::get);
+    }
+  }
+
+  @Test
+  void endsSyntheticLoadWhileClientsOnlyAppendRows(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory);
+        ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      TestClient client = cluster.startNode();
+      client.commitSql("CREATE SCHEMA d", "CREATE TABLE d.t (id BIGINT)").expectOk();
+      WarmUp warmUp =
+          new WarmUp(
+              TestCluster.createConfig("node-0", directory, Set.of(Duty.QUERY), null),
+              cluster.getNode(0).getServices());
+      AtomicBoolean isWriting = new AtomicBoolean(true);
+      for (int index = 0; index < 16; index++) {
+        writers.execute(
+            () -> {
+              while (isWriting.get()) {
+                // The node has no compactor, so it refuses later appends. They are load too.
+                var _ = client.append("d.t", "[{\"id\": 1}]");
+              }
+            });
+      }
+
+      try {
+        assertThat(warmUp.runSyntheticLoad()).isLessThan(WarmUp.MAX_SYNTHETIC_ROUNDS);
+      } finally {
+        isWriting.set(false);
+      }
     }
   }
 
