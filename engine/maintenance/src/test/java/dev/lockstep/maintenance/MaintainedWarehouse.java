@@ -24,6 +24,7 @@ import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeFetcher;
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -121,6 +122,19 @@ public final class MaintainedWarehouse implements AutoCloseable {
 
   public static List<Object> createRow(long id, Long customer, String payload) {
     return Arrays.asList(id, customer, payload);
+  }
+
+  /** Returns a context that reads snapshots through {@code reader}. Close its resolver. */
+  public MaintenanceContext createContext(NodeReader reader) {
+    return new MaintenanceContext(
+        context.catalog(),
+        store,
+        reader,
+        context.committer(),
+        context.heads(),
+        context.retention(),
+        SnapshotResolver.start(context.retention(), commits, reader, scheduler),
+        scheduler);
   }
 
   public Snapshot getLatest() {

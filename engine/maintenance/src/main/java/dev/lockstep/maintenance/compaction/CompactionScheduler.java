@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -271,15 +272,27 @@ public final class CompactionScheduler {
 
   /** Returns the number of large files that are due. */
   private long requestMajorSteps(List<Table> tables, long agedVersion, boolean fullRound) {
+    List<CompletableFuture<Long>> dueCounts = tables.stream().map(this::startCounting).toList();
     long totalCount = 0;
-    for (Table table : tables) {
-      long dueCount = compactor.countDueLargeFiles(table);
+    for (int index = 0; index < tables.size(); index++) {
+      Table table = tables.get(index);
+      long dueCount = context.scheduler().getResult(dueCounts.get(index));
       totalCount += dueCount;
       if (fullRound || dueCount > 0 || table.getBacklog() > BacklogThrottle.MAX_BACKLOG / 8) {
         majorQueue.requestTable(table.getName(), agedVersion);
       }
     }
     return totalCount;
+  }
+
+  /**
+   * The count reads the whole backlog of {@code table}, from the store if this node has just taken
+   * over. The minor round waits for all counts, and throttled writers wait for that round.
+   */
+  private CompletableFuture<Long> startCounting(Table table) {
+    return table.getBacklog() >= URGENT_BACKLOG
+        ? context.scheduler().startTask(() -> compactor.countDueLargeFiles(table))
+        : CompletableFuture.completedFuture(compactor.countDueLargeFiles(table));
   }
 
   private RoundResult runRound(

@@ -2,7 +2,18 @@ package dev.lockstep.maintenance.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.MaintenanceContext;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
@@ -126,6 +137,67 @@ class CompactionSchedulerTest {
 
       assertThat(warehouse.readRows(table)).hasSize(80);
     }
+  }
+
+  /** A compactor that has just taken over gets every leaf from the store, while writers wait. */
+  @Test
+  @Timeout(120)
+  void readsIndexesOfTablesWithLongBacklogsConcurrently(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      List<TableName> tables =
+          List.of(warehouse.createTable("first", false), warehouse.createTable("second", false));
+      for (long id = 0; id < 200; id++) {
+        var rows = List.of(MaintainedWarehouse.createRow(id, 1L, ""));
+        warehouse.commit(
+            stager -> tables.stream().map(name -> warehouse.stageRows(stager, name, rows)).toList());
+      }
+      List<Set<NodeRef>> leavesByTable =
+          List.copyOf(Lists.transform(tables, name -> listLeaves(warehouse, name)));
+      Set<Set<NodeRef>> unreadLeaves = ConcurrentHashMap.newKeySet();
+      unreadLeaves.addAll(leavesByTable);
+      CountDownLatch bothRead = new CountDownLatch(2);
+      CompletableFuture<Boolean> wasConcurrent = new CompletableFuture<>();
+      MaintenanceContext context =
+          warehouse.createContext(
+              refs -> {
+                if (unreadLeaves.removeIf(leaves -> !Collections.disjoint(leaves, refs))) {
+                  bothRead.countDown();
+                  wasConcurrent.complete(
+                      Uninterruptibles.awaitUninterruptibly(bothRead, Duration.ofSeconds(30)));
+                }
+                return warehouse.context.nodes().readNodes(refs);
+              });
+      CompactionScheduler compactions =
+          new CompactionScheduler(
+              context, warehouse.compactor, MaintenanceDuties.ALL, warehouse.metrics);
+
+      try (var _ = context.snapshots()) {
+        while (warehouse.metrics.compactedEntryCount.sum() < 400) {
+          advanceOneSecond(warehouse, compactions);
+        }
+        waitForGauge(warehouse, compactions, warehouse.metrics.backlog, 0);
+        compactions.close();
+      }
+
+      assertThat(wasConcurrent).isCompletedWithValue(true);
+    }
+  }
+
+  /** Returns the nodes that a listing of a table reads, and its summary does not. */
+  private static Set<NodeRef> listLeaves(MaintainedWarehouse warehouse, TableName name) {
+    Set<NodeRef> readRefs = new HashSet<>();
+    NodeReader reader =
+        refs -> {
+          readRefs.addAll(refs);
+          return warehouse.context.nodes().readNodes(refs);
+        };
+    Table table = new Table(reader, name, warehouse.getTable(name).getManifestRef());
+    var _ = table.findSummary();
+    Set<NodeRef> summaryRefs = Set.copyOf(readRefs);
+    var _ = table.listEntries(Filter.all());
+    readRefs.removeAll(summaryRefs);
+    assertThat(readRefs).isNotEmpty();
+    return readRefs;
   }
 
   private static CompactionScheduler createBlockingScheduler(
