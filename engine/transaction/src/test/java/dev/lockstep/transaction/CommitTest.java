@@ -7,6 +7,7 @@ import static dev.lockstep.transaction.TestWarehouse.createRequest;
 import static dev.lockstep.transaction.TestWarehouse.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.common.ErrorCode;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTest extends WarehouseTestBase {
   private static final int MAX_SEND_COUNT = 8;
+  private static final int RETRY_TIMEOUT_SECONDS = 30;
 
   @Test
   void appliesOperationsInOrder() {
@@ -240,10 +242,13 @@ class CommitTest extends WarehouseTestBase {
   /** A request that has waited 30 s for its turn, as on a slow machine, must be sent again. */
   private static CommitResult commitWithResends(TransactionManager node, CommitRequest request) {
     for (int sendCount = 1; ; sendCount++) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
       try {
         return node.commit(request);
       } catch (LockstepException e) {
-        if (e.getCode() != ErrorCode.OVERLOADED || sendCount == MAX_SEND_COUNT) {
+        if (e.getCode() != ErrorCode.OVERLOADED
+            || stopwatch.elapsed().toSeconds() < RETRY_TIMEOUT_SECONDS
+            || sendCount == MAX_SEND_COUNT) {
           throw e;
         }
       }
