@@ -17,7 +17,7 @@ did not resend. A warm-up ends the standby after 25 s, which the second test nee
 
 ## Fix
 
-The counter's clients resend `OVERLOADED` with the same key, and the final count is still exact. The standby test holds the standby
+The counter's clients resend `OVERLOADED` with the same key, but only after 30 s, and the final count is still exact. The standby test holds the standby
 itself, and `joinsOnStandbyWhileItWarmsUp` checks that a real warm-up requests one. The other parts of N32, about what `bin/test` runs, are not covered here.
 
 ## Failed attempts

@@ -7,24 +7,24 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.maintenance.MaintenanceContext;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.storage.ObjectSummary;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -149,7 +149,8 @@ class CompactionSchedulerTest {
       for (long id = 0; id < 200; id++) {
         var rows = List.of(MaintainedWarehouse.createRow(id, 1L, ""));
         warehouse.commit(
-            stager -> tables.stream().map(name -> warehouse.stageRows(stager, name, rows)).toList());
+            stager ->
+                tables.stream().map(name -> warehouse.stageRows(stager, name, rows)).toList());
       }
       List<Set<NodeRef>> leavesByTable =
           List.copyOf(Lists.transform(tables, name -> listLeaves(warehouse, name)));
