@@ -29,3 +29,5 @@ None.
 
 `InterruptedRequestTest.answersARetryableErrorIfAnUploadCannotBeSpooled` failed without the fix. It removes the directory instead of filling
 the disk. Both reproductions, which fill a disk, hold.
+
+The fix missed [gzip Parquet inputs](bug-gzip-parquet-on-full-disk.md).

@@ -23,10 +23,7 @@ import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -140,17 +137,11 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
 
     /** Parquet is read from its end, which needs random access. */
     private FileChannel decompressFile() throws IOException {
-      FileChannel channel =
-          register(
-              FileChannel.open(
-                  Files.createTempFile("lockstep-input-", ".parquet"),
-                  StandardOpenOption.READ,
-                  StandardOpenOption.WRITE,
-                  StandardOpenOption.DELETE_ON_CLOSE));
+      TemporaryCopy copy = register(TemporaryCopy.create());
       try (InputStream input = file.openStream()) {
-        input.transferTo(Channels.newOutputStream(channel));
+        copy.appendStream(input);
       }
-      return channel;
+      return copy.channel();
     }
 
     @Override
