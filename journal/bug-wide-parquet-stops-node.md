@@ -29,3 +29,5 @@ Each page header is read twice. A file that needed between a quarter and all of 
 ## Tests
 
 `WideParquetTest` failed without the fix. The reproduction holds.
+
+The limit first [refused ordinary numeric files](bug-numeric-parquet-refused.md).

@@ -1,20 +1,29 @@
 package dev.lockstep.parquet;
 
+import static com.google.common.base.Preconditions.checkElementIndex;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.parquet.PageReader.Page;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values of one column chunk as Java objects, page by page. */
 final class ColumnChunkDecoder {
+  /** What a dictionary entry takes as a Java object, beyond its content. */
+  private static final int BOXED_ENTRY_BYTES = 32;
+
   private final PageReader pages;
   private final ParquetColumn column;
-  private final List<Object> dictionary = new ArrayList<>();
+  private IntFunction<Object> dictionary = List.of()::get;
+  private int dictionarySize;
   private int remainingPageValueCount;
   private @Nullable HybridDecoder definitionLevels;
   private @Nullable Supplier<Object> values;
@@ -22,6 +31,11 @@ final class ColumnChunkDecoder {
   ColumnChunkDecoder(ByteSource source, RowGroup rowGroup, ParquetColumn column) {
     this.pages = new PageReader(source, rowGroup, column);
     this.column = column;
+  }
+
+  /** Returns the heap that a dictionary entry of {@code column} takes beyond its page. */
+  static int getEntryOverhead(ParquetColumn column) {
+    return ValueDecoders.getByteWidth(column.getElement()) > 0 ? 0 : BOXED_ENTRY_BYTES;
   }
 
   @Nullable Object readValue() throws IOException {
@@ -37,16 +51,14 @@ final class ColumnChunkDecoder {
   /** Reads the first page, and returns its entries if it is a dictionary page. */
   List<Object> readDictionary() throws IOException {
     readPage();
-    return dictionary;
+    return IntStream.range(0, dictionarySize).mapToObj(dictionary).toList();
   }
 
   private void readPage() throws IOException {
     Page page = pages.readPage();
     if (page.isDictionary()) {
-      Supplier<Object> entries = openValues(page);
-      for (int i = 0; i < page.valueCount(); i++) {
-        dictionary.add(entries.get());
-      }
+      dictionary = openDictionary(page);
+      dictionarySize = page.valueCount();
     } else {
       remainingPageValueCount = page.valueCount();
       definitionLevels = page.definitionLevels();
@@ -54,10 +66,26 @@ final class ColumnChunkDecoder {
     }
   }
 
+  /** Entries of a fixed width stay in their page, since objects take several times its size. */
+  private IntFunction<Object> openDictionary(Page page) {
+    Supplier<Object> entries = openValues(page);
+    int byteWidth = ValueDecoders.getByteWidth(column.getElement());
+    if (byteWidth <= 0) {
+      return Stream.generate(entries).limit(page.valueCount()).toList()::get;
+    }
+    ByteBuffer content = page.values();
+    int startOffset = content.position();
+    checkState((long) page.valueCount() * byteWidth <= content.remaining(), "the dictionary is truncated");
+    return index -> {
+      content.position(startOffset + checkElementIndex(index, page.valueCount()) * byteWidth);
+      return entries.get();
+    };
+  }
+
   private Supplier<Object> openValues(Page page) {
     if (page.hasDictionaryIndexes()) {
       HybridDecoder indexes = new HybridDecoder(page.values(), page.values().get());
-      return () -> dictionary.get(indexes.readInt());
+      return () -> dictionary.apply(indexes.readInt());
     }
     Supplier<Object> stored =
         ValueDecoders.create(

@@ -4,21 +4,19 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.apache.parquet.format.RowGroup;
 
 /** Bounds the heap of a reader that holds a dictionary and a page for each column of a file. */
 public final class PageMemory {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  /** What a dictionary entry takes as a Java object, beyond its content. */
-  static final int BOXED_ENTRY_BYTES = 32;
-
   private PageMemory() {}
 
   /** Throws {@code LIMIT_EXCEEDED} unless one {@link ColumnCopier} for each column fits. */
   public static void checkCopiersFit(FileChannel file, ParquetFooter footer) {
     for (RowGroup rowGroup : footer.getRowGroups()) {
-      checkRowGroup(ByteSource.ofFile(file), rowGroup, footer.getColumns(), 0);
+      checkRowGroup(ByteSource.ofFile(file), rowGroup, footer.getColumns(), _ -> 0);
     }
   }
 
@@ -26,13 +24,13 @@ public final class PageMemory {
       ByteSource source,
       RowGroup rowGroup,
       List<ParquetColumn> columns,
-      int bytesPerDictionaryEntry) {
+      ToIntFunction<ParquetColumn> entryOverhead) {
     long byteCount =
         columns.stream()
             .mapToLong(
                 column ->
                     new PageReader(source, rowGroup, column)
-                        .measurePageBytes(bytesPerDictionaryEntry))
+                        .measurePageBytes(entryOverhead.applyAsInt(column)))
             .sum();
     if (byteCount > MAX_BYTES) {
       throw new LockstepException(

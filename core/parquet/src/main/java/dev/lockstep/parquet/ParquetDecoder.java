@@ -55,7 +55,7 @@ public final class ParquetDecoder {
         return null;
       }
       RowGroup rowGroup = rowGroups.next();
-      PageMemory.checkRowGroup(source, rowGroup, columns, PageMemory.BOXED_ENTRY_BYTES);
+      PageMemory.checkRowGroup(source, rowGroup, columns, ColumnChunkDecoder::getEntryOverhead);
       remainingRowCount = rowGroup.getNum_rows();
       chunks =
           columns.stream().map(column -> new ColumnChunkDecoder(source, rowGroup, column)).toList();

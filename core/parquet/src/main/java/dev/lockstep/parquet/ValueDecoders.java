@@ -25,7 +25,7 @@ final class ValueDecoders {
       Encoding encoding, SchemaElement element, ByteBuffer page, int maxCount) {
     Type type = requireNonNull(element.getType());
     boolean isBinary = type == Type.BYTE_ARRAY || type == Type.FIXED_LEN_BYTE_ARRAY;
-    int byteWidth = getByteWidth(type, element);
+    int byteWidth = getByteWidth(element);
     return switch (encoding) {
       case PLAIN -> createPlain(type, byteWidth, page);
       case BYTE_STREAM_SPLIT -> createPlain(type, byteWidth, interleaveStreams(page, byteWidth));
@@ -48,8 +48,9 @@ final class ValueDecoders {
     };
   }
 
-  private static int getByteWidth(Type type, SchemaElement element) {
-    return switch (type) {
+  /** Returns the size of a PLAIN value, or 0 if it has no fixed number of bytes. */
+  static int getByteWidth(SchemaElement element) {
+    return switch (requireNonNull(element.getType())) {
       case BOOLEAN, BYTE_ARRAY -> 0;
       case INT32, FLOAT -> Integer.BYTES;
       case INT64, DOUBLE -> Long.BYTES;

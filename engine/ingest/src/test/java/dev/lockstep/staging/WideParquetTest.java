@@ -14,6 +14,7 @@ import dev.lockstep.parquet.ParquetFooter;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WideParquetTest {
@@ -36,5 +37,27 @@ class WideParquetTest {
                     .readRow())
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
         .hasMessageContaining("write smaller row groups");
+  }
+
+  @Test
+  void readsColumnsWhoseNumericDictionariesFitUnboxed() throws IOException {
+    int entryCount = 20_000;
+    ParquetEncoder encoder =
+        new ParquetEncoder(List.of(new Column(1, "price", ColumnType.of(TypeKind.DOUBLE), true)));
+    encoder.writeRowGroup(
+        IntStream.range(0, 10 * entryCount)
+            .mapToObj(index -> new Object[] {index % entryCount + 0.5})
+            .toList());
+    byte[] content = encoder.finish();
+    ParquetFooter footer = ParquetFooter.read(content);
+    ParquetColumn column = footer.getColumns().getFirst();
+    assertThat(column.getChunk(footer.getRowGroups().getFirst()).isSetDictionary_page_offset()).isTrue();
+    int columnCount = (int) (Runtime.getRuntime().maxMemory() / 4 / (40 * entryCount)) + 1;
+
+    ParquetDecoder decoder =
+        new ParquetDecoder(content, footer, Collections.nCopies(columnCount, column));
+
+    assertThat(decoder.readRow()).hasSize(columnCount).containsOnly(0.5);
+    assertThat(decoder.readRow()).hasSize(columnCount).containsOnly(1.5);
   }
 }
