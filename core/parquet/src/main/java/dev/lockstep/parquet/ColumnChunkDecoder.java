@@ -75,7 +75,8 @@ final class ColumnChunkDecoder {
     }
     ByteBuffer content = page.values();
     int startOffset = content.position();
-    checkState((long) page.valueCount() * byteWidth <= content.remaining(), "the dictionary is truncated");
+    checkState(
+        (long) page.valueCount() * byteWidth <= content.remaining(), "the dictionary is truncated");
     return index -> {
       content.position(startOffset + checkElementIndex(index, page.valueCount()) * byteWidth);
       return entries.get();

@@ -51,7 +51,8 @@ class WideParquetTest {
     byte[] content = encoder.finish();
     ParquetFooter footer = ParquetFooter.read(content);
     ParquetColumn column = footer.getColumns().getFirst();
-    assertThat(column.getChunk(footer.getRowGroups().getFirst()).isSetDictionary_page_offset()).isTrue();
+    assertThat(column.getChunk(footer.getRowGroups().getFirst()).isSetDictionary_page_offset())
+        .isTrue();
     int columnCount = (int) (Runtime.getRuntime().maxMemory() / 4 / (40 * entryCount)) + 1;
 
     ParquetDecoder decoder =
