@@ -53,7 +53,7 @@ class WideParquetTest {
     ParquetColumn column = footer.getColumns().getFirst();
     assertThat(column.getChunk(footer.getRowGroups().getFirst()).isSetDictionary_page_offset())
         .isTrue();
-    int columnCount = (int) (Runtime.getRuntime().maxMemory() / 4 / (40 * entryCount)) + 1;
+    int columnCount = (int) (Runtime.getRuntime().maxMemory() / 4 / (40L * entryCount)) + 1;
 
     ParquetDecoder decoder =
         new ParquetDecoder(content, footer, Collections.nCopies(columnCount, column));
