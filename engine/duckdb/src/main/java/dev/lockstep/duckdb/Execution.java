@@ -167,6 +167,13 @@ public final class Execution implements AutoCloseable {
         .readList(Message::readString);
   }
 
+  /** Like {@link #describeParameters}, for {@code sql} that reads temporary objects. */
+  public List<String> describeSessionParameters(String sql) {
+    return getSession()
+        .sendRequest(createRequest(MessageType.DESCRIBE_PARAMETERS, sql))
+        .readList(Message::readString);
+  }
+
   /** Runs statements without a result. Temporary objects last until this execution ends. */
   public void execute(String sql) {
     getSession().sendRequest(createRequest(MessageType.EXECUTE, sql));

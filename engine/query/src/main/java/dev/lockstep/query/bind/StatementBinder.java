@@ -176,7 +176,9 @@ public final class StatementBinder {
                 .render(BoundScan::renderEmpty),
         sql -> {
           try {
-            return execution.describeParameters(sql);
+            return exposedRelations.isEmpty()
+                ? execution.describeParameters(sql)
+                : execution.describeSessionParameters(sql);
           } catch (LockstepException e) {
             if (e.getCode() != ErrorCode.INVALID_SQL) {
               throw e;
@@ -250,6 +252,14 @@ public final class StatementBinder {
             .forEach(column -> columnNames.add(Identifiers.normalize(column.name())));
       }
     }
+    for (Scan scan : template.scans()) {
+      if (isExposed(scan, findings)) {
+        execution
+            .startQuery("FROM %s LIMIT 0".formatted(renderExposed(scan)))
+            .columns()
+            .forEach(column -> columnNames.add(Identifiers.normalize(column.name())));
+      }
+    }
     columnNames.retainAll(keywords.names());
     return columnNames;
   }
@@ -275,16 +285,24 @@ public final class StatementBinder {
     }
   }
 
+  private boolean isExposed(Scan scan, Findings findings) {
+    return scan.dataset() == null
+        && findings.openViews.isEmpty()
+        && exposedRelations.contains(Identifiers.normalize(scan.name()));
+  }
+
+  private static String renderExposed(Scan scan) {
+    return "temp.main." + Identifiers.quote(scan.name());
+  }
+
   private BoundStatement.Renderer bindScan(
       Scan scan,
       @Nullable String defaultDataset,
       FilterBinder.Restriction restriction,
       Findings findings) {
-    if (scan.dataset() == null
-        && findings.openViews.isEmpty()
-        && exposedRelations.contains(Identifiers.normalize(scan.name()))) {
+    if (isExposed(scan, findings)) {
       findings.deterministic = false;
-      return _ -> "temp.main." + Identifiers.quote(scan.name());
+      return _ -> renderExposed(scan);
     }
     TableName name = qualifyName(scan, defaultDataset);
     if (scan.describe() || InformationSchema.contains(name)) {
