@@ -30,3 +30,5 @@ A statement with such a collision is translated once more; not measured. `sum(x)
 ## Tests
 
 Both methods of `NameResolutionTest` failed without the fix. The three reproductions hold. See also `names.sql` of the differential test.
+
+An ORDER BY after a query in parentheses is still affected: see `bug-postgres-parenthesized-query-order.md`.

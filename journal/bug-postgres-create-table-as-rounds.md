@@ -29,3 +29,5 @@ A copy of a declared column through a view, or through `USING`, refuses a write 
 ## Tests
 
 Four of the five cases of `DialectTest.refusesToRoundAWriteToAComputedColumn` failed without the fix. `keepsADeclaredPrecisionThroughSubqueries` guards the opposite case. The reproduction holds.
+
+A tester found that the merged column of USING still rounded: see `bug-postgres-merged-column.md`.

@@ -89,6 +89,7 @@ final class FromParser {
               List<Expression> first = left.columns().get();
               List<Expression> second = right.columns().get();
               return mergeColumns(
+                  kind,
                   first,
                   second,
                   isNatural
@@ -108,7 +109,7 @@ final class FromParser {
 
   /** PostgreSQL lists the columns of USING first, whereas DuckDB keeps their positions. */
   private List<Expression> mergeColumns(
-      List<Expression> left, List<Expression> right, List<String> names) {
+      String kind, List<Expression> left, List<Expression> right, List<String> names) {
     List<Expression> columns = new ArrayList<>();
     for (String name : names) {
       List<Expression> pair =
@@ -132,8 +133,12 @@ final class FromParser {
       SqlType type = Coercions.findCommonType(pair);
       Expression column = Expression.of(Cursor.quoteName(name), type);
       // DuckDB takes the column of one side, with that side's type.
+      Stream<Expression> sources =
+          kind.contains("full")
+              ? pair.stream()
+              : Scope.findColumn(kind.contains("right") ? right : left, name).stream();
       if (!type.equals(SqlType.OPAQUE)
-          && (pair.stream().anyMatch(side -> side.getKind() != type.kind())
+          && (sources.anyMatch(side -> side.getKind() != type.kind())
               || pair.stream().anyMatch(side -> side.getSql().startsWith("CAST(")))) {
         scope.setMergedType(name, type);
         column = Casts.renderCast(column, type);

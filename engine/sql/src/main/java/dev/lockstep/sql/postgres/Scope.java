@@ -315,11 +315,15 @@ final class Scope {
   /** Returns a reference to a column. If there is none, only asking for its type fails. */
   Expression createReference(List<String> path, boolean isInView) {
     Expression reference = resolvePath(path, isInView);
-    return path.size() > 1
-        ? reference
-        : findMergedType(path.getFirst())
-            .map(type -> Casts.renderCast(reference, type).withLabel(path.getFirst()))
-            .orElse(reference);
+    if (path.size() > 1) {
+      return reference;
+    }
+    String name = path.getFirst();
+    Optional<Expression> cast = findMergedType(name).map(type -> Casts.renderCast(reference, type));
+    // The precision or length of one side does not bound a merged column.
+    return cast.isPresent() || (hasMergedColumns && listLocalColumns(name).size() > 1)
+        ? cast.orElse(reference).withLabel(name)
+        : reference;
   }
 
   private Expression resolvePath(List<String> path, boolean isInView) {
