@@ -1,7 +1,7 @@
 # Repeated failovers on saturated cores delay commits beyond 30 s
 
 - Ids: overload-5
-- Rank: 2
+- Rank: 1
 - Status: open
 - Finder: an independent tester (a model), testing overload; this is what remains after [the retry storm](bug-retry-storm.md) and [the slow restart](bug-slow-restart-throttles-commits.md)
 - Known issue: If sequencers fail every half minute on nodes whose cores are saturated, commits with a numeric base can be refused or wait for more than 30 s, and for minutes if their base is minutes old; nothing is lost, but they resume only as the nodes catch up.
