@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 
@@ -96,6 +97,19 @@ class RetryTest extends EndpointTestBase {
       execute("COMMIT");
     }
     assertThat(query("SELECT balance FROM accounts")).containsExactly("90");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-postgres-retry-after-query.md",
+      withExceptions = SQLException.class)
+  void replaysAWriteThatIsComputedFromAFirstQuery() throws Exception {
+    assertReplays(
+        client -> {
+          execute(client, "BEGIN");
+          withdrawAmount(client, 10);
+          execute(client, "COMMIT");
+        });
   }
 
   @Test
