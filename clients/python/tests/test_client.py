@@ -6,6 +6,7 @@ import json
 import socket
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
@@ -272,6 +273,27 @@ class StreamWrapper:
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self.source.__arrow_c_stream__(requested_schema)
+
+
+def test_commits_one_source_from_concurrent_threads(node: ScriptedNode) -> None:
+    node.responses += [COMMITTED] * 2
+    table = pa.table({"id": [1, 2]})
+    client = lockstep.Client(node.url, "t")
+    futures = []
+
+    class OverlappingSource:
+        def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+            if threading.current_thread() is threading.main_thread():
+                futures.append(pool.submit(client.commit, "b", [lockstep.Append("d.b", self)]))
+                wait(futures, timeout=0.5)  # Lets the second commit reach this source.
+            return table.__arrow_c_stream__(requested_schema)
+
+    with ThreadPoolExecutor() as pool:
+        client.commit("a", [lockstep.Append("d.a", OverlappingSource())])
+        futures[0].result()
+
+    parts = [request.parse_parts()[1] for request in node.requests]
+    assert [pa.ipc.open_stream(part).read_all() for part in parts] == [table] * 2
 
 
 def test_exports_other_source_again_unless_it_is_consumed(node: ScriptedNode) -> None:

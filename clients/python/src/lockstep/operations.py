@@ -3,9 +3,10 @@
 import datetime
 import json
 import secrets
+import threading
 import weakref
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -144,12 +145,12 @@ def _describe_operation(operation: Operation) -> dict[str, str]:
 
 def _check_date_columns(frame: Any, schema: pa.Schema) -> None:
     """pyarrow truncates the datetimes in an object column that starts with a date."""
-    for index, field in enumerate(schema):
-        if pa.types.is_date(field.type):
+    for index, column in enumerate(schema):
+        if pa.types.is_date(column.type):
             for value in frame.iloc[:, index].dropna():
                 if isinstance(value, datetime.datetime) and value.time() != datetime.time.min:
                     raise ValueError(
-                        f"column {field.name!r} mixes dates with {value}; "
+                        f"column {column.name!r} mixes dates with {value}; "
                         "convert it with pandas.to_datetime"
                     )
 
@@ -180,6 +181,8 @@ class _StreamExport:
     """None if the export failed after it had started."""
     chunks: list[Any] | None = None
     """The encoded rows, if the source is a reader."""
+    lock: threading.RLock = field(default_factory=threading.RLock)
+    """Keeps other threads from taking an export in progress for a failed one."""
 
 
 # By the id of the source, which need not be hashable. An entry is removed with its source.
@@ -189,21 +192,22 @@ _stream_exports: dict[int, _StreamExport] = {}
 def _encode_stream(operation: Append | Upsert | Overwrite) -> list[Any]:
     """A consumed source exports a valid stream without rows, which a retry must not commit."""
     data = operation.data
-    export = _stream_exports.get(id(data))
-    if export is None:
+    new_export = _StreamExport()
+    export = _stream_exports.setdefault(id(data), new_export)
+    if export is new_export:
         owner = data if type(data).__weakrefoffset__ else operation
         weakref.finalize(owner, _stream_exports.pop, id(data), None)
-        export = _stream_exports[id(data)] = _StreamExport()
-    if export.chunks is not None:
-        return export.chunks
-    previous_row_count, export.row_count = export.row_count, None
-    if previous_row_count is not None:
-        # The producer of a stream may refill one buffer for each batch.
-        chunks, row_count = _encode_batches(data, copies_buffers=True)
-        if row_count > 0 or previous_row_count == 0:
-            export.row_count = row_count
-            export.chunks = chunks if isinstance(data, pa.RecordBatchReader) else None
-            return chunks
+    with export.lock:
+        if export.chunks is not None:
+            return export.chunks
+        previous_row_count, export.row_count = export.row_count, None
+        if previous_row_count is not None:
+            # The producer of a stream may refill one buffer for each batch.
+            chunks, row_count = _encode_batches(data, copies_buffers=True)
+            if row_count > 0 or previous_row_count == 0:
+                export.row_count = row_count
+                export.chunks = chunks if isinstance(data, pa.RecordBatchReader) else None
+                return chunks
     raise ValueError(
         f"an earlier commit has consumed rows of the {type(data).__name__} for "
         f"table={operation.table!r}; create it again, or pass a pyarrow.Table"
