@@ -14,7 +14,6 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
-import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -26,8 +25,7 @@ import java.util.stream.Collectors;
  * the clock, random values or the order of rows. So the first query that sees an operation stores
  * its result under the attempt's prefix, and later queries and the commit reuse it.
  *
- * <p>A result is a pack with the operation's changes and the reads so far. Its message is the value
- * of {@code now()}. Not thread-safe.
+ * <p>Each {@link PendingResult} is one pack. Not thread-safe.
  */
 final class PendingResults {
   private static final String NAME_PREFIX = "pending-";
@@ -75,7 +73,7 @@ final class PendingResults {
     String key = prefix.getPrefix() + NAME_PREFIX + historyHash + StagingPrefix.PACK_SUFFIX;
     // After an evaluation, a stored result would depend on another one of the same operation.
     if (!hasEvaluated && storedKeys.get().contains(key)) {
-      applyResult(ChangeSet.fromBytes(DataPack.readChangeSet(key, store.getObject(key))));
+      applyResult(PendingResult.fromBytes(DataPack.readChangeSet(key, store.getObject(key))));
       return OptionalLong.empty();
     }
     hasEvaluated = true;
@@ -88,9 +86,9 @@ final class PendingResults {
   }
 
   private void storeResult(String key, int firstChangeIndex) {
-    ChangeSet all = workspace.toChangeSet(workspace.getNow().toString());
+    ChangeSet all = workspace.toChangeSet(/* message= */ "");
     List<Change> changes = all.changes().subList(firstChangeIndex, all.changes().size());
-    ChangeSet result = new ChangeSet(changes, all.readSet(), all.message());
+    PendingResult result = new PendingResult(changes, all.readSet(), workspace.getNow());
     try {
       store.putIfAbsent(key, new DataPack(key).finish(result.toBytes()));
     } catch (ObjectAlreadyExistsException e) {
@@ -102,13 +100,13 @@ final class PendingResults {
     }
   }
 
-  private void applyResult(ChangeSet result) {
+  private void applyResult(PendingResult result) {
     for (Change change : result.changes()) {
       checkWritable(change, workspace.getRights());
       workspace.addDefinitionChange(change);
     }
     workspace.getReads().recordReadSet(result.readSet());
-    workspace.setNow(Instant.parse(result.message()));
+    workspace.setNow(result.now());
   }
 
   /** The request that stored the change may have had another token. */

@@ -97,4 +97,23 @@ class PendingSqlTest extends JavaClientTestBase {
       unrelated.commit();
     }
   }
+
+  @Test
+  void conflictsOnlyWithRowsThatMatchAQueriedCondition() {
+    String table = createTable("id BIGINT, total BIGINT");
+    try (Transaction odd = beginTransaction("odd ids");
+        Transaction even = beginTransaction("even ids")) {
+      even.delete(table, "id % 2 = 0");
+      even.executeSql("UPDATE %s SET total = 0 WHERE abs(total) = 5".formatted(table));
+      odd.delete(table, "id % 4 = 3");
+      odd.delete(table, "id % 4 = 1");
+      for (Transaction transaction : List.of(even, odd, even, odd)) {
+        assertThat(transaction.query(Query.of("SELECT 1")).getRows()).hasSize(1);
+      }
+      client.runTransaction("odd row", transaction -> transaction.append(table, createRow(1, 1)));
+
+      assertThatThrownBy(odd::commit).satisfies(hasCode(ErrorCode.CONFLICT));
+      even.commit();
+    }
+  }
 }
