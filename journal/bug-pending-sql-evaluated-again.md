@@ -23,7 +23,7 @@ By the code, the same holds for a `where` with `now()`, for `LIMIT` without a to
 its changes, its reads and the value of `now()` beside them, under a hash of the base version and the operations so far. Later queries and the commit apply that result.
 The object is created only if absent, so of two concurrent queries one is resent. The protocol is unchanged, so released clients have the fix too.
 
-A `pending` without `attempt` or without a numeric base belongs to no transaction, and is still evaluated for each request.
+A `pending` without `attempt` or without a numeric base belongs to no transaction, and is still evaluated for each request. That [stays open](bug-pending-without-attempt.md).
 
 ## Failed attempts
 
@@ -32,7 +32,7 @@ None.
 ## Cost
 
 A query of pending operations makes one LIST, and one PUT or GET for each such operation, in place of executing it again. A client's commit with such an operation makes one more LIST.
-The small files of a queried statement are separate objects. A stored read keeps only the part of its condition that a filter can express, which can cause more conflicts. Speed was not measured.
+The small files of a queried statement are separate objects. The first form of this fix caused [false conflicts](bug-queried-condition-conflicts-falsely.md). Speed was not measured.
 
 ## Tests
 

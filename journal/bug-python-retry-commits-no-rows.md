@@ -18,7 +18,7 @@ Each call encoded `data` again, and a consumed reader exports a valid stream wit
 `operations.py` remembers each stream source by identity. A reader's encoded rows are kept and sent again. Another source is exported again, since it may have
 changed, and raises `ValueError` if it had rows and now has none, or if its last export failed.
 
-The client cannot see a caller's function that wraps an outer generator in a new reader for each run. The manual says so.
+The client cannot see a caller's function that wraps an outer generator in a new reader for each run. The manual says so, and it [stays open](bug-rewrapped-iterator-taken-for-empty.md).
 
 ## Failed attempts
 

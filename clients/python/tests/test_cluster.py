@@ -180,6 +180,26 @@ def test_transaction_commits_rows_of_reader_after_conflict(client: lockstep.Clie
     assert read_rows(client, table) == [(1,), (2,)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-rewrapped-iterator-taken-for-empty.md"
+)
+def test_never_takes_iterator_that_each_run_wraps_for_empty(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    rows = pa.table({"id": [1, 2]})
+    batches = iter(rows.to_batches())
+
+    def reload_table(_: lockstep.Snapshot) -> list[lockstep.Operation]:
+        client.commit(f"insert-{table}", [Sql(f"INSERT INTO {table} VALUES (9)")])
+        return [Overwrite(table, "true", pa.RecordBatchReader.from_batches(rows.schema, batches))]
+
+    try:
+        client.run_transaction(f"reload-{table}", reload_table)
+    except ValueError:
+        assert read_rows(client, table) == [(9,)]
+    else:
+        assert read_rows(client, table) == [(1,), (2,)]
+
+
 def test_requires_base_version_to_replace_rows(client: lockstep.Client) -> None:
     table = create_table(client, "id BIGINT PRIMARY KEY")
     rows = pa.table({"id": [1]})
@@ -208,3 +228,14 @@ def test_parameter_keeps_its_type(
     client: lockstep.Client, condition: str, parameter: object
 ) -> None:
     assert client.query(f"SELECT {condition}", [parameter]).table[0].to_pylist() == [True]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=lockstep.LockstepError,
+    reason="journal/bug-long-decimal-parameter-fails.md",
+)
+def test_compares_large_value_with_decimal_quotient(client: lockstep.Client) -> None:
+    result = client.query("SELECT 10000000000::BIGINT > $1", [Decimal(1) / 3])
+
+    assert result.table[0].to_pylist() == [True]

@@ -150,6 +150,18 @@ class CsvReaderTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-quoted-single-column-gains-null.md",
+      withExceptions = AssertionError.class)
+  void neverLoadsALastBlankLineBelowQuotedValuesAsNull() throws IOException {
+    try {
+      assertThat(readRows("\"name\"\n\"a\"\n\n")).hasSize(1);
+    } catch (InvalidInputException e) {
+      assertThat(e).hasMessageContaining("empty_rows");
+    }
+  }
+
+  @Test
   @ExpectedToFail(value = "journal/bug-quoted-null-value.md", withExceptions = AssertionError.class)
   void keepsQuotedTextThatEqualsTheNullValue() throws IOException {
     byte[] content = "id,name\n1,NA\n2,\"NA\"\n".getBytes(UTF_8);

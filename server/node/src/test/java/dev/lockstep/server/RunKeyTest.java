@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.Scanner;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The keys of transaction functions replay only the writes that they committed. */
 class RunKeyTest extends SingleNodeTest {
@@ -68,6 +69,18 @@ class RunKeyTest extends SingleNodeTest {
     assertThat(
             client.send("POST", "/v1/intents", "{}", "Idempotency-Key", digestKey).expectVersion())
         .isEqualTo(version);
+  }
+
+  /** A 0.1.0 client returns a version from its lookup as a replay, without sending any rows. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-client-replays-newer-commit.md",
+      withExceptions = AssertionError.class)
+  void withholdsVersionOfNewerClientsCommitFromUnmarkedClient() throws IOException {
+    long base = client.append(events, "[{\"id\": 0}]").expectVersion();
+    client.commit(key, formatRun(base, "\"compare\": \"operations\",", 1)).expectOk();
+
+    assertThat(lookUpWithoutUserAgent(0)).doesNotContain("\"version\"");
   }
 
   private String lookUpWithoutUserAgent(int runIndex) throws IOException {

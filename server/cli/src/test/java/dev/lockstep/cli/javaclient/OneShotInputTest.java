@@ -8,6 +8,7 @@ import dev.lockstep.client.Committed;
 import dev.lockstep.client.StagingHandle;
 import dev.lockstep.client.Transaction;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.staging.RowSource;
 import java.util.Iterator;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries with rows that can be iterated only once. */
 class OneShotInputTest extends JavaClientTestBase {
@@ -74,6 +76,23 @@ class OneShotInputTest extends JavaClientTestBase {
       String table = createTable("id BIGINT");
       assertThatThrownBy(() -> overwriteWithConflict(table, source))
           .hasMessageContaining("an earlier pass has consumed rows");
+      assertThat(readRows(table)).containsExactly(List.of(9L));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-rewrapped-iterator-taken-for-empty.md",
+      withExceptions = AssertionError.class)
+  void neverTakesAnIteratorThatEachRunWrapsForEmpty() {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 2L).iterator();
+
+    try {
+      overwriteWithConflict(
+          table, () -> MemoryRows.of(() -> Iterators.transform(ids, id -> Map.of("id", id))));
+      assertThat(readRows(table)).containsExactly(List.of(1L), List.of(2L));
+    } catch (LockstepException _) {
       assertThat(readRows(table)).containsExactly(List.of(9L));
     }
   }
