@@ -4,7 +4,7 @@
 - Rank: 2
 - Status: open
 - Finder: an independent tester (a model), testing the fixes of the clients
-- Known issue: If a CSV file has one column, a quoted header and blank lines at its end, each of those lines loads as a NULL, unless the option `empty_rows=skip` is set.
+- Known issue: If a CSV file has one column, a quoted header above unquoted values, and blank lines at its end, each of those lines loads as a NULL, unless the option `empty_rows=skip` is set.
 
 ## Symptom
 
@@ -16,7 +16,7 @@ A file with the lines `"a"`, `"x"` and a blank one loaded as two rows, with LF a
 
 ## Fix
 
-A mark that differs from a quoted header, or a refusal of such a file. The refusal would also stop the CLI's own export of one column that ends with NULL from loading without an option.
+`CsvHeader` no longer sees a mark if a value near the start has needless quotes too. The rest, such as R's output of numbers, needs a mark that differs from a quoted header, or a refusal of such a file. The refusal would also stop the CLI's own export of one column that ends with NULL from loading without an option.
 
 ## Failed attempts
 
@@ -28,4 +28,4 @@ Not measured.
 
 ## Tests
 
-`CsvReaderTest.neverLoadsALastBlankLineBelowQuotedValuesAsNull` is expected to fail.
+`CsvReaderTest.neverLoadsALastBlankLineBelowAQuotedHeaderAsNull` is expected to fail. `doesNotTakeTheHeaderAboveNeedlessQuotesForAMark` failed without the partial fix.

@@ -10,6 +10,7 @@ import dev.lockstep.staging.ColumnMatcher;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ record CsvHeader(
     char delimiter, boolean isPadded, int recordIndex, long lineNumber, List<String> names) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_RECORD_COUNT = 50;
+
+  /** A line that is one value in needless quotes, which {@code lockstep sql} never writes. */
+  private static final Pattern QUOTED_PLAIN_LINE = Pattern.compile("[\r\n]\"[^\",\r\n]+\"[\r\n]");
 
   /**
    * Returns the candidate with the most names that are columns of the table. If it has other names
@@ -117,7 +121,9 @@ record CsvHeader(
     return recordIndex == 0
         && CharMatcher.anyOf(delimiter + "\r\n").matchesNoneOf(quotedName)
         && text.startsWith(quotedName)
-        && (names.size() == 1 || !text.startsWith("\"", quotedName.length() + 1));
+        && (names.size() == 1
+            ? !QUOTED_PLAIN_LINE.matcher(text).find()
+            : !text.startsWith("\"", quotedName.length() + 1));
   }
 
   private long countMatches(ColumnMatcher matcher) {
