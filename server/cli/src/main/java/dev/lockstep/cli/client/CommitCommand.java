@@ -5,9 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.InputFormat;
 import dev.lockstep.input.TransactionLogs;
+import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.PartitionPaths;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -148,13 +150,26 @@ public final class CommitCommand extends ClientCommand {
             (file, attributes) ->
                 !attributes.isDirectory()
                     && InputFiles.isDataFile(directory.relativize(file).toString())
-                    && (attributes.size() > 0 || InputFormat.isNeverEmpty(file.toString())),
+                    && (attributes.size() > 0
+                        ? !isCompressedEmptyCsv(file)
+                        : InputFormat.isNeverEmpty(file.toString())),
             FileVisitOption.FOLLOW_LINKS)) {
       List<Path> files = paths.sorted().toList();
       if (files.isEmpty()) {
         throw createUsageError("Directory %s has no data file.".formatted(directory));
       }
       return files;
+    }
+  }
+
+  private static boolean isCompressedEmptyCsv(Path file) {
+    if (!file.toString().endsWith(".csv.gz")) {
+      return false;
+    }
+    try (InputStream content = new InputFile(file, file.toString()).openStream()) {
+      return content.read() < 0;
+    } catch (IOException _) {
+      return false; // The node reports the damage.
     }
   }
 

@@ -291,6 +291,24 @@ class ClientCommandsTest {
   }
 
   @Test
+  void skipsACompressedCsvFileWithoutContentInADirectory(@TempDir Path outputDirectory)
+      throws IOException {
+    runSuccessfully("sql", "CREATE TABLE fleet.tasks (id BIGINT)");
+    Path emptyFile = outputDirectory.resolve("part-0.csv.gz");
+    new GZIPOutputStream(Files.newOutputStream(emptyFile)).close();
+    Files.writeString(outputDirectory.resolve("part-1.csv"), "1\n");
+    String[] arguments = {
+      "commit", "--input-option=columns=id", "--append", "fleet.tasks", outputDirectory.toString()
+    };
+
+    runSuccessfully(arguments);
+    Files.write(emptyFile, new byte[0]);
+
+    assertThat(run(arguments).errors()).contains("INVALID_DATA", "part-0.csv.gz");
+    assertThat(queryCsv("FROM fleet.tasks").lines()).containsExactly("id", "1");
+  }
+
+  @Test
   void refusesAPartitionOfADeltaTable(@TempDir Path tableDirectory) throws IOException {
     runSuccessfully("sql", "CREATE TABLE fleet.orders (id BIGINT, day INT)");
     Files.createFile(Files.createDirectory(tableDirectory.resolve("_delta_log")).resolve("0.json"));
