@@ -29,9 +29,12 @@ public final class PackHistory {
     return store.findSize(pack.getObjectKey()).equals(OptionalLong.of(0));
   }
 
-  /** Returns whether a restore has replaced the catalog that published {@code root}. */
+  /**
+   * Returns whether a restore has replaced the catalog that published {@code root}. The fence
+   * follows the last stored pack, which that catalog may never have published.
+   */
   public static boolean isSuperseded(ObjectStore store, RootPointer root) {
-    return isFence(store, getSuccessor(root.head().pack()));
+    return LaterPacks.listPacks(store, root).findFence().isPresent();
   }
 
   private static PackId getSuccessor(PackId pack) {

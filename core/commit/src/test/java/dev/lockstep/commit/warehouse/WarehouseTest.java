@@ -167,6 +167,21 @@ class WarehouseTest {
   }
 
   @Test
+  void supersedesCatalogThatLacksTheLastPacks() {
+    RootPointer published = writePack(openWarehouse(catalog, store), 1, "published", true);
+    RootPointer unpublished = writePack(published, 1, "unpublished", true);
+    assertThat(PackHistory.isSuperseded(store, published)).isFalse();
+
+    RootPointer restored = restore(new InMemoryCatalog(), false).root();
+
+    assertThat(PackHistory.isSuperseded(store, published)).isTrue();
+    // Cleanup of the restored cluster keeps only the fence.
+    store.deleteObjects(List.of(unpublished.head().pack().getObjectKey()));
+    assertThat(PackHistory.isSuperseded(store, published)).isTrue();
+    assertThat(PackHistory.isSuperseded(store, restored)).isFalse();
+  }
+
+  @Test
   void restoresNeitherFencedPacksNorPacksAfterGap() {
     RootPointer start = openWarehouse(catalog, store);
     RootPointer fenced = start;
