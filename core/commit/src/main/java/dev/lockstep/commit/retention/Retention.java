@@ -219,6 +219,20 @@ public final class Retention {
             .reduce(latestVersion, Math::min));
   }
 
+  /** Throws {@code DATA_CORRUPTED} if a catalog restore would not find the current settings. */
+  public void verifyBackup() {
+    RetentionSettings settings = readSettings();
+    // The initial settings have no backup, and cleanup deletes that of replaced settings.
+    if (settings.changeCount() > 0
+        && !SettingsBackups.isIntact(store, settings)
+        && read().settings().changeCount() == settings.changeCount()) {
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "object %s, the backup of the tags and the period, is missing or damaged; create a tag to replace it"
+              .formatted(SettingsBackups.getKey(settings)));
+    }
+  }
+
   /** Returns settings that a catalog restore would not undo. */
   @CanIgnoreReturnValue
   RetentionSettings readSettings() {

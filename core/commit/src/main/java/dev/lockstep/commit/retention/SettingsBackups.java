@@ -1,6 +1,8 @@
 package dev.lockstep.commit.retention;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
@@ -23,23 +25,46 @@ public final class SettingsBackups {
   private SettingsBackups() {}
 
   // Text format, because the binary encoding of a map is not canonical and retries must match.
-  static void write(ObjectStore store, RetentionSettings settings) {
+  private static ByteString encodePayload(RetentionSettings settings) {
     SortedMap<String, Long> values = new TreeMap<>(settings.tags());
     if (settings.policy() != null) {
       values.put(PERIOD_NAME, settings.policy().period().toMillis());
     }
     StringBuilder text = new StringBuilder();
     values.forEach((name, value) -> text.append(name).append(' ').append(value).append('\n'));
-    ByteString payload = ByteString.copyFromUtf8(text.toString());
-    String key = PREFIX + HexFormat.of().toHexDigits(settings.changeCount());
+    return ByteString.copyFromUtf8(text.toString());
+  }
+
+  static String getKey(RetentionSettings settings) {
+    return PREFIX + HexFormat.of().toHexDigits(settings.changeCount());
+  }
+
+  static void write(ObjectStore store, RetentionSettings settings) {
     try {
-      store.putIfAbsent(key, PackTrailer.encode(payload));
+      store.putIfAbsent(getKey(settings), PackTrailer.encode(encodePayload(settings)));
     } catch (ObjectAlreadyExistsException e) {
       // A backup of format version 1 differs in its trailer alone.
-      if (!PackTrailer.read(key, store.getObject(key)).equals(payload)) {
+      if (!isIntact(store, settings)) {
         throw e;
       }
     }
+  }
+
+  /** Returns whether the backup of {@code settings} exists and has their content. */
+  static boolean isIntact(ObjectStore store, RetentionSettings settings) {
+    String key = getKey(settings);
+    try {
+      return PackTrailer.read(key, store.getObject(key)).equals(encodePayload(settings));
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  public static boolean hasBackup(ObjectStore store) {
+    return !listKeys(store).isEmpty();
   }
 
   static RetentionSettings readLatest(ObjectStore store) {

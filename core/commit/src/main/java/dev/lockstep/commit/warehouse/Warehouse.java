@@ -81,6 +81,18 @@ public final class Warehouse {
         .map(identity -> Hashing.sha256().hashString(identity, UTF_8).toString());
   }
 
+  /** Throws {@code DATA_CORRUPTED} unless the marker holds the id in {@code catalog}. */
+  public static void verifyMarker(Catalog catalog, ObjectStore store) {
+    String id =
+        Messages.parse(WarehouseRecord.parser(), catalog.read(PATH).orElseThrow().value()).getId();
+    if (!readMarker(store).equals(Optional.of(id))) {
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "object %s is missing or damaged, so no node can start; write it again with the content %s and no line break"
+              .formatted(MARKER_KEY, id));
+    }
+  }
+
   static Optional<String> readMarker(ObjectStore store) {
     try {
       return Optional.of(new String(store.getObject(MARKER_KEY), UTF_8));

@@ -7,6 +7,7 @@ import com.google.common.collect.Range;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.Node;
@@ -90,6 +91,9 @@ public final class Verifier {
     VersionSet retained = context.retention().readRetainedVersions();
     RootPointer pointer = context.heads().readFromCatalog();
     try (var _ = context.snapshots().openConfirmed(pointer)) {
+      Range<Long> latest = Range.singleton(pointer.version());
+      checkReference(latest, () -> Warehouse.verifyMarker(context.catalog(), context.store()));
+      checkReference(latest, context.retention()::verifyBackup);
       verifyVersions(pointer, retained);
       if (!context.retention().readRetainedVersions().contains(pointer.version())) {
         throw new LockstepException(

@@ -6,6 +6,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.commit.retention.SettingsBackups;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.storage.s3.S3ObjectStore;
@@ -54,12 +55,13 @@ final class CatalogRestoreCommand implements Callable<Integer> {
     try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig());
         S3ObjectStore store = S3ObjectStore.open(config.createStoreConfig())) {
       printResult(
-          CatalogRestore.restoreCatalog(catalog, store, acceptsDataLoss, SystemScheduler.INSTANCE));
+          CatalogRestore.restoreCatalog(catalog, store, acceptsDataLoss, SystemScheduler.INSTANCE),
+          SettingsBackups.hasBackup(store));
     }
     return ExitCode.OK;
   }
 
-  private void printResult(CatalogRestore.Result result) {
+  private void printResult(CatalogRestore.Result result, boolean hasSettings) {
     PrintWriter output = command.commandLine().getOut();
     if (result.plan().hasDiscardedVersions()) {
       output.printf("Discarded %s.%n", result.plan().formatDiscardedVersions());
@@ -67,6 +69,11 @@ final class CatalogRestoreCommand implements Callable<Integer> {
     for (String key : result.plan().lostKeys()) {
       output.printf(
           "Warning: the store lacks %s of a restored commit. Run 'lockstep verify'.%n", key);
+    }
+    if (!hasSettings) {
+      output.println(
+          "Warning: the store has no tags and no retention period. If the warehouse had any,"
+              + " recover its objects under tags/ before you start the nodes.");
     }
     output.printf(
         "Restored the catalog at version %d. Start the nodes.%n", result.root().version());

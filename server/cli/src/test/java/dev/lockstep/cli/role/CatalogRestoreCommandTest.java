@@ -32,6 +32,8 @@ final class CatalogRestoreCommandTest {
       CommandResult restored = runCommand("catalog", "restore", "--dir", directory);
 
       assertThat(restored.exitCode()).as(restored.output()).isZero();
+      // No node has run, so the store has no backup of the settings.
+      assertThat(restored.output()).contains("no tags and no retention period");
       // This throws if the catalog is not bound to the warehouse in the store.
       openWarehouse(cluster);
     } finally {
