@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -20,10 +22,12 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description =
         "Write a config file for each process of a cluster on several machines. Running it again"
-            + " keeps the secrets, so nodes can be added to the host list.")
+            + " keeps the secrets, and the options that are not given again, so nodes can be added"
+            + " to the host list.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ClusterConfigureCommand extends ClusterSubcommand {
   private static final String SETTINGS_FILE_NAME = "deployment.json";
+  private static final String DEFAULT_DATA_ROOT = "/var/lib/lockstep";
 
   @Option(
       names = "--hosts",
@@ -35,8 +39,8 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
   @Option(
       names = "--data-root",
       paramLabel = "DIR",
-      description = "Where each machine keeps its data (default: ${DEFAULT-VALUE}).")
-  private Path dataRoot = Path.of("/var/lib/lockstep");
+      description = "Where each machine keeps its data (default: " + DEFAULT_DATA_ROOT + ").")
+  private @Nullable Path requestedDataRoot;
 
   @Option(
       names = "--node-option",
@@ -49,6 +53,7 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
   public Integer call() throws IOException {
     HostList hosts = HostList.parse(Files.readAllLines(hostsFile));
     ClusterSettings settings = updateSettings(hosts);
+    Path dataRoot = requestedDataRoot != null ? requestedDataRoot : readPreviousDataRoot();
     Map<ProcessSpec, HostList.Line> processes = new LinkedHashMap<>();
     for (Role role : Role.values()) {
       List<HostList.Line> lines = hosts.getLines(role);
@@ -59,6 +64,7 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
       }
     }
     ProcessConfigs configs = new ProcessConfigs(settings, List.copyOf(processes.keySet()), 0);
+    List<ClusterFile.ProcessInfo> infos = new ArrayList<>();
     for (Map.Entry<ProcessSpec, HostList.Line> process : processes.entrySet()) {
       HostList.Line line = process.getValue();
       Map<String, String> config = configs.createPortableConfig(process.getKey());
@@ -78,13 +84,17 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
           directory.resolve(
               "%s.%s.properties".formatted(line.host(), line.role().getCommandName())),
           config);
+      infos.add(
+          process
+              .getKey()
+              .createInfo(0, line.role() == Role.NODE && config.containsKey("tls-certificate")));
     }
     PrivateFiles.writeJson(
         directory.resolve(ClusterFile.FILE_NAME),
         new ClusterFile(
             settings.token(),
             settings.findStoreCredentials(),
-            processes.keySet().stream().map(process -> process.createInfo(0)).toList()));
+            infos));
     getOutput()
         .printf(
             "Wrote %d config files to %s. On each machine, run: lockstep ROLE --config HOST.ROLE.properties%n",
@@ -94,18 +104,29 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
 
   private ClusterSettings updateSettings(HostList hosts) throws IOException {
     checkArgument(!hosts.getLines(Role.NODE).isEmpty(), "%s lists no node", hostsFile);
+    Path file = directory.resolve(SETTINGS_FILE_NAME);
+    ClusterSettings previous =
+        Files.exists(file) ? PrivateFiles.readJson(file, ClusterSettings.class) : null;
     ClusterOptions options =
-        ClusterOptions.DEFAULTS
+        (previous != null ? previous.options() : ClusterOptions.DEFAULTS)
             .withNodeOptions(nodeOptions)
             .withProcessCounts(
                 0, hosts.getLines(Role.CATALOG).size(), hosts.getLines(Role.STORE).size());
-    Path file = directory.resolve(SETTINGS_FILE_NAME);
     ClusterSettings settings =
-        Files.exists(file)
-            ? PrivateFiles.readJson(file, ClusterSettings.class).replaceOptions(options)
+        previous != null
+            ? previous.replaceOptions(options)
             : ClusterSettings.generateSecrets(options, new SecureRandom());
     PrivateFiles.writeJson(file, settings);
     return settings;
+  }
+
+  /** Inverts {@link ProcessSpec#getDataDirectory} for a process of the previous run, if any. */
+  private Path readPreviousDataRoot() {
+    if (!Files.exists(directory.resolve(ClusterFile.FILE_NAME))) {
+      return Path.of(DEFAULT_DATA_ROOT);
+    }
+    return Path.of(ClusterFile.read(directory).processes().getFirst().dataDirectory(), "..", "..")
+        .normalize();
   }
 
   /** Returns the port that other processes and clients must use to reach {@code line}. */

@@ -32,7 +32,10 @@ import java.util.function.BooleanSupplier;
 public final class LocalCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A node waits up to 20 s for its requests, and then stops its services. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
 
   /** The condition of one process. */
@@ -326,7 +329,7 @@ public final class LocalCluster {
     List<ProcessInfo> infos = new ArrayList<>();
     for (ProcessSpec process : processes) {
       Optional.ofNullable(pids.get(process.getName()))
-          .ifPresent(pid -> infos.add(process.createInfo(pid)));
+          .ifPresent(pid -> infos.add(process.createInfo(pid, /* usesTls= */ false)));
     }
     PrivateFiles.writeJson(
         directory.resolve(ClusterFile.FILE_NAME),

@@ -81,7 +81,11 @@ record ProcessSpec(
   }
 
   URI getUrl() {
-    return URI.create("http://" + getHost() + ":" + port);
+    return getUrl(/* usesTls= */ false);
+  }
+
+  private URI getUrl(boolean usesTls) {
+    return URI.create((usesTls ? "https://" : "http://") + getHost() + ":" + port);
   }
 
   MemberAddress getMemberAddress() {
@@ -100,12 +104,12 @@ record ProcessSpec(
     return clusterDirectory.resolve("logs").resolve(getName() + ".log");
   }
 
-  ClusterFile.ProcessInfo createInfo(long pid) {
+  ClusterFile.ProcessInfo createInfo(long pid, boolean usesTls) {
     return new ClusterFile.ProcessInfo(
         getName(),
         role,
         pid,
-        role == Role.CATALOG ? null : getUrl(),
+        role == Role.CATALOG ? null : getUrl(usesTls),
         role == Role.NODE ? getPostgresPort() : null,
         getDataDirectory().toString());
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,37 @@ class ClusterConfigureCommandTest {
     assertThat(ClusterFile.read(directory).getNodeUrls())
         .extracting(Object::toString)
         .containsExactly("http://n0:7400", "http://n1:7400");
+  }
+
+  @Test
+  void keepsOptionsThatAreNotGivenAgain() throws IOException {
+    String hosts = "catalog c1\nstore s1\nnode n1\n";
+    assertThat(
+            configure(
+                    hosts,
+                    "--data-root=/mnt/disk",
+                    "--node-option=cache-size=1GiB",
+                    "--node-option=retention=2h")
+                .exitCode())
+        .isZero();
+
+    assertThat(configure(hosts + "node n2", "--node-option=retention=3h").exitCode()).isZero();
+
+    assertThat(readConfig("s1.store")).contains("data-directory=/mnt/disk/data/store-0");
+    assertThat(readConfig("n2.node"))
+        .contains("data-directory=/mnt/disk/node", "cache-size=1GiB", "retention=3h");
+  }
+
+  @Test
+  void addressesNodeWithCertificateByHttps() throws IOException {
+    assertThat(
+            configure("catalog c1\nstore s1\nnode n1", "--node-option=tls-certificate=/node.pem")
+                .exitCode())
+        .isZero();
+
+    assertThat(ClusterFile.read(directory).getNodeUrls())
+        .extracting(Object::toString)
+        .containsExactly("https://n1:7400");
   }
 
   @Test
@@ -61,10 +93,13 @@ class ClusterConfigureCommandTest {
         .hasMessageContaining("repeats node n1");
   }
 
-  private CommandResult configure(String hosts) throws IOException {
+  private CommandResult configure(String hosts, String... options) throws IOException {
     Path file = Files.writeString(directory.resolve("hosts"), hosts);
     return CommandResult.runCommand(
-        "cluster", "configure", "--dir", directory.toString(), "--hosts", file.toString());
+        Stream.concat(
+                Stream.of("cluster", "configure", "--dir", directory, "--hosts", file),
+                Stream.of(options))
+            .toArray());
   }
 
   private List<String> readConfig(String name) throws IOException {
