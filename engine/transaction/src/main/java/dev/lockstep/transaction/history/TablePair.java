@@ -74,6 +74,11 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
       return Filter.all();
     }
     TableSchema schema = getSchema();
+    // The shared entries have values of a column that the newer state has dropped.
+    if (before.getContentVersion() > after.getContentVersion()
+        && !before.getSchema().getColumnIds().containsAll(schema.getColumnIds())) {
+      return Filter.all();
+    }
     // A change of a key's row also removes its earlier row, whose other values can be any.
     List<Integer> columnIds =
         (schema.hasPrimaryKey() ? schema.primaryKey() : schema.getColumnIds())

@@ -91,10 +91,7 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
     }
     PrivateFiles.writeJson(
         directory.resolve(ClusterFile.FILE_NAME),
-        new ClusterFile(
-            settings.token(),
-            settings.findStoreCredentials(),
-            infos));
+        new ClusterFile(settings.token(), settings.findStoreCredentials(), infos));
     getOutput()
         .printf(
             "Wrote %d config files to %s. On each machine, run: lockstep ROLE --config HOST.ROLE.properties%n",

@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ClusterDrainTest {
-  /** The request never finishes, so the node logs the warning only after its whole drain timeout. */
+  /**
+   * The request never finishes, so the node logs the warning only after its whole drain timeout.
+   */
   @Test
   void stopsNodeOnlyAfterItsDrainTimeout(@TempDir Path directory) throws Exception {
     LocalCluster cluster =
@@ -38,7 +40,8 @@ final class ClusterDrainTest {
               "\r\n");
       socket.getOutputStream().write(headers.getBytes(UTF_8));
       // The node asks for the body after it has admitted the request.
-      assertThat(new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine())
+      assertThat(
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine())
           .contains("100 Continue");
 
       cluster.stopAll();
