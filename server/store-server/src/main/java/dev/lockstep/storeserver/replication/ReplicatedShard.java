@@ -1,5 +1,6 @@
 package dev.lockstep.storeserver.replication;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -162,13 +163,21 @@ final class ReplicatedShard implements Shard {
               .setRound(Math.max(promisedRound + 1, wallClock.millis()))
               .setProposerId(random.nextLong())
               .build();
+      long roundStartNanos = clock.getNanos();
+      Duration minDelay = Duration.ZERO;
       switch (runRound(key, ballot, change, write)) {
         case Majority majority -> {
           return majority.responses().getFirst().getRegister().getVersion();
         }
-        case NoMajority(long round) -> promisedRound = Math.max(promisedRound, round);
+        case NoMajority(long round) -> {
+          promisedRound = Math.max(promisedRound, round);
+          if (round > 0) {
+            // Preempted. The winner needs two syncs, and this round has waited for at least one.
+            minDelay = Comparators.min(RETRY_TIMEOUT, clock.getElapsedSince(roundStartNanos).multipliedBy(2));
+          }
+        }
       }
-      sleepBeforeRetry(startNanos, attemptCount);
+      sleepBeforeRetry(startNanos, attemptCount, minDelay);
     }
   }
 
@@ -209,17 +218,17 @@ final class ReplicatedShard implements Shard {
       if (quorum.broadcastRequest(request, Map.of()) instanceof Majority majority) {
         return majority;
       }
-      sleepBeforeRetry(startNanos, attemptCount);
+      sleepBeforeRetry(startNanos, attemptCount, Duration.ZERO);
     }
   }
 
-  private void sleepBeforeRetry(long startNanos, int attemptCount) {
+  private void sleepBeforeRetry(long startNanos, int attemptCount, Duration minDelay) {
     if (attemptCount >= MIN_ATTEMPT_COUNT && clock.hasElapsed(startNanos, RETRY_TIMEOUT)) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
           "no majority of caught-up replicas answered among " + quorum.getMembers());
     }
-    Uninterruptibles.sleepUninterruptibly(BACKOFF.getDelay(attemptCount - 1, random));
+    Uninterruptibles.sleepUninterruptibly(minDelay.plus(BACKOFF.getDelay(attemptCount - 1, random)));
   }
 
   /**

@@ -14,7 +14,9 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.storeserver.disk.ContentFiles;
 import dev.lockstep.storeserver.disk.StagedContent;
+import dev.lockstep.storeserver.proto.Ballot;
 import dev.lockstep.storeserver.proto.ObjectVersion;
+import dev.lockstep.storeserver.proto.Register;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,37 @@ class ReplicationTest {
     assertThat(getCounter(readVersion(FIRST))).isEqualTo(1);
     isolateMember(FIRST);
     assertThat(getCounter(readVersion(THIRD))).isEqualTo(1);
+  }
+
+  /** On slow disks, an earlier retry would preempt the winner before its accept. */
+  @Test
+  void waitsForDurationOfPreemptedRoundBeforeRetry() throws IOException {
+    Duration syncDuration = Duration.ofMillis(300);
+    network = new FaultyNetwork(directory, MEMBER_COUNT, 5);
+    AtomicLong retryNanos = new AtomicLong();
+    AtomicReference<Ballot> firstBallot = new AtomicReference<>();
+    long startNanos = System.nanoTime();
+    network.setInterceptor(
+        (_, request, delivery) -> {
+          if (request.hasPrepare()) {
+            Ballot ballot = request.getPrepare().getBallot();
+            firstBallot.compareAndSet(null, ballot);
+            if (ballot.equals(firstBallot.get())) {
+              sleepUninterruptibly(syncDuration);
+              return ReplicaResponse.newBuilder()
+                  .setStatus(ReplicaResponse.Status.PREEMPTED)
+                  .setRegister(Register.newBuilder().setPromised(ballot))
+                  .build();
+            }
+            retryNanos.compareAndSet(0, System.nanoTime());
+          }
+          return delivery.deliver();
+        });
+
+    assertThat(swapCounter(COORDINATOR, "", 1)).isTrue();
+
+    assertThat(Duration.ofNanos(retryNanos.get() - startNanos))
+        .isGreaterThanOrEqualTo(syncDuration.multipliedBy(2));
   }
 
   @Test
