@@ -90,7 +90,7 @@ public final class Maintenance implements AutoCloseable {
   }
 
   private Duration getOrphanScanInterval() {
-    return context.getRetentionPeriod().dividedBy(orphanScanner.isInterrupted() ? 60 : 2);
+    return context.getIntervalPolicy().period().dividedBy(orphanScanner.isInterrupted() ? 60 : 2);
   }
 
   private void startLoop(

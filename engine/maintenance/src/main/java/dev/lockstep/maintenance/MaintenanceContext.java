@@ -7,6 +7,7 @@ import dev.lockstep.commit.HeadTracker;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.Retention;
+import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -19,7 +20,6 @@ import dev.lockstep.format.pack.RangeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.ObjectStore;
-import java.time.Duration;
 import java.util.List;
 
 /** The services of a node that maintenance uses. */
@@ -32,8 +32,9 @@ public record MaintenanceContext(
     Retention retention,
     SnapshotResolver snapshots,
     Scheduler scheduler) {
-  public Duration getRetentionPeriod() {
-    return retention.getPolicy().period();
+  /** Returns the policy from which the intervals of maintenance follow. It can change. */
+  public RetentionPolicy getIntervalPolicy() {
+    return retention.getPolicy().limitToDefault();
   }
 
   /** Returns the ledger of the head that {@code pointer} publishes. */

@@ -45,6 +45,10 @@ public final class Retention {
   private static final int MAX_SWAP_ATTEMPTS = 32;
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(1), Duration.ofMillis(200));
 
+  /** The part of a generation's duration that a restart of the rotating node can lose. */
+  private static final Duration MAX_UNRECORDED_DURATION =
+      RetentionPolicy.DEFAULT.getRotationInterval();
+
   /** {@code record} was current at some time after {@code nanos}. */
   private record Confirmed(RetentionRecord record, long nanos) {}
 
@@ -186,21 +190,27 @@ public final class Retention {
   }
 
   /**
-   * Rotates the record if this node has seen its open generation for the rotation interval. Any
-   * node may call it.
+   * Rotates the record if its open generation has lasted for the rotation interval, counting what
+   * earlier processes have recorded. Any node may call it.
    */
   public void rotateIfDue() {
     RetentionRecord current = read();
     // Otherwise a restore could bring back a deleted tag whose version has expired.
     backUpSettings(current.settings());
     Observation seen = observation;
-    if (seen != null
-        && seen.rotationCount == current.rotationCount()
-        && scheduler.hasElapsed(seen.nanos, current.getMinOpenDuration(getPolicy(current)))) {
-      current = update(record -> rotateRecord(record, seen.rotationCount));
+    if (seen != null && seen.rotationCount == current.rotationCount()) {
+      Duration openDuration = scheduler.getElapsedSince(seen.nanos);
+      if (openDuration.compareTo(current.getMinOpenDuration(getPolicy(current))) >= 0) {
+        current = update(record -> rotateRecord(record, seen.rotationCount));
+      } else if (openDuration.minus(current.getOpenDuration()).compareTo(MAX_UNRECORDED_DURATION)
+          >= 0) {
+        current = update(record -> record.recordOpenDuration(seen.rotationCount, openDuration));
+      }
     }
     if (seen == null || seen.rotationCount != current.rotationCount()) {
-      observation = new Observation(current.rotationCount(), scheduler.getNanos());
+      observation =
+          new Observation(
+              current.rotationCount(), scheduler.getNanos() - current.getOpenDuration().toNanos());
     }
   }
 

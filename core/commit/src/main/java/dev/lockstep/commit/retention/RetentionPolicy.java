@@ -36,6 +36,14 @@ public record RetentionPolicy(Duration period) {
         Duration.ofSeconds(Math.ceilDiv(interval.multipliedBy(12).toMillis(), 1000)));
   }
 
+  /**
+   * Returns the policy from which the intervals of maintenance follow. They never exceed the
+   * default's, because their timers start again with each process.
+   */
+  public RetentionPolicy limitToDefault() {
+    return new RetentionPolicy(Comparators.min(period, DEFAULT.period));
+  }
+
   /** Returns how long one generation of the retention record stays open. */
   public Duration getRotationInterval() {
     return period.dividedBy(12);

@@ -40,7 +40,7 @@ record RetentionRecord(
   /** Further pins widen existing ranges, which only keeps more versions. */
   private static final int MAX_RANGES_PER_GENERATION = 128;
 
-  /** {@code duration} is at most the time for which the generation was open; zero while it is. */
+  /** {@code duration} is at most the time for which the generation was, or has been, open. */
   record Generation(Duration duration, VersionSet versions) {}
 
   RetentionRecord {
@@ -105,9 +105,25 @@ record RetentionRecord(
     if (isPinned(versions)) {
       return this;
     }
+    VersionSet pinned = VersionSet.union(List.of(generations.getLast().versions, versions));
+    return withOpenGeneration(
+        new Generation(getOpenDuration(), pinned.coarsen(MAX_RANGES_PER_GENERATION)));
+  }
+
+  Duration getOpenDuration() {
+    return generations.getLast().duration;
+  }
+
+  /** Records that the generation {@code openRotationCount} has been open for {@code duration}. */
+  RetentionRecord recordOpenDuration(long openRotationCount, Duration duration) {
+    return openRotationCount != rotationCount || duration.compareTo(getOpenDuration()) <= 0
+        ? this
+        : withOpenGeneration(new Generation(duration, generations.getLast().versions));
+  }
+
+  private RetentionRecord withOpenGeneration(Generation open) {
     List<Generation> changed = new ArrayList<>(generations);
-    VersionSet pinned = VersionSet.union(List.of(changed.removeLast().versions, versions));
-    changed.add(new Generation(Duration.ZERO, pinned.coarsen(MAX_RANGES_PER_GENERATION)));
+    changed.set(changed.size() - 1, open);
     return new RetentionRecord(retained, changed, rotationCount, settings, restoredVersion);
   }
 
@@ -153,8 +169,7 @@ record RetentionRecord(
       if (age.compareTo(policy.period().plus(policy.getSlack())) >= 0) {
         break;
       }
-      Duration duration =
-          generation.duration.isZero() ? policy.getRotationInterval() : generation.duration;
+      Duration duration = age.isZero() ? policy.getRotationInterval() : generation.duration;
       kept.addFirst(new Generation(duration, generation.versions));
       age = age.plus(duration);
     }

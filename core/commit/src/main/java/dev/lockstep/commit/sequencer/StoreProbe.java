@@ -36,7 +36,8 @@ record StoreProbe(ObjectStore store, Scheduler scheduler) {
   /** No intent covers the object, so the orphan scan deletes it. */
   private void writeObject() {
     store.putIfAbsent(
-        StagingPrefix.generate(scheduler.getRandom()).getPrefix() + "probe.bin", new byte[WRITE_BYTES]);
+        StagingPrefix.generate(scheduler.getRandom()).getPrefix() + "probe.bin",
+        new byte[WRITE_BYTES]);
   }
 
   private boolean sendRequests(Runnable request, int maxRequestCount) {

@@ -37,13 +37,13 @@ public final class Checkpointer {
   public Checkpointer(MaintenanceContext context, MaintenanceMetrics metrics) {
     this.context = context;
     this.metrics = metrics;
-    this.packAge = context.retention().getPolicy().getRotationInterval();
+    this.packAge = context.getIntervalPolicy().getRotationInterval();
     this.timeline = new PointerTimeline(context.scheduler(), packAge);
   }
 
   /** Commits a bounded number of checkpoint steps, if any are due. Call it from one thread. */
   public void runStep() {
-    Duration rotationInterval = context.retention().getPolicy().getRotationInterval();
+    Duration rotationInterval = context.getIntervalPolicy().getRotationInterval();
     if (!rotationInterval.equals(packAge)) {
       packAge = rotationInterval;
       timeline = new PointerTimeline(context.scheduler(), packAge);

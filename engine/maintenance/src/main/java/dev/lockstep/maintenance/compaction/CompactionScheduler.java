@@ -3,6 +3,7 @@ package dev.lockstep.maintenance.compaction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -92,10 +93,6 @@ public final class CompactionScheduler {
   private final MaintenanceDuties duties;
   private final MaintenanceMetrics metrics;
   private final MajorQueue majorQueue;
-  private final Duration fullRoundInterval;
-  private final Duration listingInterval;
-  private final Duration idleAge;
-  private final Duration packAge;
   private final PointerTimeline timeline;
   private final Map<String, DatasetState> states = new HashMap<>();
   private final Semaphore roundPermits = new Semaphore(MAX_CONCURRENT_ROUNDS, true);
@@ -113,13 +110,8 @@ public final class CompactionScheduler {
     this.duties = duties;
     this.metrics = metrics;
     this.majorQueue = new MajorQueue(context, compactor, duties, metrics);
-    Duration period = context.getRetentionPeriod();
-    this.fullRoundInterval = Comparators.min(MAX_FULL_ROUND_INTERVAL, period.dividedBy(4));
-    this.listingInterval = Comparators.min(MAX_LISTING_INTERVAL, fullRoundInterval);
-    this.listedAtNanos = context.scheduler().getNanos() - listingInterval.toNanos();
-    this.idleAge = period.dividedBy(4);
-    this.packAge = Comparators.max(MIN_PACK_AGE, period.dividedBy(12));
-    this.timeline = new PointerTimeline(context.scheduler(), Comparators.max(idleAge, packAge));
+    this.listedAtNanos = context.scheduler().getNanos() - MAX_LISTING_INTERVAL.toNanos();
+    this.timeline = new PointerTimeline(context.scheduler(), getIdleAge(RetentionPolicy.DEFAULT));
   }
 
   /**
@@ -127,7 +119,7 @@ public final class CompactionScheduler {
    */
   public void startDueRounds() {
     Scheduler scheduler = context.scheduler();
-    boolean isListingDue = scheduler.hasElapsed(listedAtNanos, listingInterval);
+    boolean isListingDue = scheduler.hasElapsed(listedAtNanos, getListingInterval());
     if (states.isEmpty() && !isListingDue) {
       return;
     }
@@ -191,14 +183,15 @@ public final class CompactionScheduler {
     // A random phase keeps the full rounds of different datasets apart.
     state.lastFullRoundNanos =
         context.scheduler().getNanos()
-            - context.scheduler().getRandom().nextLong(fullRoundInterval.toNanos());
+            - context.scheduler().getRandom().nextLong(getFullRoundInterval().toNanos());
     state.lastMajorCheckNanos = state.lastFullRoundNanos;
     state.lastRoundNanos = state.lastFullRoundNanos;
     return state;
   }
 
   private void startCheck(Dataset dataset, DatasetState state) {
-    boolean fullRound = context.scheduler().hasElapsed(state.lastFullRoundNanos, fullRoundInterval);
+    boolean fullRound =
+        context.scheduler().hasElapsed(state.lastFullRoundNanos, getFullRoundInterval());
     if (dataset.equals(fullRound ? state.settled : state.checked)
         && !context
             .scheduler()
@@ -220,7 +213,7 @@ public final class CompactionScheduler {
               } catch (RuntimeException e) {
                 metrics.failureCount.increment();
                 LOG.warn("compaction of dataset {} stopped and will run again", dataset.name(), e);
-                context.scheduler().sleep(fullRoundInterval.dividedBy(10));
+                context.scheduler().sleep(getFullRoundInterval().dividedBy(10));
               } finally {
                 roundPermits.release();
                 state.running.set(false);
@@ -235,7 +228,8 @@ public final class CompactionScheduler {
     long agedVersion = getAgedVersion(tables);
     long startNanos = context.scheduler().getNanos();
     List<Table> urgentTables = List.of();
-    if (fullRound || context.scheduler().hasElapsed(state.lastMajorCheckNanos, listingInterval)) {
+    if (fullRound
+        || context.scheduler().hasElapsed(state.lastMajorCheckNanos, getListingInterval())) {
       urgentTables = compactor.selectUrgentTables(tables);
       urgentTables.forEach(table -> majorQueue.requestTable(table.getName(), agedVersion));
       state.lastMajorCheckNanos = startNanos;
@@ -249,7 +243,7 @@ public final class CompactionScheduler {
       state.residualBacklogs.clear();
       RoundResult result = runRound(snapshot, tables, agedVersion, state);
       if (!result.unfinishedTableIds().isEmpty()) {
-        state.lastFullRoundNanos = startNanos - fullRoundInterval.toNanos();
+        state.lastFullRoundNanos = startNanos - getFullRoundInterval().toNanos();
       } else if (result.isIdle() && state.backlog == 0 && areSettled(tables)) {
         state.settled = dataset;
       }
@@ -320,8 +314,22 @@ public final class CompactionScheduler {
     majorQueue.close();
   }
 
+  private Duration getFullRoundInterval() {
+    return Comparators.min(MAX_FULL_ROUND_INTERVAL, getIdleAge(context.getIntervalPolicy()));
+  }
+
+  private Duration getListingInterval() {
+    return Comparators.min(MAX_LISTING_INTERVAL, getFullRoundInterval());
+  }
+
+  private static Duration getIdleAge(RetentionPolicy policy) {
+    return policy.period().dividedBy(4);
+  }
+
   private long getAgedVersion(List<Table> tables) {
-    long idleVersion = timeline.getVersionOlderThan(idleAge);
+    RetentionPolicy policy = context.getIntervalPolicy();
+    Duration packAge = Comparators.max(MIN_PACK_AGE, policy.getRotationInterval());
+    long idleVersion = timeline.getVersionOlderThan(getIdleAge(policy));
     boolean idle = tables.stream().allMatch(table -> table.getContentVersion() <= idleVersion);
     return idle ? Long.MAX_VALUE - 1 : timeline.getVersionOlderThan(packAge);
   }

@@ -276,6 +276,33 @@ class RetentionTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
   }
 
+  @Test
+  void expiresVersionAfterLongPeriodAlthoughNodeRestartsDaily() {
+    context.retention().setPolicy(LONG);
+    long dayCount = 0;
+
+    while (isRetained(oldVersion) && dayCount < 90) {
+      runRotations(startNode(LONG), Duration.ofHours(1), 24);
+      dayCount++;
+    }
+
+    assertThat(dayCount).isBetween(31L, 40L);
+  }
+
+  @Test
+  void countsTimeOnceWhenSeveralNodesRotate() {
+    context.retention().setPolicy(LONG);
+    Retention otherNode = startNode(LONG);
+
+    for (int hour = 0; hour < LONG.period().toHours(); hour++) {
+      startNode(LONG).rotateIfDue();
+      otherNode.rotateIfDue();
+      runRotations(context.retention(), Duration.ofHours(1), 1);
+    }
+
+    assertThat(isRetained(oldVersion)).isTrue();
+  }
+
   private Retention startNode(RetentionPolicy nodePolicy) {
     return Retention.open(
         context.catalog(), warehouse.objects, context.heads(), nodePolicy, warehouse.scheduler);

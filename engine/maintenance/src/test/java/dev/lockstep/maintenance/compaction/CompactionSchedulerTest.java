@@ -3,7 +3,10 @@ package dev.lockstep.maintenance.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.commit.retention.RetentionPolicy;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
@@ -30,6 +33,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CompactionSchedulerTest {
   @Test
@@ -139,6 +144,42 @@ class CompactionSchedulerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"P30D, 420", "PT20S, 60"})
+  @Timeout(120)
+  void appliesDeleteInTimeAfterStartUnderLongPeriod(
+      Duration laterPeriod, int maxDelaySeconds, @TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      warehouse.context.retention().setPolicy(new RetentionPolicy(Duration.ofDays(30)));
+      CompactionScheduler compactions =
+          new CompactionScheduler(
+              createSynchronousContext(warehouse),
+              warehouse.compactor,
+              MaintenanceDuties.ALL,
+              warehouse.metrics);
+      warehouse.context.retention().setPolicy(new RetentionPolicy(laterPeriod));
+      TableName table = warehouse.createTable("events", false);
+      String payload = CompactionTest.generatePayload(new Random(1), 1 << 20);
+      warehouse.writeRows(
+          table,
+          List.of(
+              MaintainedWarehouse.createRow(1, 1L, payload),
+              MaintainedWarehouse.createRow(2, 1L, "deleted")));
+      warehouse.compactFully();
+      warehouse.deleteRows(table, "id = 2");
+
+      for (int second = 0; second < maxDelaySeconds; second++) {
+        warehouse.scheduler.advance(Duration.ofSeconds(1));
+        compactions.startDueRounds();
+      }
+      compactions.close();
+
+      assertThat(warehouse.getTable(table).listEntries(Filter.all()))
+          .noneMatch(FileEntry::isDelete);
+      assertThat(warehouse.readRows(table)).hasSize(1);
+    }
+  }
+
   /** A compactor that has just taken over gets every leaf from the store, while writers wait. */
   @Test
   @Timeout(120)
@@ -199,6 +240,30 @@ class CompactionSchedulerTest {
     readRefs.removeAll(summaryRefs);
     assertThat(readRefs).isNotEmpty();
     return readRefs;
+  }
+
+  /** Returns a context in which {@code startDueRounds} returns only after its rounds. */
+  private static MaintenanceContext createSynchronousContext(MaintainedWarehouse warehouse) {
+    MaintenanceContext context = warehouse.context;
+    Scheduler scheduler =
+        Reflection.newProxy(
+            Scheduler.class,
+            (_, method, arguments) -> {
+              if (!method.getName().equals("execute")) {
+                return method.invoke(context.scheduler(), arguments);
+              }
+              ((Runnable) arguments[0]).run();
+              return null;
+            });
+    return new MaintenanceContext(
+        context.catalog(),
+        context.store(),
+        context.nodes(),
+        context.committer(),
+        context.heads(),
+        context.retention(),
+        context.snapshots(),
+        scheduler);
   }
 
   private static CompactionScheduler createBlockingScheduler(

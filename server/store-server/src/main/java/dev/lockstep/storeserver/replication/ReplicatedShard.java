@@ -173,7 +173,9 @@ final class ReplicatedShard implements Shard {
           promisedRound = Math.max(promisedRound, round);
           if (round > 0) {
             // Preempted. The winner needs two syncs, and this round has waited for at least one.
-            minDelay = Comparators.min(RETRY_TIMEOUT, clock.getElapsedSince(roundStartNanos).multipliedBy(2));
+            minDelay =
+                Comparators.min(
+                    RETRY_TIMEOUT, clock.getElapsedSince(roundStartNanos).multipliedBy(2));
           }
         }
       }
@@ -228,7 +230,8 @@ final class ReplicatedShard implements Shard {
           ErrorCode.UNAVAILABLE,
           "no majority of caught-up replicas answered among " + quorum.getMembers());
     }
-    Uninterruptibles.sleepUninterruptibly(minDelay.plus(BACKOFF.getDelay(attemptCount - 1, random)));
+    Uninterruptibles.sleepUninterruptibly(
+        minDelay.plus(BACKOFF.getDelay(attemptCount - 1, random)));
   }
 
   /**
