@@ -2,30 +2,31 @@
 
 - Ids: clients-1, clients-2
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the clients
-- Known issue: If a Java or Python transaction function wraps an iterator that was opened outside it in a new reader or iterator, a rerun after a conflict commits no rows, and an overwrite then only deletes.
 
 ## Symptom
 
-The first run consumed the iterator, and got a conflict. The second run overwrote the table with no rows, and succeeded.
+The first run consumed the iterator, and got a conflict. The second run overwrote the table with no rows, and succeeded. So did a second call after an unknown outcome.
 
 ## Cause
 
-Both clients recognize a consumed source by its identity, and each run passes a new object. Both manuals tell users to open the input inside the function.
+Both clients recognized a consumed source by its identity, and each run passes a new object.
 
 ## Fix
 
-The client would have to refuse a rerun whose write is empty after an earlier run's had rows. That also refuses a correct rerun that finds its work done, so such a function would need a way to say so.
+Each client remembers which writes of a key had rows, until the key commits. A later run, also of a later call, is refused if such a write has no rows. It is also refused if it omits the write without having read anything, as a loop over consumed batches does. `allowEmptyWrites` and `allow_empty_writes` state that the input is really empty. In Python, a table that `snapshot.query` returned needs no such call, and `commit` checks empty writes too.
+
+No client can see inside the function. One that reads and then omits a write is taken to have found its work done, and one that gets other rows from its iterator is taken to want them. The manuals still say to open the input in each run.
 
 ## Failed attempts
 
-None.
+The first Python version also checked replays, which hid `IDEMPOTENCY_KEY_REUSED`, and refused a job whose table name had been corrected.
 
 ## Cost
 
-Not measured.
+A correct rerun that passes an empty batch now needs the call. A client keeps the write names of up to 10,000 keys that have not committed.
 
 ## Tests
 
-`OneShotInputTest.neverTakesAnIteratorThatEachRunWrapsForEmpty` and `test_never_takes_iterator_that_each_run_wraps_for_empty` are expected to fail.
+`OneShotInputTest.neverTakesAnIteratorThatEachRunWrapsForEmpty`, `refusesRerunThatOmitsAWriteWithoutHavingRead` and `refusesIteratorWrappedAgainAfterAnUnknownOutcome` failed without the fix, as did `test_never_takes_iterator_that_each_run_wraps_for_empty`, `test_refuses_rerun_that_omits_a_write_without_having_read` and `test_rejects_iterator_wrapped_again_after_unknown_outcome`.

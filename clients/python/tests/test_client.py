@@ -255,6 +255,32 @@ def test_sends_rows_of_reader_again_after_unknown_outcome(node: ScriptedNode) ->
     assert pa.ipc.open_stream(parts[1]).read_all() == table
 
 
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_rejects_iterator_wrapped_again_after_unknown_outcome(
+    node: ScriptedNode, is_transaction: bool
+) -> None:
+    table = pa.table({"id": [1, 2]})
+    lookup = [(200, {"state": "absent"}), (200, encode_table(table))] * is_transaction
+    node.responses += [*lookup, NO_RESPONSE, *lookup, COMMITTED]
+    batches = iter(table.to_batches())
+    client = lockstep.Client(node.url, "t", retry_timeout_s=0)
+
+    def build_operations(_: object) -> list[lockstep.Operation]:
+        return [lockstep.Append("d.t", pa.RecordBatchReader.from_batches(table.schema, batches))]
+
+    def run_job() -> lockstep.CommitResult:
+        if is_transaction:
+            return client.run_transaction("k", build_operations)
+        return client.commit("k", build_operations(None))
+
+    with pytest.raises(lockstep.OutcomeUnknownError):
+        run_job()
+    with pytest.raises(ValueError, match=r"a write to d\.t has no rows"):
+        run_job()
+
+    assert node.responses == [COMMITTED]
+
+
 def test_rejects_reader_that_failed_in_an_earlier_commit(node: ScriptedNode) -> None:
     node.responses.append(COMMITTED)
     batches = (pa.record_batch({"id": [1 // divisor]}) for divisor in (1, 0))

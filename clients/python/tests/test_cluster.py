@@ -180,24 +180,75 @@ def test_transaction_commits_rows_of_reader_after_conflict(client: lockstep.Clie
     assert read_rows(client, table) == [(1,), (2,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-rewrapped-iterator-taken-for-empty.md"
+def run_with_conflict(client: lockstep.Client, table: str, build_operations: Any) -> None:
+    def run_after_insert(snapshot: lockstep.Snapshot) -> Any:
+        client.commit(f"insert-{table}", [Sql(f"INSERT INTO {table} VALUES (9)")])
+        return build_operations(snapshot)
+
+    client.run_transaction(f"reload-{table}", run_after_insert)
+
+
+@pytest.mark.parametrize("has_query", [False, True])
+@pytest.mark.parametrize(
+    "wrap", [pa.RecordBatchReader.from_batches, lambda s, b: pa.Table.from_batches(b, s)]
 )
-def test_never_takes_iterator_that_each_run_wraps_for_empty(client: lockstep.Client) -> None:
+def test_never_takes_iterator_that_each_run_wraps_for_empty(
+    client: lockstep.Client, wrap: Any, has_query: bool
+) -> None:
     table = create_table(client, "id BIGINT")
     rows = pa.table({"id": [1, 2]})
     batches = iter(rows.to_batches())
 
-    def reload_table(_: lockstep.Snapshot) -> list[lockstep.Operation]:
-        client.commit(f"insert-{table}", [Sql(f"INSERT INTO {table} VALUES (9)")])
-        return [Overwrite(table, "true", pa.RecordBatchReader.from_batches(rows.schema, batches))]
+    def reload_table(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        if has_query:
+            snapshot.query(f"FROM {table} WHERE id < 0")
+        return [Overwrite(table, "true", wrap(rows.schema, batches))]
 
-    try:
-        client.run_transaction(f"reload-{table}", reload_table)
-    except ValueError:
-        assert read_rows(client, table) == [(9,)]
-    else:
-        assert read_rows(client, table) == [(1,), (2,)]
+    with pytest.raises(ValueError, match=f"a write to {table} has no rows"):
+        run_with_conflict(client, table, reload_table)
+
+    assert read_rows(client, table) == [(9,)]
+
+
+def test_refuses_rerun_that_omits_a_write_without_having_read(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    batches = iter(pa.table({"id": [1, 2]}).to_batches())
+
+    with pytest.raises(ValueError, match=f"a write to {table} has no rows"):
+        run_with_conflict(
+            client, table, lambda _: [Delete(table, "true"), *(Append(table, b) for b in batches)]
+        )
+
+    assert read_rows(client, table) == [(9,)]
+
+
+def test_commits_corrected_function_under_its_unused_key(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    rows = pa.table({"id": [1]})
+
+    with pytest.raises(lockstep.LockstepError, match="TABLE_NOT_FOUND"):
+        client.run_transaction(f"reload-{table}", lambda _: [Append("fleet.missing", rows)])
+    run_with_conflict(client, table, lambda _: [Overwrite(table, "true", rows)])
+
+    assert read_rows(client, table) == [(1,)]
+
+
+@pytest.mark.parametrize("style", ["query result", "omitted", "allowed"])
+def test_commits_rerun_that_finds_its_work_done(client: lockstep.Client, style: str) -> None:
+    table = create_table(client, "id BIGINT")
+
+    def add_missing_row(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        missing = snapshot.query(f"SELECT 9::BIGINT AS id EXCEPT FROM {table}")
+        if style == "allowed":
+            snapshot.allow_empty_writes()
+            missing = missing.to_pandas()
+        writes = [] if style == "omitted" and missing.num_rows == 0 else [Append(table, missing)]
+        return [*writes, Sql(f"INSERT INTO {table} VALUES (1)")]
+
+    run_with_conflict(client, table, add_missing_row)
+
+    assert client.find_outcome(f"reload-{table}#0").state == "refused"
+    assert read_rows(client, table) == [(1,), (9,)]
 
 
 def test_requires_base_version_to_replace_rows(client: lockstep.Client) -> None:

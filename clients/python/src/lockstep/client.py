@@ -18,8 +18,9 @@ from urllib.parse import quote
 import pyarrow as pa
 
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
+from lockstep.history import Write, WriteHistory
 from lockstep.nodes import guess_dataset
-from lockstep.operations import ARROW_STREAM, Operation, Read, encode_commit
+from lockstep.operations import ARROW_STREAM, EncodedCommit, Operation, Read, encode_commit
 from lockstep.transport import Attempts, RetriesExhaustedError, Transport, compute_backoff
 
 # These errors report the recorded outcome of the key, which covers all attempts.
@@ -59,6 +60,8 @@ class Snapshot:
     client: "Client"
     version: int
     reads: list[Read | _QueryRead] = field(default_factory=list)
+    empty_results: list[pa.Table] = field(default_factory=list)
+    allows_empty_writes: bool = False
 
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
         """In ``run_transaction``, a concurrent change to what it reads is a conflict."""
@@ -66,6 +69,8 @@ class Snapshot:
         try:
             table = self.client.query(sql, parameters, version=self.version).table
             read.failed = False
+            if table.num_rows == 0:
+                self.empty_results.append(table)
             return table
         finally:
             if read not in self.reads:
@@ -74,6 +79,10 @@ class Snapshot:
     def declare_read(self, table: str, where: str = "true") -> None:
         """In ``run_transaction``, makes a concurrent change to the matching rows a conflict."""
         self.reads.append(Read(table, where))
+
+    def allow_empty_writes(self) -> None:
+        """In ``run_transaction``, lets a write have no rows although an earlier run's had some."""
+        self.allows_empty_writes = True
 
 
 class Client:
@@ -92,6 +101,8 @@ class Client:
         self._transport = Transport(
             url_list, token, request_timeout_s, retry_timeout_s, ssl_context
         )
+        self._commit_history = WriteHistory()
+        self._transaction_history = WriteHistory()
 
     @classmethod
     def from_cluster_directory(cls, directory: str | Path) -> Self:
@@ -117,27 +128,23 @@ class Client:
         Raises:
             ConflictError: a commit after ``base_version`` changed the same rows.
             OutcomeUnknownError: it may have committed. Call again with the same key and operations.
+            ValueError: a write has no rows, but had some when a call with this key failed.
         """
         fields = {"base_version": base_version, "message": message}
-        return self._send_commit(key, operations, reads, fields)
+        commit = _encode_request(key, operations, reads, fields)
+        writes = [Write(write.table, count, False) for write, count in commit.row_counts]
+        if tables := self._commit_history.record_run(key, writes, may_omit_writes=True):
+            raise _create_consumed_error(key, tables, "omit the write, or use Delete")
+        result = self._send_commit(key, commit)
+        self._commit_history.remove_key(key)
+        return result
 
-    def _send_commit(
-        self,
-        key: str,
-        operations: Sequence[Operation],
-        reads: Sequence[Read | _QueryRead],
-        fields: dict[str, Any],
-    ) -> CommitResult:
-        # HTTP drops the spaces around a header's value, so different keys would become one.
-        if not re.fullmatch("[!-~]([ -~]*[!-~])?", key):
-            raise ValueError(f"key={key!r} must be printable ASCII, without a space at either end")
-        fields = {**fields, "reads": [asdict(read) for read in reads] or None}
-        content_type, body = encode_commit(_drop_none_values(fields), operations)
-        headers = {"Idempotency-Key": key, "Content-Type": content_type}
+    def _send_commit(self, key: str, commit: EncodedCommit) -> CommitResult:
+        headers = {"Idempotency-Key": key, "Content-Type": commit.content_type}
         attempts = Attempts()
         try:
             result = self._transport.send_request(
-                "POST", "/v1/commits", body, headers, attempts=attempts
+                "POST", "/v1/commits", commit.body_chunks, headers, attempts=attempts
             ).body
         except (LockstepError, ssl.SSLCertVerificationError) as error:
             is_outcome = isinstance(error, LockstepError) and error.code in _OUTCOME_CODES
@@ -171,6 +178,8 @@ class Client:
 
         Raises:
             LockstepError: with ``IDEMPOTENCY_KEY_REUSED`` if the key committed other operations.
+            ValueError: a write has no rows, but had some in an earlier run of this key. See
+                ``Snapshot.allow_empty_writes``.
         """
         run_index = 0
         conflict_count = 0
@@ -183,8 +192,13 @@ class Client:
             snapshot = self._open_snapshot_before(outcome.version)
             operations = build_operations(snapshot)
             fields = {"base_version": snapshot.version, "compare": "operations"}
+            commit = _encode_request(run_key, operations, snapshot.reads, fields)
+            if outcome.state != "committed":
+                self._check_run(key, snapshot, commit)
             try:
-                return self._send_commit(run_key, operations, snapshot.reads, fields)
+                result = self._send_commit(run_key, commit)
+                self._transaction_history.remove_key(key)
+                return result
             except LockstepError as error:
                 if outcome.state == "committed":
                     raise
@@ -195,6 +209,17 @@ class Client:
                 if conflict_count >= max_runs:
                     raise
             time.sleep(compute_backoff(conflict_count - 1))
+
+    def _check_run(self, key: str, snapshot: Snapshot, commit: EncodedCommit) -> None:
+        writes = [
+            Write(write.table, count, any(write.data is table for table in snapshot.empty_results))
+            for write, count in commit.row_counts
+        ]
+        # A function that has read may have found its work done.
+        has_read = bool(snapshot.reads)
+        tables = self._transaction_history.record_run(key, writes, may_omit_writes=has_read)
+        if tables and not snapshot.allows_empty_writes:
+            raise _create_consumed_error(key, tables, "call snapshot.allow_empty_writes()")
 
     def _open_snapshot_before(self, version: int | None) -> Snapshot:
         """Returns the predecessor of ``version`` if it is retained, or else the latest version."""
@@ -256,6 +281,26 @@ def _read_table(response: http.client.HTTPResponse) -> pa.Table:
     table = pa.ipc.open_stream(pa.PythonFile(_CompleteStream(response), mode="r")).read_all()
     response.read()  # Closing a socket with unread bytes would reset the connection.
     return table
+
+
+def _encode_request(
+    key: str,
+    operations: Sequence[Operation],
+    reads: Sequence[Read | _QueryRead],
+    fields: dict[str, Any],
+) -> EncodedCommit:
+    # HTTP drops the spaces around a header's value, so different keys would become one.
+    if not re.fullmatch("[!-~]([ -~]*[!-~])?", key):
+        raise ValueError(f"key={key!r} must be printable ASCII, without a space at either end")
+    fields = {**fields, "reads": [asdict(read) for read in reads] or None}
+    return encode_commit(_drop_none_values(fields), operations)
+
+
+def _create_consumed_error(key: str, tables: set[str], remedy: str) -> ValueError:
+    return ValueError(
+        f"a write to {min(tables)} has no rows, but an earlier run with key={key!r} had some and "
+        f"may have consumed them; open the input again for each run, or if it is empty, {remedy}"
+    )
 
 
 def _drop_none_values(fields: dict[str, Any]) -> dict[str, Any]:

@@ -94,10 +94,15 @@ class _Body:
             self.chunks.append(self._tail)
 
 
-def encode_commit(
-    fields: Mapping[str, Any], operations: Sequence[Operation]
-) -> tuple[str, list[Any]]:
-    """Returns the content type and body chunks of a commit with the top-level ``fields``."""
+@dataclass(frozen=True)
+class EncodedCommit:
+    content_type: str
+    body_chunks: list[Any]
+    row_counts: list[tuple[Append | Upsert | Overwrite, int]]
+
+
+def encode_commit(fields: Mapping[str, Any], operations: Sequence[Operation]) -> EncodedCommit:
+    """Encodes a commit with the top-level ``fields``."""
     descriptions = []
     data_parts = []
     for index, operation in enumerate(operations):
@@ -119,13 +124,16 @@ def encode_commit(
 
     start_part("commit", "application/json")
     body.write(commit + b"\r\n")
+    row_counts = []
     for name, operation in data_parts:
         start_part(name, ARROW_STREAM)
-        for chunk in _encode_data(operation):
+        chunks, row_count = _encode_data(operation)
+        row_counts.append((operation, row_count))
+        for chunk in chunks:
             body.write(chunk)
         body.write(b"\r\n")
     body.write(f"--{boundary}--\r\n".encode())
-    return f"multipart/form-data; boundary={boundary}", body.chunks
+    return EncodedCommit(f"multipart/form-data; boundary={boundary}", body.chunks, row_counts)
 
 
 def _describe_operation(operation: Operation) -> dict[str, str]:
@@ -155,7 +163,7 @@ def _check_date_columns(frame: Any, schema: pa.Schema) -> None:
                     )
 
 
-def _encode_data(operation: Append | Upsert | Overwrite) -> list[Any]:
+def _encode_data(operation: Append | Upsert | Overwrite) -> tuple[list[Any], int]:
     data: Any = operation.data
     if hasattr(data, "iloc"):
         # A named pandas index level holds data, often the key.
@@ -169,7 +177,7 @@ def _encode_data(operation: Append | Upsert | Overwrite) -> list[Any]:
         if not is_range and _UNNAMED_INDEX not in data.schema.names:
             data = data.append_column(_UNNAMED_INDEX, pa.nulls(data.num_rows, pa.bool_()))
     if isinstance(data, pa.Table | pa.RecordBatch):
-        return _encode_batches(data, copies_buffers=False)[0]
+        return _encode_batches(data, copies_buffers=False)
     return _encode_stream(operation)
 
 
@@ -189,7 +197,7 @@ class _StreamExport:
 _stream_exports: dict[int, _StreamExport] = {}
 
 
-def _encode_stream(operation: Append | Upsert | Overwrite) -> list[Any]:
+def _encode_stream(operation: Append | Upsert | Overwrite) -> tuple[list[Any], int]:
     """A consumed source exports a valid stream without rows, which a retry must not commit."""
     data = operation.data
     new_export = _StreamExport()
@@ -198,8 +206,8 @@ def _encode_stream(operation: Append | Upsert | Overwrite) -> list[Any]:
         owner = data if type(data).__weakrefoffset__ else operation
         weakref.finalize(owner, _stream_exports.pop, id(data), None)
     with export.lock:
-        if export.chunks is not None:
-            return export.chunks
+        if export.chunks is not None and export.row_count is not None:
+            return export.chunks, export.row_count
         previous_row_count, export.row_count = export.row_count, None
         if previous_row_count is not None:
             # The producer of a stream may refill one buffer for each batch.
@@ -207,7 +215,7 @@ def _encode_stream(operation: Append | Upsert | Overwrite) -> list[Any]:
             if row_count > 0 or previous_row_count == 0:
                 export.row_count = row_count
                 export.chunks = chunks if isinstance(data, pa.RecordBatchReader) else None
-                return chunks
+                return chunks, row_count
     raise ValueError(
         f"an earlier commit has consumed rows of the {type(data).__name__} for "
         f"table={operation.table!r}; create it again, or pass a pyarrow.Table"

@@ -33,6 +33,7 @@ public final class LockstepClient implements AutoCloseable {
   private final RandomGenerator random;
   private final Function<StoreAddress, ObjectStore> storeFactory;
   private final Map<StoreAddress, ObjectStore> stores = new ConcurrentHashMap<>();
+  private final WriteHistory history = new WriteHistory();
 
   LockstepClient(
       ClientConfig config,
@@ -109,7 +110,7 @@ public final class LockstepClient implements AutoCloseable {
    * compared with the committed ones instead of being applied.
    *
    * @throws LockstepException with {@code OUTCOME_UNKNOWN} if the cluster is unreachable; calling
-   *     again is safe. With {@code IDEMPOTENCY_KEY_REUSED} if the key has committed other changes
+   *     again is safe. With {@code IDEMPOTENCY_KEY_REUSED} if the key has committed other changes. With {@code INVALID_DATA} if a write has no rows, but had some in an earlier run; see {@link Transaction#allowEmptyWrites}
    */
   public Committed runTransaction(String key, Consumer<Transaction> body) {
     int keyIndex = 0;
@@ -118,13 +119,16 @@ public final class LockstepClient implements AutoCloseable {
       switch (beginTransaction(key + "#" + keyIndex)) {
         case Committed committed -> {
           verifyReplay(key + "#" + keyIndex, committed.version(), body);
+          history.removeKey(key);
           return committed;
         }
         case Refused _ -> keyIndex++;
         case Transaction transaction -> {
           try (transaction) {
-            body.accept(transaction);
-            return transaction.commit();
+            runBody(key, body, transaction);
+            Committed committed = transaction.commit();
+            history.removeKey(key);
+            return committed;
           } catch (LockstepException e) {
             if (!RERUN_CODES.contains(e.getCode()) || ++runCount == MAX_RUN_COUNT) {
               throw e;
@@ -134,6 +138,16 @@ public final class LockstepClient implements AutoCloseable {
         }
       }
     }
+  }
+
+  private void runBody(String key, Consumer<Transaction> body, Transaction transaction) {
+    try {
+      body.accept(transaction);
+    } finally {
+      // A body that fails may have consumed its input too.
+      history.recordRun(key, transaction);
+    }
+    history.checkRun(key, transaction);
   }
 
   private void verifyReplay(String runKey, long version, Consumer<Transaction> body) {

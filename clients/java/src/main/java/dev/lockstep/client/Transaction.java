@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -48,11 +50,14 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private final ObjectNode request = Json.createObject();
   private final ArrayNode operations = request.putArray("operations");
   private final Set<JsonNode> queryReads = new HashSet<>();
+  private final Multiset<String> writtenTables = HashMultiset.create();
+  private final Map<WriteHistory.WriteId, Long> rowCounts = new HashMap<>();
 
   /** Holds the small files of all tables that are not uploaded yet, so that they share one PUT. */
   private @Nullable Stager stager;
 
   private boolean hasRead;
+  private boolean allowsEmptyWrites;
   private boolean finished;
 
   Transaction(
@@ -135,6 +140,26 @@ public final class Transaction implements BeginResult, AutoCloseable {
     checkOpen();
     checkState(!hasRead, "the transaction has already read");
     request.put("base_version", "latest");
+  }
+
+  /**
+   * Lets a write have no rows although it had some in an earlier run of {@link
+   * LockstepClient#runTransaction}. Without this call, its input counts as consumed.
+   */
+  public void allowEmptyWrites() {
+    allowsEmptyWrites = true;
+  }
+
+  boolean allowsEmptyWrites() {
+    return allowsEmptyWrites;
+  }
+
+  boolean hasRead() {
+    return hasRead;
+  }
+
+  Map<WriteHistory.WriteId, Long> getRowCounts() {
+    return rowCounts;
   }
 
   /** Sets the text that the commit log shows. */
@@ -296,6 +321,12 @@ public final class Transaction implements BeginResult, AutoCloseable {
     ArrayNode fields = content.addArray();
     CONTENT_FIELDS.forEach(name -> fields.add(operation.get(name)));
     parts.forEach(part -> fields.add(part.getContentDigest()));
+    if (!parts.isEmpty()) {
+      String table = operation.required("table").asText();
+      rowCounts.put(
+          new WriteHistory.WriteId(table, writtenTables.add(table, 1)),
+          parts.stream().mapToLong(StagedRows::getRowCount).sum());
+    }
   }
 
   private String computeContentDigest() {

@@ -28,13 +28,6 @@ class JavaClientFaultTest extends JavaClientTestBase {
 
   private static final String COLUMNS = "id BIGINT, total BIGINT";
 
-  private static LockstepClient connectThrough(FaultyProxy proxy, Duration retryTimeout) {
-    return LockstepClient.create(
-        config
-            .withUrls(List.of(proxy.getUrl()))
-            .withTimeouts(config.requestTimeout(), retryTimeout));
-  }
-
   @Test
   void jobThatCrashesAtAnyStepCommitsOnceAfterRestart() {
     String events = createTable(COLUMNS);

@@ -13,6 +13,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.staging.RowSource;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,6 +47,13 @@ abstract class JavaClientTestBase {
   static void stopCluster() throws Exception {
     client.close();
     cluster.stopAll();
+  }
+
+  static LockstepClient connectThrough(FaultyProxy proxy, Duration retryTimeout) {
+    return LockstepClient.create(
+        config
+            .withUrls(List.of(proxy.getUrl()))
+            .withTimeouts(config.requestTimeout(), retryTimeout));
   }
 
   static String createTable(String columns) {

@@ -5,18 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterators;
 import dev.lockstep.client.Committed;
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.Query;
 import dev.lockstep.client.StagingHandle;
 import dev.lockstep.client.Transaction;
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.staging.RowSource;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retries with rows that can be iterated only once. */
 class OneShotInputTest extends JavaClientTestBase {
@@ -36,12 +43,20 @@ class OneShotInputTest extends JavaClientTestBase {
   }
 
   private static void overwriteWithConflict(String table, Supplier<RowSource> rows) {
+    runWithConflict(table, transaction -> transaction.overwrite(table, "true", rows.get()));
+  }
+
+  private static RowSource wrapIterator(Iterator<Long> ids) {
+    return MemoryRows.of(() -> Iterators.transform(ids, id -> Map.of("id", id)));
+  }
+
+  private static void runWithConflict(String table, Consumer<Transaction> body) {
     client.runTransaction(
         "overwrite " + table,
         transaction -> {
           client.runTransaction(
               "insert " + table, other -> other.executeSql("INSERT INTO " + table + " VALUES (9)"));
-          transaction.overwrite(table, "true", rows.get());
+          body.accept(transaction);
         });
   }
 
@@ -80,21 +95,110 @@ class OneShotInputTest extends JavaClientTestBase {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-rewrapped-iterator-taken-for-empty.md",
-      withExceptions = AssertionError.class)
-  void neverTakesAnIteratorThatEachRunWrapsForEmpty() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverTakesAnIteratorThatEachRunWrapsForEmpty(boolean hasQuery) {
     String table = createTable("id BIGINT");
     Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Consumer<Transaction> body =
+        transaction -> {
+          if (hasQuery) {
+            assertThat(transaction.query(Query.of("FROM " + table + " WHERE id < 0")).getRows()).isEmpty();
+          }
+          transaction.overwrite(table, "true", wrapIterator(ids));
+        };
 
-    try {
-      overwriteWithConflict(
-          table, () -> MemoryRows.of(() -> Iterators.transform(ids, id -> Map.of("id", id))));
-      assertThat(readRows(table)).containsExactly(List.of(1L), List.of(2L));
-    } catch (LockstepException _) {
-      assertThat(readRows(table)).containsExactly(List.of(9L));
+    assertThatThrownBy(() -> runWithConflict(table, body))
+        .hasMessageContainingAll(table, "has no rows", "allowEmptyWrites");
+    assertThat(readRows(table)).containsExactly(List.of(9L));
+  }
+
+  @Test
+  void refusesRerunThatOmitsAWriteWithoutHavingRead() {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Consumer<Transaction> body =
+        transaction -> {
+          transaction.delete(table, "true");
+          ids.forEachRemaining(id -> transaction.append(table, createOneShotRows(id)));
+        };
+
+    assertThatThrownBy(() -> runWithConflict(table, body)).hasMessageContaining("has no rows");
+    assertThat(readRows(table)).containsExactly(List.of(9L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsRerunThatFindsItsWorkDone(boolean omitsWrite) {
+    String table = createTable("id BIGINT");
+
+    runWithConflict(
+        table,
+        transaction -> {
+          if (transaction.query(Query.of("FROM " + table)).getRows().isEmpty()) {
+            transaction.append(table, createOneShotRows(9L));
+          } else if (!omitsWrite) {
+            transaction.allowEmptyWrites();
+            transaction.append(table, createOneShotRows());
+          }
+          transaction.executeSql("INSERT INTO " + table + " VALUES (1)");
+        });
+
+    assertThat(readRows(table)).containsExactly(List.of(1L), List.of(9L));
+  }
+
+  @Test
+  void refusesIteratorWrappedAgainAfterAnUnknownOutcome() throws IOException {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Consumer<Transaction> body = transaction -> transaction.append(table, wrapIterator(ids));
+    AtomicBoolean dropsCommit = new AtomicBoolean(true);
+
+    try (FaultyProxy proxy =
+            new FaultyProxy(
+                config.urls().getFirst(),
+                (request, _) -> request.equals("POST /v1/commits") && dropsCommit.get());
+        LockstepClient proxied = connectThrough(proxy, Duration.ZERO)) {
+      assertThatThrownBy(() -> proxied.runTransaction("unknown", body))
+          .satisfies(hasCode(ErrorCode.OUTCOME_UNKNOWN));
+      dropsCommit.set(false);
+      beginTransaction("unknown#0").close(); // Waits until the first attempt has expired.
+
+      assertThatThrownBy(() -> proxied.runTransaction("unknown", body))
+          .hasMessageContaining("has no rows");
     }
+    assertThat(client.findOutcome("unknown#0").version()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsOnceAfterAConflictAndALostResponse(boolean usesHandle) throws IOException {
+    String table = createTable("id BIGINT");
+    Consumer<Transaction> body =
+        transaction -> {
+          client.runTransaction(
+              "insert " + table, other -> other.executeSql("INSERT INTO " + table + " VALUES (9)"));
+          RowSource rows = createOneShotRows(1L, 2L);
+          if (usesHandle) {
+            StagingHandle handle = transaction.createStagingHandle(table);
+            transaction.overwrite("true", List.of(handle.stageRows(rows, config.storeCredentials())));
+          } else {
+            transaction.overwrite(table, "true", rows);
+          }
+        };
+    AtomicInteger responseCount = new AtomicInteger();
+    // The first response is the conflict.
+    FaultyProxy.Fault fault =
+        (request, isResponse) ->
+            isResponse && request.equals("POST /v1/commits") && responseCount.incrementAndGet() == 2;
+
+    try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), fault);
+        LockstepClient proxied = connectThrough(proxy, Duration.ZERO)) {
+      assertThatThrownBy(() -> proxied.runTransaction("lost " + table, body))
+          .satisfies(hasCode(ErrorCode.OUTCOME_UNKNOWN));
+      assertThat(proxied.runTransaction("lost " + table, body).replayed()).isTrue();
+    }
+    assertThat(readRows(table)).containsExactly(List.of(1L), List.of(2L));
   }
 
   @Test

@@ -1,0 +1,56 @@
+"""Detects a retry that finds its input consumed."""
+
+import threading
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+_MAX_KEY_COUNT = 10_000
+
+
+@dataclass(frozen=True)
+class Write:
+    """An append, upsert or overwrite of one run."""
+
+    table: str
+    row_count: int
+    is_query_result: bool
+
+
+class WriteHistory:
+    """The writes that had rows, for each key that has not committed. Thread-safe.
+
+    A new reader, list or table around a consumed iterator looks like any other empty input, so only
+    a comparison with the earlier runs reveals it.
+    """
+
+    def __init__(self) -> None:
+        # A write is identified by its table, and its ordinal among the writes to that table.
+        self._nonempty_writes: dict[str, set[tuple[str, int]]] = {}
+        self._lock = threading.Lock()
+
+    def record_run(self, key: str, writes: Sequence[Write], *, may_omit_writes: bool) -> set[str]:
+        """Returns the tables for which a write had rows in an earlier run, and now has none."""
+        write_counts: Counter[str] = Counter()
+        current = {}
+        for write in writes:
+            write_counts[write.table] += 1
+            current[write.table, write_counts[write.table]] = write
+        with self._lock:
+            earlier = self._nonempty_writes.pop(key, set())
+            nonempty = {write_id for write_id, write in current.items() if write.row_count > 0}
+            if not nonempty <= earlier:
+                # Consumed input adds no write, so a new one means a changed job.
+                earlier &= current.keys()
+            self._nonempty_writes[key] = earlier | nonempty
+            if len(self._nonempty_writes) > _MAX_KEY_COUNT:
+                del self._nonempty_writes[next(iter(self._nonempty_writes))]
+        return {
+            write_id[0]
+            for write_id in earlier - nonempty
+            if not (current[write_id].is_query_result if write_id in current else may_omit_writes)
+        }
+
+    def remove_key(self, key: str) -> None:
+        with self._lock:
+            self._nonempty_writes.pop(key, None)
