@@ -10,6 +10,11 @@
   <artifactId>lockstep-spark-test</artifactId>
   <description>Tests Spark against a running cluster. Built only with -Pspark; run bin/test-iceberg.</description>
 
+  <properties>
+    <!-- Spark's own version. It does not start with the 4.1 that the parent selects. -->
+    <netty.version>4.2.7.Final</netty.version>
+  </properties>
+
   <dependencyManagement>
     <dependencies>
       <!-- Spark's own Hadoop 3.4.2 calls Subject.getSubject, which fails on Java 25. -->

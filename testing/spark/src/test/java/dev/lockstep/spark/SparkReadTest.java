@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares Spark's results through the Iceberg catalog with Lockstep's at the same version. */
@@ -227,6 +228,16 @@ final class SparkReadTest extends SparkTestBase {
     }
     assertThat(queryStrings("SELECT string(max(wide)) FROM " + table, 0)).containsExactly(zero);
     assertThat(listDataFiles(table)).singleElement().asString().contains(expectedDirectory);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-iceberg-float-filters.md", withExceptions = AssertionError.class)
+  void negativeZeroLiteralFindsZero() {
+    String table = createDataset() + ".readings";
+    commitSql("CREATE TABLE %s (x DOUBLE)".formatted(table));
+    useWarehouse(commitSql("INSERT INTO %s SELECT i %% 3 - 1 FROM range(9000) t(i)".formatted(table)));
+
+    assertThat(spark.table(table).where("x = -0.0D").count()).isEqualTo(3000);
   }
 
   /** Shows the Iceberg behavior that exports avoid, on a table that Lockstep never touches. */

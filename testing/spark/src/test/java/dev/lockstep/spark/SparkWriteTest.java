@@ -1,14 +1,20 @@
 package dev.lockstep.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterators;
+import dev.lockstep.client.Committed;
 import dev.lockstep.client.Query;
 import dev.lockstep.client.StagedRows;
 import dev.lockstep.client.StagingHandle;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.storage.S3Credentials;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
@@ -46,6 +52,35 @@ final class SparkWriteTest extends SparkTestBase {
         .containsExactly(List.of(10_000L, 20L));
     useWarehouse(version);
     assertSameRows(version, totals);
+  }
+
+  @Test
+  void stagesEachPartitionAgainAfterAConflictAndForAReplay() {
+    String table = createDataset() + ".events";
+    commitSql("CREATE TABLE %s (id BIGINT)".formatted(table));
+    AtomicBoolean hasConflicted = new AtomicBoolean();
+    LongFunction<Committed> loadFrom =
+        firstId ->
+            client.runTransaction(
+                table,
+                transaction -> {
+                  if (!hasConflicted.getAndSet(true)) {
+                    commitSql("INSERT INTO %s VALUES (-1)".formatted(table));
+                  }
+                  Dataset<Row> frame = spark.range(firstId, firstId + 100, 1, 4).toDF();
+                  transaction.overwrite("true", stageFrame(frame, transaction.createStagingHandle(table)));
+                });
+
+    long version = loadFrom.apply(1).version();
+
+    assertThat(client.findOutcome(table + "#1").version()).hasValue(version);
+    assertThat(loadFrom.apply(1)).isEqualTo(new Committed(version, true));
+    assertThatThrownBy(() -> loadFrom.apply(2))
+        .isInstanceOfSatisfying(
+            LockstepException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.IDEMPOTENCY_KEY_REUSED));
+    assertThat(client.query(Query.of("SELECT count(*), sum(id)::BIGINT FROM " + table)).getRows())
+        .containsExactly(List.of(100L, 5050L));
   }
 
   private static List<StagedRows> stageFrame(Dataset<Row> frame, StagingHandle handle) {
