@@ -2,21 +2,20 @@
 
 - Ids: N9a
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known issues
-- Known issue: In a CSV file with CRLF line endings, a row of only NULLs is taken for a spreadsheet's unused row and skipped, unless the option `empty_rows=null` is set.
 
 ## Symptom
 
-pandas on Windows writes a row of NULLs as `,` and CRLF. The load skips it.
+pandas on Windows writes a row of NULLs as `,` and CRLF. The load skipped it.
 
 ## Cause
 
-Excel writes an unused row with the same bytes, and its files must load without an option.
+CRLF, or an earlier blank line, counted as proof of a spreadsheet, whose unused rows have the same bytes.
 
 ## Fix
 
-No reader can tell the two apart. A refusal would be exact, but would stop ordinary spreadsheets from loading.
+An empty row above a value is now refused with the option `empty_rows`, whatever the line ending, unless the header or the table decides. Rows below the last value [stay open](bug-crlf-last-null-rows-skipped.md).
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-Not measured.
+A spreadsheet with an empty row between its rows needs `empty_rows=skip` if it has no title or unnamed column and all of its columns are nullable.
 
 ## Tests
 
-`CsvReaderTest.neverSkipsARowOfNullsWithCarriageReturns` is expected to fail.
+`CsvReaderTest.neverSkipsARowOfNullsBetweenValues` failed without the fix. Two inputs of `readsTheSameRowsFromEverySavedForm` and `skipsEmptyRowsOfSpreadsheets` had asserted the skip; they now have a title or an unnamed column.

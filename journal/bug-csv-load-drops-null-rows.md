@@ -17,7 +17,7 @@ The CSV output of `lockstep sql` loaded with 2 of its 4 rows, and exit code 0.
 
 A program's row of NULLs and a spreadsheet's unused row have the same bytes, so no single default is right: loading them all adds rows to spreadsheets, and refusing them all stops spreadsheets and exports from loading.
 
-`lockstep sql` now marks such a result by quoting only its first column name, which is valid CSV for every reader. Other files are decided by the table (a NOT NULL column) or by a spreadsheet's layout. What remains is refused, and the error names the new option `empty_rows`. [One case stays open](bug-crlf-null-rows-skipped.md). With one column, the mark is [ambiguous](bug-quoted-single-column-gains-null.md).
+`lockstep sql` now marks such a result by quoting only its first column name, which is valid CSV for every reader. Other files are decided by the table (a NOT NULL column) or by a spreadsheet's layout. What remains is refused, and the error names the new option `empty_rows`. [One case stays open](bug-crlf-last-null-rows-skipped.md). One column needs [a longer mark](bug-quoted-single-column-gains-null.md).
 
 ## Failed attempts
 

@@ -16,7 +16,9 @@ A 0.1.0 client returns as soon as its lookup has a version. The clients of the n
 
 ## Fix
 
-Withhold the version from every lookup without a `User-Agent` of a current client. That breaks the honest retries of the previous release's clients, so it has to wait until they are no longer supported. `RunKeyTest.makesUnmarkedClientSendItsRowsUnlessItComparesThem` asserts their lookup, and must change then.
+No node can fix it while the previous release's clients work. Captured on a socket, their lookups and those of 0.1.0 are equal byte for byte, in Java and in Python. So both get the same response, and a committed state with a version makes 0.1.0 return. Without the version, the previous Python client reruns its function on the latest version, and the previous Java client fails. With another state, `find_outcome` would be wrong. An honest retry of those clients would then be told that its key committed other changes, which is more common than this bug, and invites a duplicate under a new key.
+
+Once they are no longer supported, withhold the version from every lookup without a `User-Agent` of a current client. `RunKeyTest.makesUnmarkedClientSendItsRowsUnlessItComparesThem` asserts their lookup, and must change then.
 
 ## Failed attempts
 

@@ -2,13 +2,12 @@
 
 - Ids: clients-9
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the clients and connectors
-- Known issue: With the CSV option `null_value=NA`, the quoted string `"NA"` also loads as NULL.
 
 ## Symptom
 
-R writes NULL as `NA` and the string as `"NA"`. With `null_value=NA`, both load as NULL.
+R writes NULL as `NA` and the string as `"NA"`. With `null_value=NA`, both loaded as NULL.
 
 ## Cause
 
@@ -16,7 +15,8 @@ Commons CSV tells quoted from unquoted text for only one null string, and `CsvRe
 
 ## Fix
 
-A parser that reports the quotes of each field, and a rule for writers that quote every field, NULLs included.
+With the option, `NullValues` runs a second parser for its text. Quotes make it a string in VARCHAR and BLOB, as they do for the empty field.
+A writer that quotes every field also quotes its NULLs. So a file in which a text column has the value, and which never has it unquoted, is refused; `null_value='"NA"'` loads it.
 
 ## Failed attempts
 
@@ -24,8 +24,8 @@ None.
 
 ## Cost
 
-Not measured.
+A file is parsed twice if the option is set. Not measured.
 
 ## Tests
 
-`CsvReaderTest.keepsQuotedTextThatEqualsTheNullValue` is expected to fail.
+`CsvReaderTest.keepsQuotedTextThatEqualsTheNullValue` and `requiresQuotesInTheOptionIfTheNullValueIsAlwaysQuoted` failed without the fix.

@@ -2,13 +2,12 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the clients
-- Known issue: If a CSV file has one column, a quoted header above unquoted values, and blank lines at its end, each of those lines loads as a NULL, unless the option `empty_rows=skip` is set.
 
 ## Symptom
 
-A file with the lines `"a"`, `"x"` and a blank one loaded as two rows, with LF and with CRLF. A NOT NULL column refused it. The previous release skips that line.
+A file with the lines `"a"`, `1` and a blank one loaded as two rows, with LF and with CRLF. A NOT NULL column refused it. The previous release skips that line.
 
 ## Cause
 
@@ -16,16 +15,18 @@ A file with the lines `"a"`, `"x"` and a blank one loaded as two rows, with LF a
 
 ## Fix
 
-`CsvHeader` no longer sees a mark if a value near the start has needless quotes too. The rest, such as R's output of numbers, needs a mark that differs from a quoted header, or a refusal of such a file. The refusal would also stop the CLI's own export of one column that ends with NULL from loading without an option.
+For one column, the mark is now a byte order mark, a quoted name and LF together, with no needless quotes around the values. The CLI writes it only if the last row is NULL. A quoted header alone decides nothing, so the usual rule for empty rows applies.
+
+Any mark that is valid CSV can be imitated; this one needs all of those properties and a stray blank line. Writing the NULL as `""` would break scripts that test the last line, and a space in the name would change it for every reader.
 
 ## Failed attempts
 
-None.
+Ignoring the mark if a value has needless quotes too left out files of numbers, such as those of R.
 
 ## Cost
 
-Not measured.
+Such an export starts with a byte order mark. pandas and DuckDB ignore it; Python's `csv` needs the encoding `utf-8-sig`.
 
 ## Tests
 
-`CsvReaderTest.neverLoadsALastBlankLineBelowAQuotedHeaderAsNull` is expected to fail. `doesNotTakeTheHeaderAboveNeedlessQuotesForAMark` failed without the partial fix.
+`CsvReaderTest.neverLoadsALastBlankLineBelowAQuotedHeaderAsNull` failed without the fix. `CommandProcessTest.loadsItsOwnExportOfEveryType` loads exports of one text column and of one numeric column.

@@ -139,7 +139,6 @@ def test_reads_imported_file_in_place():
         ("BLOB", pa.binary(2), b"ab"),
         ("JSON", pa.json_(), "[1]"),
         ("TIMESTAMPTZ", pa.timestamp("us", "Asia/Tokyo"), datetime(2027, 1, 7, tzinfo=UTC)),
-        ("BIGINT", pa.duration("ms"), 5),
         ("DECIMAL(10,2)", pa.decimal256(10, 2), Decimal("1.01")),
     ],
 )

@@ -10,8 +10,13 @@ import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowSource;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +74,22 @@ class AlteredValuesTest {
         MemoryRows.of(List.of(Map.of("time", Instant.ofEpochSecond(0, 1)))),
         TIME_KEY,
         "primary key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void refusesParquetDurationWhoseUnitWouldBeLost(int rowCount, @TempDir Path directory) throws Exception {
+    Schema schema =
+        new Schema(List.of(Field.nullable("id", new ArrowType.Duration(TimeUnit.MILLISECOND))));
+    RowSource source =
+        InputFiles.open(
+            TestInput.writeParquet(
+                directory,
+                "SELECT range AS id FROM range(%d)".formatted(rowCount),
+                ", KV_METADATA {'ARROW:schema': '%s'}".formatted(Base64.getEncoder().encodeToString(schema.serializeAsMessage()))));
+
+    assertRefused(source, TestInput.SCHEMA, "column 'id' is a duration");
+    assertThat(source.findLocalParquet(TestInput.SCHEMA)).isEmpty();
   }
 
   @Test

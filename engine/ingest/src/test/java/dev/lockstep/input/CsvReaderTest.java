@@ -43,7 +43,9 @@ class CsvReaderTest {
         csv.strip(),
         csv.replace("id,name", "ID,\"Name\""),
         csv.replace("\n", ",,\n"),
-        csv.replace("\n", "\n\n,,,\n  \n"),
+        csv.replace("\n", "\n\n  \n"),
+        (csv + ",,,\n\n,,,\n").replace("\n", "\r\n"),
+        "Title\n" + csv.replace("\n", "\n\n,,,\n  \n"),
         "Sales report,,,\n\nExported 2027-01-07\n" + csv,
         "sep=;\n" + csv.replace(",", ";").replace("Zoë;", "Zoë,"),
         csv.replace(",", "\t").replace("Zoë\t", "Zoë,"),
@@ -109,14 +111,14 @@ class CsvReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"id\",name\n,\n1,a\n,\n", "\"id\"\n\n1\n\n"})
+  @ValueSource(strings = {"\"id\",name\n,\n1,a\n,\n", "\uFEFF\"id\"\n\n1\n\n"})
   void readsEmptyRowsBelowAMarkedHeaderAsNulls(String text) throws IOException {
     assertThat(readRows(text)).map(List::getFirst).containsExactly(null, 1L, null);
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"id,name\r\n,\r\n1,a\r\n,\r\n", "id\r\n1\r\n\r\n", "Title,\nid,name\n1,a\n,\n"})
+      strings = {"id,name\r\n1,a\r\n,\r\n,\r\n", "id,name,\r\n,,\r\n1,a,\r\n", "id\r\n1\r\n\r\n", "Title,\nid,name\n1,a\n,\n"})
   void skipsEmptyRowsOfSpreadsheets(String text) throws IOException {
     assertThat(readRows(text)).map(List::getFirst).containsExactly(1L);
   }
@@ -124,8 +126,9 @@ class CsvReaderTest {
   @Test
   void doesNotTakeTheHeaderAboveNeedlessQuotesForAMark() throws IOException {
     assertThatThrownBy(() -> readRows("\"name\"\n\"a\"\n\n")).hasMessageContaining("empty_rows");
+    assertThatThrownBy(() -> readRows("\uFEFF\"name\"\n\"a\"\n\n")).hasMessageContaining("empty_rows");
     assertThat(readRows("\"name\"\r\n\"a\"\r\n\r\n")).hasSize(1);
-    assertThat(readRows("\"name\"\n\"a,b\"\n\"\"\n\"\"\"c\"\"\"\n\"\nd\n\"\n\n"))
+    assertThat(readRows("\uFEFF\"name\"\n\"a,b\"\n\"\"\n\"\"\"c\"\"\"\n\"\nd\n\"\n\n"))
         .map(row -> row.get(1))
         .containsExactly("a,b", "", "\"c\"", "\nd\n", null);
   }
@@ -146,38 +149,61 @@ class CsvReaderTest {
         .hasMessageContaining("the file is empty");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\r\n", "\r", "\r\r\n", "\n\n"})
+  void neverSkipsARowOfNullsBetweenValues(String lineEnding) throws IOException {
+    String text = "id,name\n1,a\n,\n2,b\n".replace("\n", lineEnding);
+
+    assertThatThrownBy(() -> readRows(text))
+        .hasMessageContainingAll(lineEnding.matches("\r\n?") ? "line 3" : "line 5", "empty_rows");
+    assertThat(readRows(text.getBytes(UTF_8), TestInput.SCHEMA, Map.of("empty_rows", "null")))
+        .map(List::getFirst)
+        .containsExactly(1L, null, 2L);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "journal/bug-crlf-null-rows-skipped.md",
+      value = "journal/bug-crlf-last-null-rows-skipped.md",
       withExceptions = AssertionError.class)
-  void neverSkipsARowOfNullsWithCarriageReturns() throws IOException {
+  void neverSkipsALastRowOfNullsWithCarriageReturns() throws IOException {
     try {
-      assertThat(readRows("id,name\r\n1,a\r\n,\r\n2,b\r\n")).hasSize(3);
+      assertThat(readRows("id,name\r\n1,a\r\n,\r\n")).hasSize(2);
     } catch (InvalidInputException e) {
       assertThat(e).hasMessageContaining("empty_rows");
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-quoted-single-column-gains-null.md",
-      withExceptions = AssertionError.class)
   void neverLoadsALastBlankLineBelowAQuotedHeaderAsNull() throws IOException {
-    try {
-      assertThat(readRows("\"id\"\n1\n\n")).hasSize(1);
-    } catch (InvalidInputException e) {
-      assertThat(e).hasMessageContaining("empty_rows");
-    }
+    assertThatThrownBy(() -> readRows("\"id\"\n1\n\n")).hasMessageContainingAll("line 3", "empty_rows");
+    assertThatThrownBy(() -> readRows("\uFEFFid\n1\n\n")).hasMessageContaining("empty_rows");
+    assertThat(readRows("\"id\"\r\n1\r\n\r\n")).hasSize(1);
+    assertThat(readRows("\uFEFF\"id\"\r\n1\r\n\r\n")).hasSize(1);
+  }
+
+  private List<List<Object>> readWithNullValue(String text, String nullValue) throws IOException {
+    return readRows(text.getBytes(UTF_8), TestInput.SCHEMA, Map.of("null_value", nullValue));
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-quoted-null-value.md", withExceptions = AssertionError.class)
   void keepsQuotedTextThatEqualsTheNullValue() throws IOException {
-    byte[] content = "id,name\n1,NA\n2,\"NA\"\n".getBytes(UTF_8);
-
-    assertThat(readRows(content, TestInput.SCHEMA, Map.of("null_value", "NA")))
+    assertThat(readWithNullValue("id,name\nNA,NA\n2,\"NA\"\n3,\n4,\"\"\n\"NA\",a\n", "NA"))
+        .map(row -> row.get(0) + " " + row.get(1))
+        .containsExactly("null null", "2 NA", "3 null", "4 ", "null a");
+    assertThat(readWithNullValue("name\n\"NA\"\n\nNA\n", "NA"))
         .map(row -> row.get(1))
-        .containsExactly(null, "NA");
+        .containsExactly("NA", null, null);
+  }
+
+  @Test
+  void requiresQuotesInTheOptionIfTheNullValueIsAlwaysQuoted() throws IOException {
+    String text = "\"id\",\"name\"\n\"1\",\"NA\"\n\"NA\",\"b\"\n";
+
+    assertThatThrownBy(() -> readWithNullValue(text, "NA"))
+        .hasMessageContainingAll("line 2", "null_value", "'\"NA\"'");
+    assertThat(readWithNullValue(text, "\"NA\""))
+        .map(row -> row.get(0) + " " + row.get(1))
+        .containsExactly("1 null", "null b");
   }
 
   @Test

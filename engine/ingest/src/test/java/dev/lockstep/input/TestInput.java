@@ -113,11 +113,15 @@ final class TestInput {
   }
 
   static Path writeParquet(Path directory, String query) throws SQLException {
+    return writeParquet(directory, query, "");
+  }
+
+  static Path writeParquet(Path directory, String query, String extraOptions) throws SQLException {
     Path file = directory.resolve("written.parquet");
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       statement.execute("SET autoinstall_known_extensions = false");
-      statement.execute("COPY (%s) TO '%s' (FORMAT parquet)".formatted(query, file));
+      statement.execute("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, file, extraOptions));
     }
     return file;
   }

@@ -29,6 +29,9 @@ class TextValuesTest {
           BIGINT      | ' +7.0 '                             | 7                           |
           BIGINT      | 1,234,567                            | 1234567                     |
           BIGINT      | 1e6                                  | 1000000                     |
+          BIGINT      | 1e+12                                | 1000000000000               |
+          DECIMAL     | 1.5E+3                               | 1500.00                     |
+          DECIMAL     | 1.5E12                               | 1500000000000.00            |
           BIGINT      | 1.000                                | 1000                        | decimal_separator=,
           BIGINT      | 1,000                                | 1000                        | decimal_separator=.
           DOUBLE      | 1.234                                | 1.234                       |
@@ -78,6 +81,9 @@ class TextValuesTest {
           BIGINT    | 1.000                     | decimal_separator      |
           BIGINT    | 1,000                     | decimal_separator      |
           BIGINT    | 1.23457E+17               | omits digits           |
+          BIGINT    | 1E+12                     | omits digits           |
+          DECIMAL   | 1.23457E+17               | omits digits           |
+          DECIMAL   | -1,23457E+11              | omits digits           | decimal_separator=,
           BIGINT    | 1e999999999               | out of range           |
           BIGINT    | N/A                       | null_value             |
           DOUBLE    | 1,5                       | decimal_separator      |

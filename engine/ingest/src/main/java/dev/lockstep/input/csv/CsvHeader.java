@@ -113,17 +113,22 @@ record CsvHeader(
   }
 
   /**
-   * Returns whether {@code text} starts with this header, with needless quotes around only its
-   * first name. That is how {@code lockstep sql} marks a result that has a row of NULLs.
+   * Returns whether the file starts with this header, with needless quotes around only its first
+   * name. That is how {@code lockstep sql} marks a result that has a row of NULLs. Many writers
+   * quote a single name, so there the mark also needs a byte order mark and an LF.
    */
-  boolean marksNullRows(String text) {
+  boolean marksNullRows(CsvRecords records) {
+    String text = records.getPrefix();
     String quotedName = '"' + names.getFirst() + '"';
+    if (names.size() == 1) {
+      return records.hasByteOrderMark()
+          && text.startsWith('"' + names.getFirst().replace("\"", "\"\"") + "\"\n")
+          && !QUOTED_PLAIN_LINE.matcher(text).find();
+    }
     return recordIndex == 0
         && CharMatcher.anyOf(delimiter + "\r\n").matchesNoneOf(quotedName)
         && text.startsWith(quotedName)
-        && (names.size() == 1
-            ? !QUOTED_PLAIN_LINE.matcher(text).find()
-            : !text.startsWith("\"", quotedName.length() + 1));
+        && !text.startsWith("\"", quotedName.length() + 1);
   }
 
   private long countMatches(ColumnMatcher matcher) {

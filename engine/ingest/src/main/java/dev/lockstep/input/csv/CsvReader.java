@@ -21,11 +21,14 @@ final class CsvReader extends ConvertingReader {
   private final InputFile file;
   private final InputOptions options;
   private @Nullable CsvRecords records;
+  private @Nullable NullValues nullValues;
   private List<String> names = List.of();
   private int columnCount;
   private long lineNumber = 1;
   private boolean hasRows;
   private boolean marksNullRows;
+
+  /** Whether the file has a title or an unnamed column, which programs do not write. */
   private boolean hasSpreadsheetLayout;
 
   /** In a file of one column: the NULLs, and the record after them, that are not yet returned. */
@@ -54,6 +57,10 @@ final class CsvReader extends ConvertingReader {
       if (options.columns() != null && !hasRows) {
         throw new InvalidInputException("the file is empty");
       }
+      if (nullValues != null && nullValues.getAmbiguousLineNumber() > 0) {
+        lineNumber = nullValues.getAmbiguousLineNumber();
+        throw nullValues.createAmbiguityError();
+      }
       return null;
     }
     hasRows = true;
@@ -63,6 +70,9 @@ final class CsvReader extends ConvertingReader {
     }
     @Nullable String[] fields = pendingFields;
     pendingFields = null;
+    if (nullValues != null) {
+      nullValues.seekLine(lineNumber);
+    }
     return convertRow(selectValues(fields));
   }
 
@@ -86,9 +96,11 @@ final class CsvReader extends ConvertingReader {
     for (int i = 0; i <= header.recordIndex(); i++) {
       opened.readRecord();
     }
-    marksNullRows = header.marksNullRows(opened.getPrefix());
-    hasSpreadsheetLayout =
-        header.recordIndex() > 0 || names.contains("") || opened.hasCarriageReturns();
+    marksNullRows = header.marksNullRows(opened);
+    hasSpreadsheetLayout = header.recordIndex() > 0 || names.contains("");
+    if (options.nullValue() != null) {
+      nullValues = register(new NullValues(file, options, header));
+    }
     return opened;
   }
 
@@ -100,6 +112,7 @@ final class CsvReader extends ConvertingReader {
 
   /** Returns the next row, or null at the end. Counts the NULLs of a single column before it. */
   private @Nullable String @Nullable [] readNextRecord(CsvRecords source) throws IOException {
+    long undecidedLineNumber = 0;
     while (true) {
       @Nullable String[] fields;
       try {
@@ -107,39 +120,48 @@ final class CsvReader extends ConvertingReader {
       } finally {
         lineNumber = source.getLineNumber();
       }
-      if (fields == null) {
-        lineNumber -= pendingNullCount;
-        if (pendingNullCount > 0 && !isEmptyRowNull()) {
+      if (fields == null || !isBlankRecord(fields)) {
+        // Spreadsheets end lines with CRLF, and write their unused rows below the last value.
+        boolean isPadding = fields == null && source.hasCarriageReturns();
+        if (undecidedLineNumber > 0 && !isPadding && (fields == null || names.size() > 1)) {
+          lineNumber = undecidedLineNumber;
+          throw new InvalidInputException(
+              "the row has no value, so it may be a row of NULLs or padding; set the option empty_rows to null or skip");
+        }
+        if (fields == null && findEmptyRowMeaning() != EmptyRows.NULL) {
           pendingNullCount = 0;
         }
-        return null;
-      }
-      if (!isBlankRecord(fields)) {
         return fields;
+      }
+      if (fields.length != names.size() && names.size() > 1) {
+        continue;
+      }
+      EmptyRows meaning = findEmptyRowMeaning();
+      if (meaning == null && undecidedLineNumber == 0) {
+        undecidedLineNumber = lineNumber;
       }
       if (names.size() == 1) {
         pendingNullCount += options.emptyRows() == EmptyRows.SKIP ? 0 : 1;
-      } else if (fields.length != names.size()) {
-        hasSpreadsheetLayout = true;
-      } else if (isEmptyRowNull()) {
+      } else if (meaning == EmptyRows.NULL) {
         return fields;
       }
     }
   }
 
-  /** Programs write a row of NULLs exactly as spreadsheets write an unused row. */
-  private boolean isEmptyRowNull() {
+  /**
+   * Programs write a row of NULLs exactly as spreadsheets write an unused row. Returns null if
+   * neither the options, the header nor the table tell them apart.
+   */
+  private @Nullable EmptyRows findEmptyRowMeaning() {
     if (options.emptyRows() != null) {
-      return options.emptyRows() == EmptyRows.NULL;
+      return options.emptyRows();
     }
     if (marksNullRows) {
-      return true;
+      return EmptyRows.NULL;
     }
-    if (hasSpreadsheetLayout || IntStream.range(0, columnCount).anyMatch(this::isRequired)) {
-      return false;
-    }
-    throw new InvalidInputException(
-        "the row has no value, so it may be a row of NULLs or padding; set the option empty_rows to null or skip");
+    return hasSpreadsheetLayout || IntStream.range(0, columnCount).anyMatch(this::isRequired)
+        ? EmptyRows.SKIP
+        : null;
   }
 
   private boolean isRequired(int valueIndex) {
@@ -175,7 +197,7 @@ final class CsvReader extends ConvertingReader {
         Column column = findColumn(valueCount);
         if (column != null) {
           repeatsHeader = repeatsHeader && field != null && isSameName(field, names.get(i));
-          values[valueCount] = isNull(field, column) ? null : field;
+          values[valueCount] = isNull(field, i, column) ? null : field;
         }
         valueCount++;
       } else if (!CsvRecords.isBlank(field)) {
@@ -200,11 +222,12 @@ final class CsvReader extends ConvertingReader {
   }
 
   /** Writers that quote every field write NULL as "", which only text and bytes can hold. */
-  private boolean isNull(@Nullable String field, Column column) {
+  private boolean isNull(@Nullable String field, int fieldIndex, Column column) {
     TypeKind kind = column.type().kind();
+    boolean holdsText = kind == TypeKind.VARCHAR || kind == TypeKind.BLOB;
     return field == null
-        || field.equals(options.nullValue())
-        || (kind != TypeKind.VARCHAR && kind != TypeKind.BLOB && field.isBlank());
+        || (nullValues != null && nullValues.isNull(fieldIndex, holdsText))
+        || (!holdsText && field.isBlank());
   }
 
   @Override

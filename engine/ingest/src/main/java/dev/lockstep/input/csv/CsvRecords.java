@@ -31,6 +31,7 @@ final class CsvRecords implements Closeable {
 
   private static final int PREFIX_CHARS = 1 << 10;
 
+  private final boolean hasByteOrderMark;
   private final String prefix;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
@@ -40,12 +41,19 @@ final class CsvRecords implements Closeable {
   /** With {@code trimsFields}, spaces around a field or its quotes are not part of it. */
   CsvRecords(InputFile file, InputOptions options, char delimiter, boolean trimsFields)
       throws IOException {
+    this(file, options, delimiter, trimsFields, /* nullText= */ null);
+  }
+
+  /** With {@code nullText}, that text is null if it is unquoted, instead of the empty field. */
+  CsvRecords(InputFile file, InputOptions options, char delimiter, boolean trimsFields, @Nullable String nullText)
+      throws IOException {
     BufferedReader text =
         new BufferedReader(
             new InputStreamReader(file.openStream(), options.encoding().newDecoder()));
     try {
       text.mark(1);
-      if (text.read() != BYTE_ORDER_MARK) {
+      hasByteOrderMark = text.read() == BYTE_ORDER_MARK;
+      if (!hasByteOrderMark) {
         text.reset();
       }
       CharBuffer start = CharBuffer.allocate(PREFIX_CHARS);
@@ -63,6 +71,7 @@ final class CsvRecords implements Closeable {
             .setDelimiter(delimiter)
             .setIgnoreSurroundingSpaces(trimsFields)
             .setQuoteMode(QuoteMode.ALL_NON_NULL)
+            .setNullString(nullText)
             .get()
             .parse(
                 new RecordLimit(
@@ -95,6 +104,10 @@ final class CsvRecords implements Closeable {
   /** Returns the start of the text, with its quotes. */
   String getPrefix() {
     return prefix;
+  }
+
+  boolean hasByteOrderMark() {
+    return hasByteOrderMark;
   }
 
   /** Returns whether the first line ends with CRLF or CR. */

@@ -6,9 +6,12 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.reader.ImpliedColumn;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.PandasIndex;
+import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.staging.ColumnMatcher;
 import java.util.List;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Type;
 
 /**
  * The table columns that a Parquet file supplies.
@@ -18,12 +21,30 @@ import java.util.List;
  */
 record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn> impliedColumns) {
   static ParquetMapping create(InputFile file, ParquetFooter footer, TableSchema schema) {
+    checkNoDurations(footer);
     ColumnMatcher matcher = new ColumnMatcher(schema);
     List<String> names = footer.getColumnNames();
     List<ImpliedColumn> implied =
         ImpliedColumn.selectOmitted(listImpliedColumns(file, footer), names, matcher);
     return new ParquetMapping(
         matcher.getColumns(ImpliedColumn.appendNames(names, implied)), implied);
+  }
+
+  /** Parquet stores a duration as a plain integer, whose unit differs between writers. */
+  static void checkNoDurations(ParquetFooter footer) {
+    List<String> names = footer.getColumnNames();
+    List<Byte> types;
+    try {
+      types = RecordedArrowSchema.listFields(footer).limit(names.size()).map(Field::typeType).toList();
+    } catch (RuntimeException _) {
+      return; // A malformed schema records no unit.
+    }
+    int index = types.indexOf(Type.Duration);
+    if (index >= 0) {
+      throw new InvalidInputException(
+          "column '%s' is a duration, whose unit would be lost; convert it to a number, such as its total seconds"
+              .formatted(names.get(index)));
+    }
   }
 
   static List<ImpliedColumn> listImpliedColumns(InputFile file, ParquetFooter footer) {

@@ -26,6 +26,9 @@ final class NumberParser {
   /** Such as 1,234 or 1.234: a fraction in one locale, and thousands in another. */
   private static final Pattern AMBIGUOUS = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
 
+  /** Spreadsheets shorten numbers of 12 or more digits to forms such as 1.23457E+17. */
+  private static final Pattern SHORTENED = Pattern.compile("E\\+(1[1-9]|[2-9]\\d)$");
+
   private final @Nullable Character decimalSeparator;
 
   /** Spreadsheets separate fields with semicolons in the locales that have a decimal comma. */
@@ -42,17 +45,28 @@ final class NumberParser {
       return Numbers.toInteger(integer, kind);
     }
     String plain = normalize(text, /* mayBeGrouped= */ true);
-    BigDecimal number = Numbers.parseBigDecimal(plain);
-    // Spreadsheets shorten long ids to forms such as 1.23457E+17.
+    BigDecimal number = parseExactNumber(plain);
     if (number.scale() < 0 && number.precision() > 1) {
-      throw new InvalidInputException(
-          "its scientific notation omits digits; export the column as text");
+      throw createOmittedDigitsError();
     }
     return Numbers.parseInteger(plain, kind);
   }
 
   BigDecimal parseDecimal(String text, ColumnType type) {
-    return Numbers.toDecimal(Numbers.parseBigDecimal(normalize(text, mayUseDecimalComma)), type);
+    return Numbers.toDecimal(parseExactNumber(normalize(text, mayUseDecimalComma)), type);
+  }
+
+  private static BigDecimal parseExactNumber(String plain) {
+    BigDecimal number = Numbers.parseBigDecimal(plain);
+    if (number.scale() < 0 && SHORTENED.matcher(plain).find()) {
+      throw createOmittedDigitsError();
+    }
+    return number;
+  }
+
+  private static InvalidInputException createOmittedDigitsError() {
+    return new InvalidInputException(
+        "its scientific notation omits digits; export the column as text");
   }
 
   Number parseFloatingPoint(String text, TypeKind kind) {

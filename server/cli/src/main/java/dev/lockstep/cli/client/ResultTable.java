@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 /** Rows of JSON values under column names. */
 record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
   private static final CharMatcher CSV_SPECIAL_CHARACTERS = CharMatcher.anyOf(",\"\r\n");
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   /** Converts the result of one statement of a query response. */
   static ResultTable fromQueryResult(JsonNode result) {
@@ -72,12 +73,10 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
 
   private void printCsv(PrintWriter output) {
     List<String> header = new ArrayList<>(columnNames.stream().map(ResultTable::quoteCsv).toList());
-    // These quotes tell a load that an empty row is a row of NULLs, and not a spreadsheet's
-    // padding.
-    if (!header.isEmpty()
-        && !header.getFirst().startsWith("\"")
-        && rows.stream().anyMatch(row -> row.stream().allMatch(ResultTable::isNull))) {
-      header.set(0, '"' + header.getFirst() + '"');
+    if (needsNullRowMark()) {
+      String name = header.getFirst();
+      // Many writers quote a single name, so there the quotes alone are no mark.
+      header.set(0, (header.size() == 1 ? BYTE_ORDER_MARK : "") + (name.startsWith("\"") ? name : '"' + name + '"'));
     }
     output.println(String.join(",", header));
     for (List<JsonNode> row : rows) {
@@ -86,6 +85,17 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
               .map(value -> isNull(value) ? "" : quoteCsv(formatText(value)))
               .collect(Collectors.joining(",")));
     }
+  }
+
+  /**
+   * Returns whether a load could take a row of NULLs for a spreadsheet's padding. With one column,
+   * it can only do so at the end.
+   */
+  private boolean needsNullRowMark() {
+    if (columnNames.size() == 1) {
+      return !rows.isEmpty() && isNull(rows.getLast().getFirst());
+    }
+    return !columnNames.isEmpty() && rows.stream().anyMatch(row -> row.stream().allMatch(ResultTable::isNull));
   }
 
   private void printJson(PrintWriter output) {

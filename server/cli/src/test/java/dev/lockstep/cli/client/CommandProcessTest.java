@@ -136,7 +136,8 @@ class CommandProcessTest {
            '0044-03-15 (BC)', '12345-01-01 00:00:00', '0044-03-15 (BC) 00:00:00+00');
         INSERT INTO d.source (text) VALUES (NULL), (NULL);
         CREATE OR REPLACE TABLE d.wide AS FROM d.source LIMIT 0;
-        CREATE OR REPLACE TABLE d.narrow (text VARCHAR)
+        CREATE OR REPLACE TABLE d.narrow (text VARCHAR);
+        CREATE OR REPLACE TABLE d.numbers ("a,b" BIGINT)
         """);
 
     CommandResult result =
@@ -144,7 +145,9 @@ class CommandProcessTest {
             """
             lockstep sql --format %1$s 'FROM d.source ORDER BY ALL' >wide.%1$s
             lockstep sql --format %1$s 'SELECT text FROM d.source ORDER BY ALL' >narrow.%1$s
-            lockstep commit --append d.wide wide.%1$s --append d.narrow narrow.%1$s
+            lockstep sql --format %1$s 'SELECT i8 AS "a,b" FROM d.source ORDER BY 1' >numbers.%1$s
+            lockstep commit --append d.wide wide.%1$s --append d.narrow narrow.%1$s \\
+              --append d.numbers numbers.%1$s
             """
                 .formatted(format));
 
@@ -154,5 +157,7 @@ class CommandProcessTest {
         .isEqualTo(runSql(query.formatted("FROM d.source")));
     assertThat(runSql(query.formatted("FROM d.narrow")))
         .isEqualTo(runSql(query.formatted("SELECT text FROM d.source")));
+    assertThat(runSql(query.formatted("FROM d.numbers")))
+        .isEqualTo(runSql(query.formatted("SELECT i8 AS \"a,b\" FROM d.source")));
   }
 }

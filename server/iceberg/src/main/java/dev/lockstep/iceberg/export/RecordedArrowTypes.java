@@ -1,15 +1,12 @@
 package dev.lockstep.iceberg.export;
 
+import dev.lockstep.input.parquet.RecordedArrowSchema;
 import dev.lockstep.parquet.ParquetFooter;
-import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.KeyValue;
-import org.apache.arrow.flatbuf.Message;
-import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
 
@@ -18,25 +15,14 @@ import org.apache.arrow.flatbuf.Type;
  * the Parquet types, and PyIceberg fails on one that Iceberg lacks.
  */
 final class RecordedArrowTypes {
-  /** The continuation marker and the length of an IPC message. */
-  private static final int MESSAGE_PREFIX_BYTES = 8;
-
   private static final int DECIMAL_BITS = 128;
   private static final Set<String> UTC_NAMES = Set.of("UTC", "+00:00");
 
   private RecordedArrowTypes() {}
 
   static boolean areSupported(ParquetFooter footer) {
-    return footer.findProperty("ARROW:schema").map(RecordedArrowTypes::areSupported).orElse(true);
-  }
-
-  private static boolean areSupported(String encodedSchema) {
     try {
-      ByteBuffer message = ByteBuffer.wrap(Base64.getDecoder().decode(encodedSchema));
-      Schema schema = new Schema();
-      Message.getRootAsMessage(message.position(MESSAGE_PREFIX_BYTES)).header(schema);
-      return IntStream.range(0, schema.fieldsLength())
-          .mapToObj(schema::fields)
+      return RecordedArrowSchema.listFields(footer)
           .allMatch(field -> hasSupportedType(field) && !hasUnsupportedExtension(field));
     } catch (RuntimeException _) {
       // The file's writer chose these bytes, and FlatBuffers validates nothing.
