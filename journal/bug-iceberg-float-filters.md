@@ -28,4 +28,4 @@ Not measured.
 
 ## Tests
 
-`test_range_includes_nan` in `test_pyiceberg.py` is expected to fail. The Spark case has no test.
+`test_range_includes_nan` in `test_pyiceberg.py` and `SparkReadTest.negativeZeroLiteralFindsZero` are expected to fail.

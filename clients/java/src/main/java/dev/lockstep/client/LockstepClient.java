@@ -110,7 +110,9 @@ public final class LockstepClient implements AutoCloseable {
    * compared with the committed ones instead of being applied.
    *
    * @throws LockstepException with {@code OUTCOME_UNKNOWN} if the cluster is unreachable; calling
-   *     again is safe. With {@code IDEMPOTENCY_KEY_REUSED} if the key has committed other changes. With {@code INVALID_DATA} if a write has no rows, but had some in an earlier run; see {@link Transaction#allowEmptyWrites}
+   *     again is safe. With {@code IDEMPOTENCY_KEY_REUSED} if the key has committed other changes.
+   *     With {@code INVALID_DATA} if a write has no rows, but had some in an earlier run; see
+   *     {@link Transaction#allowEmptyWrites}
    */
   public Committed runTransaction(String key, Consumer<Transaction> body) {
     int keyIndex = 0;

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delimiter the CSV field delimiter; by default the one that makes the header match
  * @param decimalSeparator '.' or ','; if set, the other one may group thousands
- * @param nullValue unquoted CSV text that stands for NULL, in addition to the empty field; in double quotes, it also matches quoted text
+ * @param nullValue unquoted CSV text that stands for NULL, in addition to the empty field; in
+ *     double quotes, it also matches quoted text
  * @param encoding the character set of CSV input
  * @param escape the character that precedes a quote or itself in a quoted CSV field
  * @param columns the column names of a CSV file that has no header

@@ -78,7 +78,8 @@ class AlteredValuesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 20_000})
-  void refusesParquetDurationWhoseUnitWouldBeLost(int rowCount, @TempDir Path directory) throws Exception {
+  void refusesParquetDurationWhoseUnitWouldBeLost(int rowCount, @TempDir Path directory)
+      throws Exception {
     Schema schema =
         new Schema(List.of(Field.nullable("id", new ArrowType.Duration(TimeUnit.MILLISECOND))));
     RowSource source =
@@ -86,7 +87,8 @@ class AlteredValuesTest {
             TestInput.writeParquet(
                 directory,
                 "SELECT range AS id FROM range(%d)".formatted(rowCount),
-                ", KV_METADATA {'ARROW:schema': '%s'}".formatted(Base64.getEncoder().encodeToString(schema.serializeAsMessage()))));
+                ", KV_METADATA {'ARROW:schema': '%s'}"
+                    .formatted(Base64.getEncoder().encodeToString(schema.serializeAsMessage()))));
 
     assertRefused(source, TestInput.SCHEMA, "column 'id' is a duration");
     assertThat(source.findLocalParquet(TestInput.SCHEMA)).isEmpty();

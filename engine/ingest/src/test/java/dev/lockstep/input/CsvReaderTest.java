@@ -118,7 +118,12 @@ class CsvReaderTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"id,name\r\n1,a\r\n,\r\n,\r\n", "id,name,\r\n,,\r\n1,a,\r\n", "id\r\n1\r\n\r\n", "Title,\nid,name\n1,a\n,\n"})
+      strings = {
+        "id,name\r\n1,a\r\n,\r\n,\r\n",
+        "id,name,\r\n,,\r\n1,a,\r\n",
+        "id\r\n1\r\n\r\n",
+        "Title,\nid,name\n1,a\n,\n"
+      })
   void skipsEmptyRowsOfSpreadsheets(String text) throws IOException {
     assertThat(readRows(text)).map(List::getFirst).containsExactly(1L);
   }
@@ -126,7 +131,8 @@ class CsvReaderTest {
   @Test
   void doesNotTakeTheHeaderAboveNeedlessQuotesForAMark() throws IOException {
     assertThatThrownBy(() -> readRows("\"name\"\n\"a\"\n\n")).hasMessageContaining("empty_rows");
-    assertThatThrownBy(() -> readRows("\uFEFF\"name\"\n\"a\"\n\n")).hasMessageContaining("empty_rows");
+    assertThatThrownBy(() -> readRows("\uFEFF\"name\"\n\"a\"\n\n"))
+        .hasMessageContaining("empty_rows");
     assertThat(readRows("\"name\"\r\n\"a\"\r\n\r\n")).hasSize(1);
     assertThat(readRows("\uFEFF\"name\"\n\"a,b\"\n\"\"\n\"\"\"c\"\"\"\n\"\nd\n\"\n\n"))
         .map(row -> row.get(1))
@@ -175,7 +181,8 @@ class CsvReaderTest {
 
   @Test
   void neverLoadsALastBlankLineBelowAQuotedHeaderAsNull() throws IOException {
-    assertThatThrownBy(() -> readRows("\"id\"\n1\n\n")).hasMessageContainingAll("line 3", "empty_rows");
+    assertThatThrownBy(() -> readRows("\"id\"\n1\n\n"))
+        .hasMessageContainingAll("line 3", "empty_rows");
     assertThatThrownBy(() -> readRows("\uFEFFid\n1\n\n")).hasMessageContaining("empty_rows");
     assertThat(readRows("\"id\"\r\n1\r\n\r\n")).hasSize(1);
     assertThat(readRows("\uFEFF\"id\"\r\n1\r\n\r\n")).hasSize(1);

@@ -121,7 +121,8 @@ final class TestInput {
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       statement.execute("SET autoinstall_known_extensions = false");
-      statement.execute("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, file, extraOptions));
+      statement.execute(
+          "COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, file, extraOptions));
     }
     return file;
   }

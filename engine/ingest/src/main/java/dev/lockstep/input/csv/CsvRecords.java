@@ -45,7 +45,12 @@ final class CsvRecords implements Closeable {
   }
 
   /** With {@code nullText}, that text is null if it is unquoted, instead of the empty field. */
-  CsvRecords(InputFile file, InputOptions options, char delimiter, boolean trimsFields, @Nullable String nullText)
+  CsvRecords(
+      InputFile file,
+      InputOptions options,
+      char delimiter,
+      boolean trimsFields,
+      @Nullable String nullText)
       throws IOException {
     BufferedReader text =
         new BufferedReader(

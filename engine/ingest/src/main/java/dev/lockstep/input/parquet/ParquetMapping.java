@@ -35,7 +35,8 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
     List<String> names = footer.getColumnNames();
     List<Byte> types;
     try {
-      types = RecordedArrowSchema.listFields(footer).limit(names.size()).map(Field::typeType).toList();
+      types =
+          RecordedArrowSchema.listFields(footer).limit(names.size()).map(Field::typeType).toList();
     } catch (RuntimeException _) {
       return; // A malformed schema records no unit.
     }

@@ -76,7 +76,10 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
     if (needsNullRowMark()) {
       String name = header.getFirst();
       // Many writers quote a single name, so there the quotes alone are no mark.
-      header.set(0, (header.size() == 1 ? BYTE_ORDER_MARK : "") + (name.startsWith("\"") ? name : '"' + name + '"'));
+      header.set(
+          0,
+          (header.size() == 1 ? BYTE_ORDER_MARK : "")
+              + (name.startsWith("\"") ? name : '"' + name + '"'));
     }
     output.println(String.join(",", header));
     for (List<JsonNode> row : rows) {
@@ -95,7 +98,8 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
     if (columnNames.size() == 1) {
       return !rows.isEmpty() && isNull(rows.getLast().getFirst());
     }
-    return !columnNames.isEmpty() && rows.stream().anyMatch(row -> row.stream().allMatch(ResultTable::isNull));
+    return !columnNames.isEmpty()
+        && rows.stream().anyMatch(row -> row.stream().allMatch(ResultTable::isNull));
   }
 
   private void printJson(PrintWriter output) {

@@ -103,7 +103,8 @@ class OneShotInputTest extends JavaClientTestBase {
     Consumer<Transaction> body =
         transaction -> {
           if (hasQuery) {
-            assertThat(transaction.query(Query.of("FROM " + table + " WHERE id < 0")).getRows()).isEmpty();
+            assertThat(transaction.query(Query.of("FROM " + table + " WHERE id < 0")).getRows())
+                .isEmpty();
           }
           transaction.overwrite(table, "true", wrapIterator(ids));
         };
@@ -181,7 +182,8 @@ class OneShotInputTest extends JavaClientTestBase {
           RowSource rows = createOneShotRows(1L, 2L);
           if (usesHandle) {
             StagingHandle handle = transaction.createStagingHandle(table);
-            transaction.overwrite("true", List.of(handle.stageRows(rows, config.storeCredentials())));
+            transaction.overwrite(
+                "true", List.of(handle.stageRows(rows, config.storeCredentials())));
           } else {
             transaction.overwrite(table, "true", rows);
           }
@@ -190,7 +192,9 @@ class OneShotInputTest extends JavaClientTestBase {
     // The first response is the conflict.
     FaultyProxy.Fault fault =
         (request, isResponse) ->
-            isResponse && request.equals("POST /v1/commits") && responseCount.incrementAndGet() == 2;
+            isResponse
+                && request.equals("POST /v1/commits")
+                && responseCount.incrementAndGet() == 2;
 
     try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), fault);
         LockstepClient proxied = connectThrough(proxy, Duration.ZERO)) {
