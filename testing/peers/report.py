@@ -125,20 +125,25 @@ def format_comparison(load: float, runs: dict[str, list[dict]]) -> str:
             for name, value in extract_measures(run).items():
                 values[name][system].append(value)
     headings = systems + [
-        "lockstep / limit" if system == "limit" else f"{system} / lockstep" for system in other_systems
+        "lockstep / limit" if system == "limit" else f"{system} / lockstep"
+        for system in other_systems
     ]
     lines += ["", f"| Median (worst) | {' | '.join(headings)} |", "|---|" + "--:|" * len(headings)]
     for name, row in values.items():
         pick_worst = min if name == "acknowledged_commits_per_s" else max
         cells = [
-            f"{statistics.median(row[system]):,.2f} ({pick_worst(row[system]):,.2f})" if row[system] else ""
+            f"{statistics.median(row[system]):,.2f} ({pick_worst(row[system]):,.2f})"
+            if row[system]
+            else ""
             for system in systems
         ]
         for system in other_systems:
             if "percent" in name or pick_worst is min:
                 cells.append("")
             elif system == "limit":
-                cells.append(format_ratio(row["lockstep"], row[system], max) if "query" in name else "")
+                cells.append(
+                    format_ratio(row["lockstep"], row[system], max) if "query" in name else ""
+                )
             else:
                 cells.append(format_ratio(row[system], row["lockstep"], min))
         lines.append(f"| {name} | {' | '.join(cells)} |")
@@ -149,13 +154,18 @@ def format_runs(results: Results) -> str:
     """Returns a CSV with one line per run."""
     rows = [
         {"system": system, "load": load, "correct": int(run["correct"])}
-        | {name: f"{value:.4g}" if value < 1000 else round(value) for name, value in extract_measures(run).items()}
+        | {
+            name: f"{value:.4g}" if value < 1000 else round(value)
+            for name, value in extract_measures(run).items()
+        }
         for load, by_system in results.items()
         for system, runs in by_system.items()
         for run in runs
     ]
     text = io.StringIO()
-    writer = csv.DictWriter(text, list(dict.fromkeys(name for row in rows for name in row)), lineterminator="\n")
+    writer = csv.DictWriter(
+        text, list(dict.fromkeys(name for row in rows for name in row)), lineterminator="\n"
+    )
     writer.writeheader()
     writer.writerows(rows)
     return text.getvalue()
@@ -229,7 +239,10 @@ def plot_load(results: Results, path: Path) -> None:
         for field in ("p50_ms", "p99_ms"):
             lines = {
                 system: [
-                    (load, statistics.median(run["latencies"][series][field] for run in runs[system]))
+                    (
+                        load,
+                        statistics.median(run["latencies"][series][field] for run in runs[system]),
+                    )
                     for load, runs in results.items()
                     if runs[system]
                 ]
@@ -289,7 +302,9 @@ def main() -> None:
         print("" if held_load is None else f"{held_load:g}")
     else:
         print("\n".join(format_comparison(load, runs) for load, runs in reversed(results.items())))
-        all_runs = [run for by_system in results.values() for runs in by_system.values() for run in runs]
+        all_runs = [
+            run for by_system in results.values() for runs in by_system.values() for run in runs
+        ]
         sys.exit(0 if all(run["correct"] for run in all_runs) else 1)
 
 

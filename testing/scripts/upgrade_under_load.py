@@ -1,10 +1,11 @@
 """Upgrades a cluster by the steps in CHANGELOG.md while the previous release's clients use it.
 
-Usage: upgrade_under_load.py PREVIOUS_TREE CURRENT_TREE CLUSTER_DIRECTORY
+Usage: upgrade_under_load.py PREVIOUS_COMMIT PREVIOUS_TREE CURRENT_TREE CLUSTER_DIRECTORY
 
 The previous release's Python client must be on PYTHONPATH.
 """
 
+import csv
 import json
 import os
 import signal
@@ -14,16 +15,39 @@ import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import lockstep
+import psycopg
 import pyarrow as pa
 
-PREVIOUS_TREE, CURRENT_TREE, CLUSTER_DIRECTORY = map(Path, sys.argv[1:])
+
+@dataclass(frozen=True)
+class Release:
+    python_directory: str
+    # The nodes of one group stop together, as a change of the storage format requires.
+    node_groups: list[list[str]]
+    java_retry_outcome: str
+    python_key_reuse_outcome: str
+
+
+RELEASES = {
+    # This Java client sends no rows for a committed key, so a replay cannot be confirmed.
+    "a850cde": Release(
+        "python", [["node-0", "node-1"]], "IDEMPOTENCY_KEY_REUSED", "INVALID_REQUEST"
+    ),
+    "989b95bc": Release(
+        "clients/python", [["node-0"], ["node-1"]], "true", "IDEMPOTENCY_KEY_REUSED"
+    ),
+}
+RELEASE = RELEASES[sys.argv[1]]
+PREVIOUS_TREE, CURRENT_TREE, CLUSTER_DIRECTORY = map(Path, sys.argv[2:])
+MEMBER_NAMES = [f"{role}-{index}" for role in ("catalog", "store") for index in range(3)]
 WRITER_COUNT = 6
 READER_COUNT = 3
-PHASE_DURATION_S = 20
+PHASE_DURATION_S = 10
 RETRY_TIMEOUT_S = 600
 SCHEMA = [
     "CREATE SCHEMA up",
@@ -93,10 +117,37 @@ def read_cluster() -> Any:
     return json.loads((CLUSTER_DIRECTORY / "cluster.json").read_text())
 
 
-def create_client() -> lockstep.Client:
-    cluster = read_cluster()
-    urls = [process["url"] for process in cluster["processes"] if process["role"] == "node"]
-    return lockstep.Client(urls, cluster["token"], retry_timeout_s=RETRY_TIMEOUT_S)
+def list_nodes() -> list[Any]:
+    return [process for process in read_cluster()["processes"] if process["role"] == "node"]
+
+
+def create_client(token: str | None = None) -> lockstep.Client:
+    urls = [node["url"] for node in list_nodes()]
+    return lockstep.Client(urls, token or read_cluster()["token"], retry_timeout_s=RETRY_TIMEOUT_S)
+
+
+def run_postgres_job() -> str | None:
+    """Runs a keyed transaction on the PostgreSQL port, and returns its version."""
+    with psycopg.connect(
+        host="127.0.0.1",
+        port=list_nodes()[0]["pg_port"],
+        password=read_cluster()["token"],
+        options="-c lockstep.idempotency_key=postgres",
+    ) as connection:
+        connection.execute("INSERT INTO up.jobs VALUES (%s)", [-10])
+        connection.execute("INSERT INTO up.jobs VALUES (-20)")
+        connection.commit()
+        return connection.info.parameter_status("lockstep.committed_version")
+
+
+def create_token(name: str) -> dict[str, str]:
+    output = run_lockstep(PREVIOUS_TREE, "token", "create", name, "--read=up", "--format=csv")
+    return next(csv.DictReader(output.splitlines()))
+
+
+def read_jobs(token: str | None = None, **selector: Any) -> list[int]:
+    result = create_client(token).query("FROM up.jobs ORDER BY batch", **selector)
+    return list(result.table["batch"].to_pylist())
 
 
 def is_running(pid: int) -> bool:
@@ -118,6 +169,16 @@ def upgrade_processes(*names: str) -> None:
     while (result := subprocess.run(status, capture_output=True)).returncode != 0:
         assert time.monotonic() < deadline, result.stdout
     print("Upgraded", *names, flush=True)
+
+
+def restart_cluster() -> None:
+    """Restarts all processes from their disks, with node configs that have no ``retention``."""
+    run_lockstep(CURRENT_TREE, "cluster", "down")
+    path = CLUSTER_DIRECTORY / "settings.json"
+    settings = json.loads(path.read_text())
+    del settings["options"]["node_options"]["retention"]
+    path.write_text(json.dumps(settings))
+    run_lockstep(CURRENT_TREE, "cluster", "up")
 
 
 class Load:
@@ -169,14 +230,17 @@ def upgrade_cluster() -> None:
         writers = [executor.submit(load.run_writer, writer) for writer in range(WRITER_COUNT)]
         readers = [executor.submit(load.run_reader) for _ in range(READER_COUNT)]
         try:
-            time.sleep(PHASE_DURATION_S)
+            time.sleep(2 * PHASE_DURATION_S)
             previous_commit_count = sum(load.acknowledged_batches)
-            upgrade_processes("node-0", "node-1")
-            for name in ("catalog-0", "catalog-1", "catalog-2", "store-0"):
+            for names in RELEASE.node_groups:
+                upgrade_processes(*names)
+                time.sleep(PHASE_DURATION_S)
+            for name in MEMBER_NAMES:
                 upgrade_processes(name)
-            time.sleep(PHASE_DURATION_S)
+            time.sleep(2 * PHASE_DURATION_S)
         finally:
             load.stop_event.set()
+    restart_cluster()
     load.check_latest_version()
     client = create_client()
     for writer, versions in enumerate(writers):
@@ -189,31 +253,53 @@ def upgrade_cluster() -> None:
 
 
 def check_upgraded_settings() -> None:
-    cluster = read_cluster()
-    url = next(process["url"] for process in cluster["processes"] if process["role"] == "node")
-    headers = {"Authorization": f"Bearer {cluster['token']}"}
+    url = list_nodes()[0]["url"]
+    headers = {"Authorization": f"Bearer {read_cluster()['token']}"}
     with urllib.request.urlopen(urllib.request.Request(f"{url}/metrics", headers=headers)) as body:
         assert b"\nlockstep_witnesses_enabled 1" in body.read()
     print(run_lockstep(CURRENT_TREE, "retention", "show"))
     print(run_lockstep(CURRENT_TREE, "verify"))
 
 
+def check_client_retries() -> None:
+    outcomes = run_previous_java_job("1", "2", "2")
+    assert outcomes == [RELEASE.java_retry_outcome, "false", RELEASE.java_retry_outcome], outcomes
+    outcomes = run_python_job(PREVIOUS_TREE / RELEASE.python_directory, "0", "9")
+    assert outcomes == ["True", RELEASE.python_key_reuse_outcome], outcomes
+    outcomes = run_python_job(CURRENT_TREE / "clients/python", "0", "9")
+    assert outcomes == ["True", "IDEMPOTENCY_KEY_REUSED"], outcomes
+
+
+def check_token_is_revoked(token: str) -> None:
+    try:
+        read_jobs(token)
+    except lockstep.LockstepError as error:
+        if error.code != "UNAUTHENTICATED":
+            raise
+    else:
+        raise AssertionError("a revoked token can read after the upgrade")
+
+
 def main() -> None:
     CLUSTER_DIRECTORY.mkdir()
-    run_lockstep(PREVIOUS_TREE, "cluster", "up", "--store-profile=s3", "--jvm-option=-Xmx1g")
+    options = ["--store-nodes=3", "--store-profile=s3", "--jvm-option=-Xmx1g"]
     try:
+        run_lockstep(PREVIOUS_TREE, "cluster", "up", *options)
         create_client().commit("schema", [lockstep.Sql(sql) for sql in SCHEMA])
         assert run_previous_java_job("1") == ["false"]
-        assert run_python_job(PREVIOUS_TREE / "python", "0") == ["False"]
+        run_lockstep(PREVIOUS_TREE, "tag", "create", "first-job")
+        assert run_python_job(PREVIOUS_TREE / RELEASE.python_directory, "0") == ["False"]
+        postgres_version = run_postgres_job()
+        valid_token, revoked_token = create_token("valid"), create_token("revoked")
+        run_lockstep(PREVIOUS_TREE, "token", "revoke", revoked_token["id"])
+
         upgrade_cluster()
-        # That Java client sends no rows for a committed key, so a replay cannot be confirmed.
-        outcomes = run_previous_java_job("1", "2", "2")
-        assert outcomes == ["IDEMPOTENCY_KEY_REUSED", "false", "IDEMPOTENCY_KEY_REUSED"], outcomes
-        assert run_python_job(PREVIOUS_TREE / "python", "0", "9") == ["True", "INVALID_REQUEST"]
-        outcomes = run_python_job(CURRENT_TREE / "clients/python", "0", "9")
-        assert outcomes == ["True", "IDEMPOTENCY_KEY_REUSED"], outcomes
-        jobs = create_client().query("FROM up.jobs ORDER BY batch").table
-        assert jobs["batch"].to_pylist() == [-2, -1, 0, 1, 2]
+
+        check_client_retries()
+        assert run_postgres_job() == postgres_version
+        assert read_jobs(valid_token["token"]) == [-20, -10, -2, -1, 0, 1, 2]
+        assert read_jobs(tag="first-job") == [-1, 1]
+        check_token_is_revoked(revoked_token["token"])
         check_upgraded_settings()
     finally:
         run_lockstep(CURRENT_TREE, "cluster", "down")
