@@ -131,6 +131,7 @@ def run_postgres_job() -> str | None:
     with psycopg.connect(
         host="127.0.0.1",
         port=list_nodes()[0]["pg_port"],
+        user="lockstep",
         password=read_cluster()["token"],
         options="-c lockstep.idempotency_key=postgres",
     ) as connection:
