@@ -61,7 +61,7 @@ a rollup's new rows overlap only its last file.
 A tenant has rows in every time range, so erasing one must rewrite the history once. Any fixed delay therefore makes the output
 proportional to the history. The delay is now proportional to the affected bytes, which holds a table at 32 KiB/s, and one rewrite applies
 every delete that has arrived. Ten deleted customers cost 0.89 times the history in total. Erasure needs a bound, so the delay ends at
-7 days; beyond 18 GiB per table the output grows again, by one rewrite a week. A delete's age is stored in its entry, because a node's own
+3 days, which lets two delays fit the promised week; beyond 8 GiB per table the output grows again, by one rewrite in 3 days. A delete's age is stored in its entry, because a node's own
 timeline would restart with the node.
 
 On one real node with `retention=2m`, write amplification fell from 16.7 at `a850cde` to 3.2, and files per query from 4.9 to 4.4. Each is one

@@ -27,10 +27,11 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   /** A delete waits one second for this many bytes of the files that it affects. */
   private static final long PURGE_BYTES_PER_SECOND = 32 << 10;
 
-  private static final Duration MAX_PURGE_DELAY = Duration.ofDays(7);
-
-  /** Leaves a day of {@link #MAX_PURGE_DELAY} for the hourly check to find the file. */
-  private static final Duration REPLACED_ROW_DELAY = MAX_PURGE_DELAY.minusDays(1);
+  /**
+   * A keyed row can wait twice, as a deleted row and as a replaced one. That leaves one of the
+   * promised 7 days for the hourly check, the rewrites and the expiry of older versions.
+   */
+  private static final Duration MAX_PURGE_DELAY = Duration.ofDays(3);
 
   /** About the number of sealed files at which a delete has the longest delay. */
   private static final int MAX_FILES_PER_DELETE = 512;
@@ -93,7 +94,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
             file ->
                 !FileWeights.getFile(file).location().isPacked()
                     && Math.abs(now.getEpochSecond() - file.epochSecond())
-                        >= REPLACED_ROW_DELAY.toSeconds()
+                        >= MAX_PURGE_DELAY.toSeconds()
                     && isAvailable.test(file)
                     && hasNewerOverlap(file)));
   }

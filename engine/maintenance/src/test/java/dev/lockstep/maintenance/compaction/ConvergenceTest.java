@@ -183,7 +183,7 @@ class ConvergenceTest {
   }
 
   @Test
-  void erasesReplacedRowWithinSevenDaysAndThenStops() {
+  void erasesReplacedRowWithinThreeDaysAndThenStops() {
     createTable(List.of(ID), List.of());
     appendFiles(3, 2_000);
     compactTable(ALL_AGED);
@@ -192,7 +192,7 @@ class ConvergenceTest {
     warehouse.metrics.compactionBytesWritten.reset();
     assertThat(countStoredRows()).isEqualTo(6_001);
 
-    compactAfterDays(7);
+    compactAfterDays(3);
     assertThat(countStoredRows()).isEqualTo(6_000);
     assertThat(getWrittenBytes()).isLessThan(getTableBytes() / 2);
 
