@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the PostgreSQL port
-- Known issue: On the PostgreSQL port, `(SELECT -n AS n FROM t) ORDER BY n::int`, with a redundant cast outside the parentheses, sorts by the alias and not by the column `n`.
 
 ## Symptom
 
@@ -12,12 +11,12 @@ That query returns its rows in the opposite order to PostgreSQL's. Without the p
 
 ## Cause
 
-The redundant cast leaves a bare name, which DuckDB takes for the alias. `KeyParser` qualifies such a name only if its scope has the input
-column, and `QueryParser.readQuery` reads an ORDER BY after parentheses in a scope without the inner query's relations.
+The redundant cast left a bare name, which DuckDB took for the alias. `KeyParser` qualifies such a name only if its scope has the input
+column, and an ORDER BY after parentheses was read in a scope without the inner query's relations.
 
 ## Fix
 
-Read the modifiers of a lone query in parentheses in the scope of that query.
+The modifiers after a lone query in parentheses are read in the scope of that query.
 
 ## Failed attempts
 
@@ -29,4 +28,4 @@ None.
 
 ## Tests
 
-`NameResolutionTest.sortsAParenthesizedQueryByItsInputColumn` is expected to fail.
+`NameResolutionTest.sortsAParenthesizedQueryByItsInputColumn` failed without the fix. `cases/names.sql` compares eleven forms with PostgreSQL.

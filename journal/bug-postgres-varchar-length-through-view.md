@@ -2,9 +2,8 @@
 
 - Ids: N7
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known bugs
-- Known issue: On the PostgreSQL port, `CREATE TABLE AS` drops the limit of a `varchar(n)` that it reads through a view or a `UNION`, so the new column accepts longer values.
 
 ## Symptom
 
@@ -12,11 +11,11 @@ The new column accepts a value that PostgreSQL refuses, and keeps trailing space
 
 ## Cause
 
-A view records no lengths, and a value that is merged from several, as by `UNION`, `USING` or `COALESCE`, loses its length.
+A view recorded no lengths, and a value that was merged from several, as by `UNION`, `USING` or `COALESCE`, lost its length.
 
 ## Fix
 
-A view must store the lengths of its columns, and a merged value must keep a length that all its inputs have.
+A view stores the lengths of its columns. A value that is merged from several keeps a length that all of them have.
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-None.
+An optional field in a view and in its change. A view of an earlier release has no lengths until it is created again.
 
 ## Tests
 
-`ValueSemanticsTest.copiesTheLengthOfAVarcharThroughAView` is expected to fail.
+`ValueSemanticsTest.copiesTheLengthOfAVarcharThroughAView` failed without the fix. `cases/coercions.sql` compares 14 forms with PostgreSQL.

@@ -40,3 +40,34 @@ max(round(random()::numeric / 3, 1)), max(length((random() * 9)::int::text)) FRO
 -- CREATE TABLE AS copies the length of a varchar.
 CREATE TABLE scratch AS SELECT code::varchar(3) AS code FROM events WHERE id = 1 ;; CREATE TABLE scratch_copy AS TABLE scratch
   ;; INSERT INTO scratch_copy VALUES ('ab     ') ;; SELECT code, length(code) FROM scratch_copy ORDER BY 1
+
+-- The length of a varchar(n) through views and merged values
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT a FROM scratch UNION SELECT b FROM scratch
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT a FROM scratch UNION ALL SELECT c FROM scratch
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT coalesce(a, b) AS a FROM scratch
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT coalesce(a, 'x') AS a FROM scratch
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT greatest(a, b) AS a FROM scratch
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT nullif(a, b) AS a FROM scratch
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT max(a) AS a FROM scratch
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT CASE WHEN a = c THEN a ELSE b END AS a FROM scratch
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT CASE WHEN a = c THEN a END AS a FROM scratch
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT (SELECT a FROM scratch) AS a
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT a FROM scratch s FULL JOIN scratch t USING (a)
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT * FROM (SELECT a FROM scratch) s JOIN (SELECT b AS a FROM scratch) t USING (a)
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE scratch_copy AS SELECT * FROM (VALUES ('a'::varchar(2)), ('b'::varchar(2))) v (a) WHERE false
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE VIEW scratch_v (x, a) AS SELECT c, b FROM scratch
+  ;; CREATE VIEW scratch_w AS SELECT a FROM scratch_v ;; CREATE TABLE scratch_copy AS TABLE scratch_w
+  ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy

@@ -47,3 +47,16 @@ x / 2 AS x FROM (SELECT id AS x FROM events) s GROUP BY 1 HAVING x / 2 > 1 ORDER
 WITH "Events" AS (SELECT * FROM events WHERE id = 1) SELECT (SELECT count(*) FROM "Events"), count(*) FROM events
 count(*) FROM events "Events" WHERE "Events".id > 2
 CREATE VIEW scratch AS SELECT id / 2 AS id FROM events GROUP BY 1 HAVING id / 2 > 1 ;; TABLE scratch
+
+-- Modifiers after a query in parentheses
+BEGIN ;; (SELECT -id AS id FROM events) ORDER BY id::bigint
+BEGIN ;; (SELECT -id AS id FROM events) ORDER BY id + 0 LIMIT 3
+BEGIN ;; ((SELECT -id AS id FROM events)) ORDER BY id
+BEGIN ;; ((SELECT -id AS id FROM events) ORDER BY id::bigint) LIMIT 2
+BEGIN ;; (SELECT code FROM events) ORDER BY n / 2, id
+BEGIN ;; (SELECT code FROM events ORDER BY id) LIMIT 2
+BEGIN ;; (SELECT id FROM events UNION SELECT n FROM events) ORDER BY id
+BEGIN ;; (VALUES (2), (1)) ORDER BY column1
+BEGIN ;; (TABLE customers) ORDER BY 1
+WITH c AS (SELECT -id AS id FROM events) (SELECT -id AS id FROM c) ORDER BY id::bigint
+BEGIN ;; (WITH c AS (SELECT -id AS id FROM events) SELECT -id AS id FROM c) ORDER BY id::bigint

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Aliases that collide with columns and tables. The expected rows are those of PostgreSQL 15. */
 class NameResolutionTest extends EndpointTestBase {
@@ -55,9 +54,6 @@ class NameResolutionTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-postgres-parenthesized-query-order.md",
-      withExceptions = AssertionError.class)
   void sortsAParenthesizedQueryByItsInputColumn() throws SQLException {
     assertThat(query("(SELECT -n AS n FROM t) ORDER BY n::int"))
         .containsExactly("-9", "-10", "-25");

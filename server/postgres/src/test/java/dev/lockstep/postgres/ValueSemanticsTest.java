@@ -121,9 +121,6 @@ class ValueSemanticsTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-postgres-varchar-length-through-view.md",
-      withExceptions = AssertionError.class)
   void copiesTheLengthOfAVarcharThroughAView() throws SQLException {
     execute("CREATE TABLE codes (code varchar(2)); CREATE VIEW code_view AS TABLE codes");
     execute("CREATE TABLE copied AS TABLE code_view");

@@ -43,7 +43,12 @@ public sealed interface Change {
   record DropTable(TableTarget target) implements OnTable {}
 
   /** Creates a view, or replaces one if {@code replace} is set. */
-  record PutView(TableName name, String sql, boolean replace) implements Change {}
+  record PutView(TableName name, String sql, List<Integer> maxLengths, boolean replace)
+      implements Change {
+    public PutView(TableName name, String sql, boolean replace) {
+      this(name, sql, List.of(), replace);
+    }
+  }
 
   /** Drops a view. */
   record DropView(TableName name) implements Change {}

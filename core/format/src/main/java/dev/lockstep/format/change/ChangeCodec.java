@@ -32,8 +32,13 @@ final class ChangeCodec {
       case Change.RenameTable(var target, var newName) ->
           proto.getRenameTableBuilder().setTarget(target.toProto()).setNewName(newName.toProto());
       case Change.DropTable(var target) -> proto.setDropTable(target.toProto());
-      case Change.PutView(var name, String sql, boolean replace) ->
-          proto.getPutViewBuilder().setName(name.toProto()).setSql(sql).setReplace(replace);
+      case Change.PutView(var name, String sql, var maxLengths, boolean replace) ->
+          proto
+              .getPutViewBuilder()
+              .setName(name.toProto())
+              .setSql(sql)
+              .addAllMaxLengths(maxLengths)
+              .setReplace(replace);
       case Change.DropView(var name) -> proto.setDropView(name.toProto());
       case Change.WriteRows(var target, var contents, var keyHashes) -> {
         var write = proto.getWriteRowsBuilder().setTarget(target.toProto());
@@ -101,7 +106,10 @@ final class ChangeCodec {
       case PUT_VIEW -> {
         var view = proto.getPutView();
         yield new Change.PutView(
-            TableName.fromProto(view.getName()), view.getSql(), view.getReplace());
+            TableName.fromProto(view.getName()),
+            view.getSql(),
+            view.getMaxLengthsList(),
+            view.getReplace());
       }
       case DROP_VIEW -> new Change.DropView(TableName.fromProto(proto.getDropView()));
       case WRITE_ROWS -> decodeWriteRows(proto.getWriteRows());

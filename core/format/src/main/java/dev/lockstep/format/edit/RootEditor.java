@@ -219,7 +219,8 @@ final class RootEditor {
       dropView(view.name());
     }
     changedTables.add(claimName(view.name()));
-    namespace.putRelation(view.name(), new Relation.View(view.name().name(), view.sql()));
+    namespace.putRelation(
+        view.name(), new Relation.View(view.name().name(), view.sql(), view.maxLengths()));
   }
 
   private void dropView(TableName name) {

@@ -3,6 +3,7 @@ package dev.lockstep.format.root;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.tree.Tree;
 import dev.lockstep.format.tree.TreeType;
+import java.util.List;
 
 /** A table or view in a dataset's tree. */
 public sealed interface Relation {
@@ -14,6 +15,14 @@ public sealed interface Relation {
   /** A table, represented by its manifest. */
   record TableLink(String name, NodeRef manifest) implements Relation {}
 
-  /** A view: a SELECT statement that is bound at the version being read. */
-  record View(String name, String sql) implements Relation {}
+  /**
+   * A view: a SELECT statement that is bound at the version being read.
+   *
+   * @param maxLengths for each of the first columns, the n of PostgreSQL's {@code varchar(n)}, or 0
+   */
+  record View(String name, String sql, List<Integer> maxLengths) implements Relation {
+    public int getMaxLength(int columnIndex) {
+      return columnIndex < maxLengths.size() ? maxLengths.get(columnIndex) : 0;
+    }
+  }
 }

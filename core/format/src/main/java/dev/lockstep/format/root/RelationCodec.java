@@ -15,7 +15,8 @@ final class RelationCodec implements NodeCodec<Relation> {
     var proto = RootProtos.Relation.newBuilder().setName(relation.name());
     switch (relation) {
       case Relation.TableLink table -> children.add(table.manifest());
-      case Relation.View view -> proto.setViewSql(view.sql());
+      case Relation.View view ->
+          proto.setViewSql(view.sql()).addAllViewMaxLengths(view.maxLengths());
     }
     return proto.build().toByteString();
   }
@@ -24,7 +25,7 @@ final class RelationCodec implements NodeCodec<Relation> {
   public Relation decode(ByteString payload, Iterator<NodeRef> children) {
     var proto = Messages.parse(RootProtos.Relation.parser(), payload);
     return proto.hasViewSql()
-        ? new Relation.View(proto.getName(), proto.getViewSql())
+        ? new Relation.View(proto.getName(), proto.getViewSql(), proto.getViewMaxLengthsList())
         : new Relation.TableLink(proto.getName(), children.next());
   }
 }

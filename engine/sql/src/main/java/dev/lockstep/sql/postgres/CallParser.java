@@ -34,7 +34,9 @@ final class CallParser {
     return Operators.evaluateOperands(
             Calls.translateCall(call),
             Set.of("coalesce", "if", "ifnull").contains(name) ? List.of() : call.arguments())
-        .withLabel(name.equals("trim") ? call.name() : name);
+        .withLabel(name.equals("trim") ? call.name() : name)
+        .withCommonMaxLength(
+            Set.of("coalesce", "greatest", "least").contains(name) ? call.arguments() : List.of());
   }
 
   Call readCall(String name, List<Expression> receiver) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The state of one translation, and the operations from which rules build expressions. */
@@ -303,19 +304,21 @@ public final class Context {
         name.getLast(),
         () -> {
           List<Expression> columns = convertColumns(environment.describeRelation(path));
-          // A view does not record which of its columns are computed.
-          return isInNewTable && environment.isTable(path)
-              ? columns.stream().map(column -> markDeclaredModifier(path, column)).toList()
+          return isInNewTable || isInView()
+              ? IntStream.range(0, columns.size())
+                  .mapToObj(index -> markDeclaredModifier(path, index, columns.get(index)))
+                  .toList()
               : columns;
         });
   }
 
-  private Expression markDeclaredModifier(List<String> table, Expression column) {
+  private Expression markDeclaredModifier(List<String> relation, int index, Expression column) {
     if (column.getKind() == SqlType.Kind.TEXT) {
-      return column.withMaxLength(environment.getMaxLength(table, column.getLabel()));
+      return column.withMaxLength(environment.getMaxLength(relation, index));
     }
-    // The engine gives the maximum precision to sums and products.
-    return column.getType().getPrecision() < SqlType.MAX_PRECISION
+    // The engine gives the maximum precision to sums and products, and a view does not record
+    // which of its columns are computed.
+    return environment.isTable(relation) && column.getType().getPrecision() < SqlType.MAX_PRECISION
         ? column.withDeclaredPrecision()
         : column;
   }

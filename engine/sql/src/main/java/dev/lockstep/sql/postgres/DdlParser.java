@@ -75,10 +75,11 @@ final class DdlParser {
         + query.render((index, value) -> convertStoredValue(value, outputs.get().get(index)));
   }
 
-  /** Returns the clause that gives a new table the lengths of its {@code varchar(n)} columns. */
+  /**
+   * Returns the clause that gives a table or view the lengths of its {@code varchar(n)} columns.
+   */
   private String renderMaxLengths(List<Expression> outputs) {
-    return context.isInView()
-            || outputs.contains(Scope.OPAQUE_COLUMNS)
+    return outputs.contains(Scope.OPAQUE_COLUMNS)
             || outputs.stream().allMatch(output -> output.getMaxLength() == 0)
         ? ""
         : outputs.stream()

@@ -20,8 +20,8 @@ public interface Environment {
   /** Returns whether the existing relation {@code name} is a table, and not a view. */
   boolean isTable(List<String> name);
 
-  /** Returns the n of a {@code varchar(n)} column of the table {@code name}, or 0. */
-  int getMaxLength(List<String> name, String column);
+  /** Returns the n of the {@code varchar(n)} column at {@code index} of a table or view, or 0. */
+  int getMaxLength(List<String> name, int index);
 
   /** Returns the columns of the table or view with the qualified {@code name}, or throws. */
   List<Column> describeRelation(List<String> name);

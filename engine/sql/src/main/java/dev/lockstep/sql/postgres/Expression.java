@@ -282,6 +282,16 @@ public final class Expression {
         elements);
   }
 
+  /**
+   * Gives a value that is one of {@code sources} their {@code varchar(n)} length, if they agree.
+   */
+  Expression withCommonMaxLength(List<Expression> sources) {
+    int maxLength = sources.isEmpty() ? 0 : sources.getFirst().getMaxLength();
+    return maxLength > 0 && sources.stream().allMatch(source -> source.getMaxLength() == maxLength)
+        ? withMaxLength(maxLength)
+        : this;
+  }
+
   int getMaxLength() {
     return label.maxLength();
   }

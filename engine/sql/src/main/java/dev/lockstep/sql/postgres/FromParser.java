@@ -143,7 +143,7 @@ final class FromParser {
         scope.setMergedType(name, type);
         column = Casts.renderCast(column, type);
       }
-      columns.add(column.withLabel(name));
+      columns.add(column.withLabel(name).withCommonMaxLength(pair));
     }
     Stream.concat(left.stream(), right.stream())
         .filter(

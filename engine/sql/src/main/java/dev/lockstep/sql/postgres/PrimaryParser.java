@@ -93,7 +93,8 @@ final class PrimaryParser {
       Query query = readSubquery();
       Expression column = query.listColumns().getFirst();
       return Expression.of("(" + query.render() + ")", column::getType)
-          .withLabel(column.getLabel());
+          .withLabel(column.getLabel())
+          .withCommonMaxLength(List.of(column));
     }
     List<Expression> fields = cursor.readList(expressions::readExpression);
     cursor.expect(")");
@@ -286,7 +287,8 @@ final class PrimaryParser {
         .selectValue(
             results,
             values -> Expression.of(sql + renderBranches(tests, values) + end, SqlType.OPAQUE))
-        .withDefaultLabel(fallback, "case");
+        .withDefaultLabel(fallback, "case")
+        .withCommonMaxLength(results);
   }
 
   private static String renderBranches(List<Expression> conditions, List<Expression> values) {

@@ -47,6 +47,9 @@ final class QueryParser {
           "summarize",
           "show");
 
+  /** A query with the scope in which its ORDER BY resolves names. */
+  private record ScopedQuery(Query query, Scope scope) {}
+
   private final Cursor cursor;
   private final Context context;
 
@@ -75,21 +78,49 @@ final class QueryParser {
   }
 
   Query readQuery(Scope outer) {
+    return readScopedQuery(outer).query();
+  }
+
+  private ScopedQuery readScopedQuery(Scope outer) {
     return cursor.readNested(
         () -> {
           Scope commonScope = new Scope(outer);
           String prefix = readCommonTables(commonScope);
-          Scope scope = new Scope(commonScope);
-          Query query = readIntersection(commonScope, scope);
-          while (cursor.isAt("union") || cursor.isAt("except")) {
-            query =
-                combineQueries(
-                    query,
-                    readSetOperator(),
-                    readIntersection(commonScope, new Scope(commonScope)));
-          }
-          return query.addText(prefix, readModifiers(scope, query));
+          ScopedQuery body =
+              isAtLoneParentheses() ? readParenthesized(commonScope) : readUnion(commonScope);
+          String modifiers = readModifiers(body.scope(), body.query());
+          return new ScopedQuery(body.query().addText(prefix, modifiers), body.scope());
         });
+  }
+
+  /** Modifiers after such parentheses belong to the query inside, and can name its inputs. */
+  private boolean isAtLoneParentheses() {
+    if (!cursor.isAt("(")) {
+      return false;
+    }
+    int start = cursor.getPosition();
+    cursor.skipItem();
+    boolean isLone = !cursor.isAtAny(Set.of("union", "except", "intersect"));
+    cursor.setPosition(start);
+    return isLone;
+  }
+
+  private ScopedQuery readParenthesized(Scope outer) {
+    cursor.expect("(");
+    ScopedQuery inner = readScopedQuery(outer);
+    cursor.expect(")");
+    return new ScopedQuery(inner.query().addText("(", ")"), inner.scope());
+  }
+
+  private ScopedQuery readUnion(Scope commonScope) {
+    Scope scope = new Scope(commonScope);
+    Query query = readIntersection(commonScope, scope);
+    while (cursor.isAt("union") || cursor.isAt("except")) {
+      query =
+          combineQueries(
+              query, readSetOperator(), readIntersection(commonScope, new Scope(commonScope)));
+    }
+    return new ScopedQuery(query, scope);
   }
 
   /** Reads an optional WITH clause, and adds its tables to {@code scope}. */
@@ -188,7 +219,8 @@ final class QueryParser {
                     Expression.of(
                             "",
                             Coercions.findCommonType(List.of(first.get(index), second.get(index))))
-                        .withLabel(first.get(index).getLabel()))
+                        .withLabel(first.get(index).getLabel())
+                        .withCommonMaxLength(List.of(first.get(index), second.get(index))))
             .toList();
     if (!operator.contains("UNION ALL")) {
       outputs.forEach(Comparisons::checkGroupable);
@@ -200,11 +232,10 @@ final class QueryParser {
   }
 
   private Query readOperand(Scope scope) {
-    if (cursor.accept("(")) {
-      Query query = readQuery(scope);
-      cursor.expect(")");
+    if (cursor.isAt("(")) {
+      Query query = readParenthesized(scope).query();
       scope.addOutputs(query::listColumns);
-      return query.addText("(", ")");
+      return query;
     }
     if (cursor.isAt("values")) {
       Query values = readValues(scope);
@@ -252,7 +283,8 @@ final class QueryParser {
                             () ->
                                 Coercions.findCommonType(
                                     Lists.transform(rows, row -> row.get(index))))
-                        .withLabel("column" + (index + 1)))
+                        .withLabel("column" + (index + 1))
+                        .withCommonMaxLength(Lists.transform(rows, row -> row.get(index))))
             .toList();
     Query.Conversion unification =
         (index, value) -> Coercions.coerceValue(context, value, outputs.get(index).getType());

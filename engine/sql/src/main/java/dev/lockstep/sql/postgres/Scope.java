@@ -322,7 +322,7 @@ final class Scope {
     Optional<Expression> cast = findMergedType(name).map(type -> Casts.renderCast(reference, type));
     // The precision or length of one side does not bound a merged column.
     return cast.isPresent() || (hasMergedColumns && listLocalColumns(name).size() > 1)
-        ? cast.orElse(reference).withLabel(name)
+        ? cast.orElse(reference).withLabel(name).withCommonMaxLength(listLocalColumns(name))
         : reference;
   }
 

@@ -86,7 +86,7 @@ class TranslatorTest {
     }
 
     @Override
-    public int getMaxLength(List<String> name, String column) {
+    public int getMaxLength(List<String> name, int index) {
       return 0;
     }
 

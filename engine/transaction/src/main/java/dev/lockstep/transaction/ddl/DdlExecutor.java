@@ -181,7 +181,8 @@ public final class DdlExecutor {
                     create.query(),
                     String.join(", ", Lists.transform(create.columnNames(), Identifiers::quote)));
     ViewLimits.checkLength(workspace.getSnapshot(), name, sql);
-    workspace.addDefinitionChange(new Change.PutView(name, sql, existing.isPresent()));
+    workspace.addDefinitionChange(
+        new Change.PutView(name, sql, create.maxLengths(), existing.isPresent()));
     // Binding the view as readers will rejects bad SQL, unreadable tables and cycles.
     describeQuery("SELECT * FROM " + name.toSql());
   }

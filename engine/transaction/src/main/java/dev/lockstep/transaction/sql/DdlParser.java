@@ -98,8 +98,15 @@ final class DdlParser {
     CreateMode mode = parseCreateMode("VIEW");
     TableName view = cursor.readTableName();
     List<String> columnNames = cursor.isAt("(") ? cursor.readColumnList() : List.of();
+    List<Integer> maxLengths = parseMaxLengths();
     cursor.expect("AS");
-    return new CreateView(view, mode, columnNames, cursor.readFragment("a query"));
+    return new CreateView(view, mode, columnNames, maxLengths, cursor.readFragment("a query"));
+  }
+
+  private List<Integer> parseMaxLengths() {
+    return cursor.accept("POSTGRESQL LENGTHS")
+        ? cursor.readParenthesizedList(this::readLength)
+        : List.of();
   }
 
   private DdlStatement parseCreateTable() {
@@ -114,10 +121,7 @@ final class DdlParser {
       return new CreateTable(table, mode, columns, primaryKey, clustering);
     }
     List<String> clustering = parseTableOptions();
-    List<Integer> maxLengths =
-        cursor.accept("POSTGRESQL LENGTHS")
-            ? cursor.readParenthesizedList(this::readLength)
-            : List.of();
+    List<Integer> maxLengths = parseMaxLengths();
     if (!cursor.accept("AS")) {
       throw cursor.createSyntaxError("a list of columns with types, or AS and a query");
     }

@@ -52,7 +52,12 @@ public sealed interface DdlStatement extends Statement {
 
   record DropTables(List<TableName> tables, boolean ifExists) implements DdlStatement {}
 
-  record CreateView(TableName view, CreateMode mode, List<String> columnNames, SqlFragment query)
+  record CreateView(
+      TableName view,
+      CreateMode mode,
+      List<String> columnNames,
+      List<Integer> maxLengths,
+      SqlFragment query)
       implements DdlStatement {}
 
   record DropViews(List<TableName> views, boolean ifExists) implements DdlStatement {}

@@ -162,11 +162,12 @@ final class CatalogTables {
       }
     }
     for (Relation relation : snapshot.listRelations(dataset)) {
-      if (relation instanceof Relation.View) {
+      if (relation instanceof Relation.View definition) {
         TableName view = new TableName(dataset.name(), relation.name());
         int position = 0;
         for (ResultColumn column : describeView(view)) {
-          addColumn(rows, view, ++position, column, 0).add(true).add(0);
+          int maxLength = definition.getMaxLength(position);
+          addColumn(rows, view, ++position, column, maxLength).add(true).add(0);
         }
       }
     }

@@ -70,13 +70,15 @@ record SessionEnvironment(
   }
 
   @Override
-  public int getMaxLength(List<String> name, String column) {
-    return context.get().snapshot().findTable(statement.qualifyName(name)).stream()
-        .flatMap(table -> table.getSchema().columns().stream())
-        .filter(candidate -> candidate.name().equals(column))
-        .mapToInt(candidate -> candidate.maxLength())
-        .findFirst()
-        .orElse(0);
+  public int getMaxLength(List<String> name, int index) {
+    Snapshot snapshot = context.get().snapshot();
+    TableName relation = statement.qualifyName(name);
+    return snapshot.findRelation(relation).orElse(null) instanceof Relation.View view
+        ? view.getMaxLength(index)
+        : snapshot
+            .findTable(relation)
+            .map(table -> table.getSchema().columns().get(index).maxLength())
+            .orElse(0);
   }
 
   @Override
