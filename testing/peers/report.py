@@ -102,7 +102,7 @@ def extract_measures(run: dict) -> dict[str, float]:
 
 
 def format_ratio(numerators: list[float], denominators: list[float], pick_worst) -> str:
-    """Formats the ratio of the medians, and that of the pair of runs least favorable to Lockstep."""
+    """Formats the ratio of the medians, and that of the pair of runs worst for Lockstep."""
     if not numerators or not denominators or min(denominators) == 0:
         return ""
     worst = pick_worst(top / bottom for top in numerators for bottom in denominators)
@@ -187,7 +187,7 @@ def compute_linear_ticks(maximum: float) -> list[float]:
 
 def draw_panel(title: str, x_label: str, lines: Lines, is_logarithmic: bool) -> str:
     left, right, top, bottom = 55, PANEL_WIDTH - 20, 30, PANEL_HEIGHT - 80
-    x_values, y_values = zip(*(point for points in lines.values() for point in points))
+    x_values, y_values = zip(*(point for points in lines.values() for point in points), strict=True)
     x_ticks = compute_linear_ticks(max(x_values))
     y_ticks = compute_linear_ticks(max(y_values))
     transform = math.log10 if is_logarithmic else float

@@ -31,15 +31,16 @@ class Release:
     node_groups: list[list[str]]
     java_retry_outcome: str
     python_key_reuse_outcome: str
+    postgres_retry_state: str | None
 
 
 RELEASES = {
-    # This Java client sends no rows for a committed key, so a replay cannot be confirmed.
+    # This release's Java client and PostgreSQL port leave no rows to compare with a retry.
     "a850cde": Release(
-        "python", [["node-0", "node-1"]], "IDEMPOTENCY_KEY_REUSED", "INVALID_REQUEST"
+        "python", [["node-0", "node-1"]], "IDEMPOTENCY_KEY_REUSED", "INVALID_REQUEST", "55000"
     ),
     "989b95bc": Release(
-        "clients/python", [["node-0"], ["node-1"]], "true", "IDEMPOTENCY_KEY_REUSED"
+        "clients/python", [["node-0"], ["node-1"]], "true", "IDEMPOTENCY_KEY_REUSED", None
     ),
 }
 RELEASE = RELEASES[sys.argv[1]]
@@ -126,8 +127,9 @@ def create_client(token: str | None = None) -> lockstep.Client:
     return lockstep.Client(urls, token or read_cluster()["token"], retry_timeout_s=RETRY_TIMEOUT_S)
 
 
-def run_postgres_job() -> str | None:
-    """Runs a keyed transaction on the PostgreSQL port, and returns its version."""
+def run_postgres_job() -> tuple[str | None, str | None]:
+    """Runs a keyed transaction, and returns any error's SQLSTATE and the committed version."""
+    state = None
     with psycopg.connect(
         host="127.0.0.1",
         port=list_nodes()[0]["pg_port"],
@@ -135,10 +137,13 @@ def run_postgres_job() -> str | None:
         password=read_cluster()["token"],
         options="-c lockstep.idempotency_key=postgres",
     ) as connection:
-        connection.execute("INSERT INTO up.jobs VALUES (%s)", [-10])
-        connection.execute("INSERT INTO up.jobs VALUES (-20)")
-        connection.commit()
-        return connection.info.parameter_status("lockstep.committed_version")
+        try:
+            with connection.transaction():
+                connection.execute("INSERT INTO up.jobs VALUES (%s)", [-10])
+                connection.execute("INSERT INTO up.jobs VALUES (-20)")
+        except psycopg.Error as error:
+            state = error.sqlstate
+        return state, connection.info.parameter_status("lockstep.committed_version")
 
 
 def create_token(name: str) -> dict[str, str]:
@@ -290,14 +295,15 @@ def main() -> None:
         assert run_previous_java_job("1") == ["false"]
         run_lockstep(PREVIOUS_TREE, "tag", "create", "first-job")
         assert run_python_job(PREVIOUS_TREE / RELEASE.python_directory, "0") == ["False"]
-        postgres_version = run_postgres_job()
+        postgres_state, postgres_version = run_postgres_job()
+        assert postgres_state is None
         valid_token, revoked_token = create_token("valid"), create_token("revoked")
         run_lockstep(PREVIOUS_TREE, "token", "revoke", revoked_token["id"])
 
         upgrade_cluster()
 
         check_client_retries()
-        assert run_postgres_job() == postgres_version
+        assert run_postgres_job() == (RELEASE.postgres_retry_state, postgres_version)
         assert read_jobs(valid_token["token"]) == [-20, -10, -2, -1, 0, 1, 2]
         assert read_jobs(tag="first-job") == [-1, 1]
         check_token_is_revoked(revoked_token["token"])
