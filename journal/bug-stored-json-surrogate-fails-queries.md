@@ -22,7 +22,8 @@ value.
 
 ## Failed attempts
 
-None.
+On DuckDB 2.0.0, every route from text to JSON validated the value or changed it: a cast through a user-defined type, a list or a BLOB,
+`cast_to_type`, `coalesce` and `VARIANT`. No scalar function returns its text argument as JSON without parsing it.
 
 ## Cost
 
