@@ -22,6 +22,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Rebuilds a lost catalog from the object store.
@@ -70,6 +71,7 @@ public final class CatalogRestore {
             .orElseThrow(
                 () -> Warehouse.createRefusal(store.getLocation() + " holds no warehouse"));
     StoredPacks packs = new StoredPacks(store);
+    checkSingleHistory(store, packs);
     List<PackId> candidates = packs.listCandidates();
     observation.run();
     checkUnchanged(store, candidates);
@@ -126,6 +128,16 @@ public final class CatalogRestore {
     }
     // An epoch that stores its first pack after this listing finds the fence before it publishes.
     checkUnchanged(store, candidates);
+  }
+
+  private static void checkSingleHistory(ObjectStore store, StoredPacks packs) {
+    Optional<PackId> pack = packs.findDivergentPack();
+    if (pack.isPresent()) {
+      throw Warehouse.createRefusal(
+          ("%s holds two histories, as does a backup that was opened and then updated: %s follows commits that the"
+                  + " last restore lacks; repeat the copy, and delete the objects that its source does not have")
+              .formatted(store.getLocation(), pack.get().getObjectKey()));
+    }
   }
 
   private static void checkUnchanged(ObjectStore store, List<PackId> candidates) {

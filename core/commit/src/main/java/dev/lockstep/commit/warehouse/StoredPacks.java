@@ -42,6 +42,24 @@ final class StoredPacks {
         .toList();
   }
 
+  /**
+   * Returns a pack of an earlier epoch that has published more than the highest epoch knows. One
+   * history has none, because every epoch starts from the published root.
+   */
+  Optional<PackId> findDivergentPack() {
+    return listCandidates().stream()
+        .findFirst()
+        .flatMap(
+            newest ->
+                packs.stream()
+                    .filter(pack -> !pack.checkpoint() && pack.sequence() > newest.sequence())
+                    .max(Comparator.comparingLong(PackId::sequence))
+                    .filter(
+                        pack ->
+                            readSummary(pack).publishedVersion().orElse(0)
+                                > readSummary(newest).pointer().version()));
+  }
+
   /** Returns whether the store holds {@code key}, which may also be that of a data object. */
   boolean hasObject(String key) {
     Optional<PackId> pack = PackId.parse(key);
