@@ -21,4 +21,4 @@ None.
 Stopping a process that hangs takes 15 s longer.
 
 ## Tests
-`ClusterDrainTest` failed without the fix.
+`ClusterDrainTest` failed without the fix. The reproduction holds.

@@ -25,4 +25,4 @@ None.
 A LIST replaces a HEAD: every 5 s on each node of an idle warehouse, and for each change of tags or of the period. Not measured.
 
 ## Tests
-`WarehouseTest.supersedesCatalogThatLacksTheLastPacks` failed without the fix.
+`WarehouseTest.supersedesCatalogThatLacksTheLastPacks` failed without the fix. The reproduction holds.

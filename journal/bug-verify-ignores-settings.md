@@ -25,4 +25,4 @@ None.
 Two GETs and two or three catalog reads for each `verify`.
 
 ## Tests
-`SettingsVerificationTest` (four of five cases) and `CatalogRestoreCommandTest` failed without the fix.
+`SettingsVerificationTest` (four of five cases) and `CatalogRestoreCommandTest` failed without the fix. The reproduction holds.

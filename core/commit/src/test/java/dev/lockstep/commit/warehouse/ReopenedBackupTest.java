@@ -44,7 +44,10 @@ class ReopenedBackupTest {
 
   @Test
   void restoresCopyThatDeletedObjectsOfEarlierRestore() {
-    backup.streamObjects("").toList().forEach(object -> backup.deleteObjects(List.of(object.key())));
+    backup
+        .streamObjects("")
+        .toList()
+        .forEach(object -> backup.deleteObjects(List.of(object.key())));
     copyObjects();
 
     assertThat(restoreBackup().version()).isEqualTo(6);

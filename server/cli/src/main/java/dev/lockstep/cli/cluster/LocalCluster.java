@@ -194,6 +194,7 @@ public final class LocalCluster {
 
   /** Stops every process and keeps the data. Nodes go first, since they drain into the others. */
   public void stopAll() throws IOException, InterruptedException {
+    recordMissingPids();
     stopProcesses(getProcesses(Role.NODE));
     stopProcesses(processes);
   }
@@ -215,6 +216,7 @@ public final class LocalCluster {
   }
 
   private void startProcesses(boolean includeNodes) throws IOException, InterruptedException {
+    recordMissingPids();
     List<ProcessSpec> spawned = new ArrayList<>();
     try {
       List<ProcessSpec> dependencies =
@@ -229,6 +231,22 @@ public final class LocalCluster {
     } catch (RuntimeException | InterruptedException e) {
       stopProcesses(spawned);
       throw e;
+    }
+  }
+
+  /** Records the processes that an interrupted command has spawned. */
+  private void recordMissingPids() {
+    Map<String, Long> found =
+        ProcessLauncher.findPids(processes.stream().filter(p -> !isRunning(p)).toList());
+    if (!found.isEmpty()) {
+      DirectoryLock.runLocked(
+          directory,
+          () -> {
+            Map<String, Long> pids = readPids();
+            pids.putAll(found);
+            writePids(pids);
+            return pids;
+          });
     }
   }
 

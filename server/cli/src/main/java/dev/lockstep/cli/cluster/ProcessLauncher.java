@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -95,6 +96,23 @@ final class ProcessLauncher {
     String identity = createIdentityArgument(process);
     return ProcessHandle.of(pid)
         .filter(handle -> handle.info().commandLine().orElse("").contains(identity));
+  }
+
+  /** Searches all processes of this machine, and returns the pids of {@code processes} by name. */
+  static Map<String, Long> findPids(List<ProcessSpec> processes) {
+    Map<String, String> namesByIdentity =
+        processes.stream()
+            .collect(
+                Collectors.toMap(ProcessLauncher::createIdentityArgument, ProcessSpec::getName));
+    Map<String, Long> pids = new HashMap<>();
+    ProcessHandle.allProcesses()
+        .forEach(
+            handle ->
+                Splitter.on(' ')
+                    .splitToStream(handle.info().commandLine().orElse(""))
+                    .filter(namesByIdentity::containsKey)
+                    .forEach(identity -> pids.put(namesByIdentity.get(identity), handle.pid())));
+    return pids;
   }
 
   /** Sends a signal that {@link ProcessHandle} cannot, such as STOP or CONT. */

@@ -58,6 +58,26 @@ final class ClusterCommandTest {
         .isEqualTo(original.getUrls(Role.STORE));
   }
 
+  /** A command that is interrupted after it has spawned processes leaves their pids unrecorded. */
+  @Test
+  void findsProcessesWhosePidsWereNotRecorded() throws Exception {
+    assertSucceeds(
+        runCommand("cluster", "up", "--dir", directory, "--nodes", 0, "--catalog-nodes", 1));
+    ClusterFile original = ClusterFile.read(directory);
+    Path file = directory.resolve(ClusterFile.FILE_NAME);
+    try {
+      Files.delete(file);
+      assertSucceeds(runCommand("cluster", "up", "--dir", directory));
+      assertThat(ClusterFile.read(directory)).isEqualTo(original);
+
+      Files.delete(file);
+      assertSucceeds(runCommand("cluster", "down", "--dir", directory));
+    } finally {
+      PrivateFiles.writeJson(file, original);
+    }
+    assertThat(LocalCluster.open(directory).isAnyProcessRunning()).isFalse();
+  }
+
   @Test
   void namesTheCauseOfBadOptions() {
     assertFails(runCommand("cluster", "up", "--dir", directory, "--catalog-nodes", 2), "1, 3 or 5");
