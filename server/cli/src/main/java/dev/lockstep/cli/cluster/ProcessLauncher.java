@@ -110,8 +110,8 @@ final class ProcessLauncher {
             handle ->
                 Splitter.on(' ')
                     .splitToStream(handle.info().commandLine().orElse(""))
-                    .filter(namesByIdentity::containsKey)
-                    .forEach(identity -> pids.put(namesByIdentity.get(identity), handle.pid())));
+                    .flatMap(word -> Optional.ofNullable(namesByIdentity.get(word)).stream())
+                    .forEach(name -> pids.put(name, handle.pid())));
     return pids;
   }
 
