@@ -6,10 +6,13 @@ import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.commit.outcome.OutcomeWriter;
 import dev.lockstep.commit.warehouse.CatalogFreshness;
 import dev.lockstep.commit.warehouse.LaterPacks;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,12 +39,24 @@ record Adoption(
       throw CatalogFreshness.createRefusal(newerPack.get());
     }
     RootPointer published = packs.getRoot();
+    checkStored(context.store(), published);
     Adoption adoption = loadRoot(context, filterCache, published, packs.findLastStoredRoot());
     // A mark of the OverdueMarker proves that the pack with its attempt was never published.
     while (adoption.intents.stream().anyMatch(intent -> intent.getIntent().isDiscarded())) {
       adoption = loadRoot(context, filterCache, published, packs.findPrevious(adoption.root));
     }
     return adoption;
+  }
+
+  /** A node on a copy of the store can read the root from its cache or from the last sequencer. */
+  private static void checkStored(ObjectStore store, RootPointer published) {
+    String key = published.head().pack().getObjectKey();
+    if (store.findSize(key).isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "this node's store lacks the published pack %s; check that its store endpoint is not that of a copy"
+              .formatted(key));
+    }
   }
 
   private static Adoption loadRoot(
