@@ -79,7 +79,13 @@ public final class StoreServer implements AutoCloseable {
             new PeerHandler(member, peerProtocol, topology.selfIndex()),
             new AdminHandler(member, disk, counters, shaper, config.secretAccessKey()),
             new S3Handler(
-                member.getKeyspace(), disk.getFiles(), verifier, shaper, counters, wallClock));
+                topology.memberCount(),
+                member.getKeyspace(),
+                disk.getFiles(),
+                verifier,
+                shaper,
+                counters,
+                wallClock));
     int port = startHttpServer(config, sslContext, handler);
     URI advertisedUrl = config.advertisedUrl();
     url =

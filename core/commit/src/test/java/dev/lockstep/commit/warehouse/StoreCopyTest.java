@@ -27,7 +27,9 @@ class StoreCopyTest {
   void publishesNothingAlthoughPeersSupplyTheMetadata() throws InterruptedException {
     try (TestCluster cluster = new TestCluster(catalog, store)) {
       CommitService node = cluster.startNode("first");
-      store.streamObjects("").forEach(object -> copy.putIfAbsent(object.key(), store.getObject(object.key())));
+      store
+          .streamObjects("")
+          .forEach(object -> copy.putIfAbsent(object.key(), store.getObject(object.key())));
       new TestCommits(store).commitChanges(node, "schema", createTables(1));
     }
     RootPointer root = readRoot();

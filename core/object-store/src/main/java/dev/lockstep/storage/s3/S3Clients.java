@@ -29,16 +29,23 @@ final class S3Clients {
   private S3Clients() {}
 
   static List<S3Client> createClients(S3Config config) {
+    MemberCountInterceptor interceptor = new MemberCountInterceptor();
     if (config.endpoints().isEmpty()) {
       // Imported files can be in buckets of other regions.
-      return List.of(createBuilder(config).crossRegionAccessEnabled(true).build());
+      return List.of(createBuilder(config, interceptor).crossRegionAccessEnabled(true).build());
     }
     return config.endpoints().stream()
-        .map(url -> createBuilder(config).endpointOverride(url).forcePathStyle(true).build())
+        .map(
+            url ->
+                createBuilder(config, interceptor)
+                    .endpointOverride(url)
+                    .forcePathStyle(true)
+                    .build())
         .toList();
   }
 
-  private static S3ClientBuilder createBuilder(S3Config config) {
+  private static S3ClientBuilder createBuilder(
+      S3Config config, MemberCountInterceptor interceptor) {
     Apache5HttpClient.Builder httpClient =
         Apache5HttpClient.builder()
             .maxConnections(MAX_CONNECTIONS_PER_ENDPOINT)
@@ -63,7 +70,10 @@ final class S3Clients {
             .serviceConfiguration(
                 service -> service.chunkedEncodingEnabled(false).expectContinueEnabled(false))
             .overrideConfiguration(
-                override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()));
+                override ->
+                    override
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .addExecutionInterceptor(interceptor));
     S3Credentials credentials = config.credentials();
     if (credentials != null) {
       builder.credentialsProvider(
