@@ -22,7 +22,7 @@ difference from the unoptimized plan and passed, and no test table was large eno
 
 ## Fix
 
-`Instance` lists the eight passes that large statements need, and disables all others, also those of a later DuckDB.
+`Instance` lists the passes that statements need, and disables all others, also those of a later DuckDB.
 
 Without `expression_rewriter`, a join on `a = b OR (a IS NULL AND b IS NULL)` or on TPC-H query 19's condition compares all pairs: 2.8 s instead of 5 ms for 40,000 rows a side.
 `ImpliedJoinKeys` adds the equality that all branches imply. Guarding the two known rules instead would have left about 30 others unchecked.

@@ -15,8 +15,9 @@ import org.duckdb.DuckDBDriver;
 final class Instance implements AutoCloseable {
   /**
    * The passes without which a large statement takes quadratic time or too much memory; {@code
-   * deliminator} also gives the Java executor the joins that it prunes by. Several of the others
-   * change results; see journal/bug-duckdb-optimizer.md.
+   * deliminator} also gives the Java executor the joins that it prunes by. Without {@code
+   * unnest_rewriter}, a lateral {@code unnest} reverses its elements. Several of the others change
+   * results; see journal/bug-duckdb-optimizer.md.
    */
   private static final Set<String> REQUIRED_OPTIMIZERS =
       Set.of(
@@ -27,6 +28,7 @@ final class Instance implements AutoCloseable {
           "in_clause",
           "join_order",
           "top_n",
+          "unnest_rewriter",
           "unused_columns");
 
   private final RowSourceFunction rowSources = new RowSourceFunction();

@@ -65,6 +65,18 @@ final class DuckDbDefectsTest extends EngineTestBase {
   }
 
   @Test
+  void keepsTheOrderOfALateralUnnest() {
+    warehouse.createTable("f.t", "tags VARCHAR");
+    warehouse.insert("f.t", row("a,b,c"));
+
+    assertThat(
+            query(
+                "SELECT string_agg(e, '-') FROM f.t,"
+                    + " (SELECT unnest(string_split(tags, ',')) AS e)"))
+        .isEqualTo("a-b-c");
+  }
+
+  @Test
   void samplesBeforeAJoin() {
     // All 1,000 rows pass, or none, with a probability of 2^-999.
     assertThat(
