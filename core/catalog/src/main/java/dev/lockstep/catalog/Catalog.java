@@ -63,6 +63,14 @@ public interface Catalog extends AutoCloseable {
   Subscription watchSession(Runnable listener);
 
   /**
+   * Returns a number that changes before a new connection answers its first request. Only between
+   * two connections can the catalog have restarted from old disks.
+   */
+  default long getConnectionId() {
+    return 0;
+  }
+
+  /**
    * Locks clients without the secret out of a catalog that was created without one, if this kind of
    * catalog has access control.
    *

@@ -1,5 +1,6 @@
 package dev.lockstep.catalog;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Operation.Check;
 import dev.lockstep.catalog.Operation.Create;
@@ -38,6 +39,7 @@ public final class InMemoryCatalog implements Catalog {
   }
 
   private final State state;
+  private final AtomicLong connectionId = new AtomicLong();
   private final Listeners sessionListeners = new Listeners();
   private volatile boolean closed;
 
@@ -58,6 +60,16 @@ public final class InMemoryCatalog implements Catalog {
   public void expireSession() {
     deleteEphemeralEntries();
     sessionListeners.runAll();
+  }
+
+  /** Replaces this client's connection and keeps its session, as a restart of the servers does. */
+  public void reconnect() {
+    connectionId.incrementAndGet();
+  }
+
+  @Override
+  public long getConnectionId() {
+    return connectionId.get();
   }
 
   @Override

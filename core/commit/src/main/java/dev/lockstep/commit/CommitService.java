@@ -1,5 +1,6 @@
 package dev.lockstep.commit;
 
+import dev.lockstep.commit.warehouse.RootLowerBound;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.LeaseLocator;
@@ -44,7 +45,7 @@ public final class CommitService implements AutoCloseable {
   private final Committer committer;
 
   private CommitService(
-      CommitConfig config, Catalog catalog, ObjectStore store, NodeCache nodeCache) {
+      CommitConfig config, Catalog catalog, ObjectStore store, NodeCache nodeCache, RootLowerBound lowerBound) {
     Scheduler scheduler = config.scheduler();
     NodeIdentity identity = config.identity();
     this.catalog = catalog;
@@ -52,8 +53,8 @@ public final class CommitService implements AutoCloseable {
     this.changeHistory =
         new ChangeHistory(nodeCache, store, MemoryBudget.CHANGE_HISTORY_BYTES, scheduler);
     this.locator = new LeaseLocator(catalog, scheduler);
-    WitnessQuorum witnesses = new WitnessQuorum(config.witnesses(), nodeCache, scheduler);
-    this.headTracker = new HeadTracker(catalog, witnesses, scheduler);
+    WitnessQuorum witnesses = new WitnessQuorum(config.witnesses(), nodeCache, store, scheduler);
+    this.headTracker = new HeadTracker(catalog, witnesses, lowerBound, scheduler);
     PublicationListener listener = new TrackingListener(headTracker, config.hooks().listener());
     this.sequencer =
         new Sequencer(
@@ -94,8 +95,11 @@ public final class CommitService implements AutoCloseable {
   public static CommitService start(
       CommitConfig config, Catalog catalog, ObjectStore store, NodeCache nodeCache) {
     Warehouse.openWarehouse(catalog, store, config.scheduler());
+    RootLowerBound lowerBound = new RootLowerBound(store);
+    // The first read must not wait for a sequencer, because this node may have to become it.
+    lowerBound.markChecked(catalog.getConnectionId());
     CatalogFreshness freshness = CatalogFreshness.checkCatalog(catalog, store);
-    CommitService service = new CommitService(config, catalog, store, nodeCache);
+    CommitService service = new CommitService(config, catalog, store, nodeCache, lowerBound);
     service.headTracker.readLatest();
     config.scheduler().executeDedicated(service.renewer::runRenewals);
     if (config.hasSequencerDuty()) {

@@ -1,5 +1,11 @@
 package dev.lockstep.commit;
 
+import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.warehouse.RootLowerBound;
+import dev.lockstep.format.pack.PackId;
+import dev.lockstep.common.Backoff;
+import java.time.Duration;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.witness.ConfirmedRoot;
@@ -23,16 +29,21 @@ public final class HeadTracker {
    */
   public record CachedHead(RootPointer pointer, long confirmedAtNanos) {}
 
+  private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
+
   private final Catalog catalog;
   private final WitnessQuorum witnesses;
-  private final MonotonicClock clock;
+  private final RootLowerBound lowerBound;
+  private final Scheduler scheduler;
 
   private volatile @Nullable CachedHead cachedHead;
 
-  HeadTracker(Catalog catalog, WitnessQuorum witnesses, MonotonicClock clock) {
+  HeadTracker(Catalog catalog, WitnessQuorum witnesses, RootLowerBound lowerBound, Scheduler scheduler) {
     this.catalog = catalog;
     this.witnesses = witnesses;
-    this.clock = clock;
+    this.lowerBound = lowerBound;
+    this.scheduler = scheduler;
   }
 
   /** Returns a pointer that includes every commit acknowledged before this call. */
@@ -42,7 +53,7 @@ public final class HeadTracker {
 
   /** Like {@link #readLatest()}, with what the witnesses know of {@code datasets}. */
   public ConfirmedRoot readLatest(List<String> datasets) {
-    long startNanos = clock.getNanos();
+    long startNanos = scheduler.getNanos();
     CachedHead known = cachedHead;
     Optional<ConfirmedRoot> root = witnesses.readLatest(datasets);
     if (root.isEmpty()) {
@@ -57,10 +68,31 @@ public final class HeadTracker {
    * acknowledged. Cleanup needs this: such a swap has already deleted its intents.
    */
   public RootPointer readFromCatalog() {
-    long startNanos = clock.getNanos();
+    long startNanos = scheduler.getNanos();
     CachedHead known = cachedHead;
-    RootPointer pointer = witnesses.revealPointer(RootEntry.readLatest(catalog));
+    RootPointer pointer = witnesses.revealPointer(readCurrentRoot());
     return confirm(checkNotOlder(pointer, known), startNanos);
+  }
+
+  /** After a reconnection, waits until the root includes the packs that the store held then. */
+  private RootEntry readCurrentRoot() {
+    Deadline deadline = Deadline.createAfter(scheduler, PUBLICATION_TIMEOUT);
+    for (int retryCount = 0; ; retryCount++) {
+      RootEntry root = RootEntry.readLatest(catalog);
+      long connectionId = catalog.getConnectionId();
+      if (!lowerBound.isChecked(connectionId)) {
+        lowerBound.checkSource(connectionId, root.pointer());
+      }
+      Optional<PackId> missingPack = lowerBound.findMissingPack(root.pointer());
+      if (missingPack.isEmpty()) {
+        return root;
+      }
+      if (retryCount > 0 && deadline.hasPassed()) {
+        throw new LockstepException(
+            ErrorCode.UNAVAILABLE, RootLowerBound.formatMissingPack(missingPack.get()));
+      }
+      scheduler.sleep(BACKOFF.getDelay(retryCount, scheduler.getRandom()));
+    }
   }
 
   /** A read returns less than was {@code known} before it only if the catalog has lost writes. */

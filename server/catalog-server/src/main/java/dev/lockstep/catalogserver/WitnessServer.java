@@ -1,5 +1,6 @@
 package dev.lockstep.catalogserver;
 
+import java.security.SecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.catalog.Catalog;
@@ -83,7 +84,7 @@ final class WitnessServer implements AutoCloseable {
         _ -> {
           catalogs.add(
               ZooKeeperCatalog.connect(config.createClientConfig(config.members(), chroot)));
-          return new Witness(catalogs.getLast());
+          return new Witness(catalogs.getLast(), new SecureRandom().nextLong());
         });
   }
 }

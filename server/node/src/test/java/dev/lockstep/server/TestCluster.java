@@ -46,7 +46,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
-  private final WitnessTransport witness = new LocalWitness(new Witness(catalog));
+  private final WitnessTransport witness = new LocalWitness(new Witness(catalog, /* startId= */ 1));
   private volatile BooleanSupplier dataPutCondition = () -> true;
   private final ObjectStore store =
       new ForwardingObjectStore(new InMemoryObjectStore()) {

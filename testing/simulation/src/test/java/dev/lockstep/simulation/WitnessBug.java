@@ -110,6 +110,12 @@ enum WitnessBug implements NodeAdapter {
       ByteString firstPointer = HeadEditor.createWarehouse(0, Instant.EPOCH).getPointer().toBytes();
       return replaceRoot(catalog, Witness.class, value -> replacePointer(value, firstPointer));
     }
+
+    // Nodes compare a witness with the store if they notice its restart.
+    @Override
+    public long adaptWitnessStartId(long startId) {
+      return 0;
+    }
   },
 
   /** Executes on the datasets that it already had, and reports the confirmed version. */

@@ -64,6 +64,7 @@ final class Session {
   // Guarded by this.
   private @Nullable Connection connection;
   private String lastFailure = "not connected yet";
+  private long connectionCount;
   private boolean closed;
 
   Session(
@@ -95,6 +96,10 @@ final class Session {
       NANOSECONDS.timedWait(this, remainingNanos);
     }
     return connection;
+  }
+
+  synchronized long getConnectionCount() {
+    return connectionCount;
   }
 
   void close() throws InterruptedException {
@@ -174,6 +179,7 @@ final class Session {
   private void publishConnection(Connection candidate) {
     synchronized (this) {
       connection = candidate;
+      connectionCount++;
       notifyAll();
     }
     if (replacementPending) {

@@ -122,6 +122,11 @@ public final class ZooKeeperCatalog implements Catalog {
   }
 
   @Override
+  public long getConnectionId() {
+    return session.getConnectionCount();
+  }
+
+  @Override
   public void restrictAccess() {
     try {
       Connection connection = session.awaitConnection(getDeadlineNanos());

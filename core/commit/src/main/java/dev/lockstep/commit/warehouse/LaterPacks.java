@@ -24,6 +24,10 @@ public final class LaterPacks {
   /** Far more than a current catalog can leave unpublished. */
   private static final int MAX_PACK_COUNT = 1_000;
 
+  /** The order in which packs can be published. */
+  static final Comparator<PackId> PACK_ORDER =
+      Comparator.comparingLong(PackId::epoch).thenComparingLong(PackId::sequence);
+
   private final ObjectStore store;
   private final RootPointer root;
 
@@ -109,9 +113,8 @@ public final class LaterPacks {
         .ifPresent(pack -> (object.size() == 0 ? fences : packs).add(pack));
   }
 
-  private Optional<PackId> findNewestPack() {
-    return packs.stream()
-        .max(Comparator.comparingLong(PackId::epoch).thenComparingLong(PackId::sequence));
+  Optional<PackId> findNewestPack() {
+    return packs.stream().max(PACK_ORDER);
   }
 
   private boolean exceedsPipeline(PackId pack) {

@@ -32,6 +32,7 @@ final class QuorumRound {
 
   private final WitnessTransport transport;
   private final WitnessSet witnesses;
+  private final WitnessAdmission admission;
   private final boolean isRead;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
 
@@ -39,7 +40,8 @@ final class QuorumRound {
   private final List<WitnessResponse> responses = new ArrayList<>();
   private int failureCount;
 
-  private QuorumRound(WitnessTransport transport, WitnessSet witnesses, boolean isRead) {
+  private QuorumRound(WitnessTransport transport, WitnessSet witnesses, WitnessAdmission admission, boolean isRead) {
+    this.admission = admission;
     this.transport = transport;
     this.witnesses = witnesses;
     this.isRead = isRead;
@@ -47,15 +49,15 @@ final class QuorumRound {
 
   /** Finds a pointer that a majority has, and that is at least any that a majority had before. */
   static CompletableFuture<Result> startRead(
-      WitnessTransport transport, WitnessSet witnesses, List<String> datasetKeys) {
-    return new QuorumRound(transport, witnesses, true)
+      WitnessTransport transport, WitnessSet witnesses, WitnessAdmission admission, List<String> datasetKeys) {
+    return new QuorumRound(transport, witnesses, admission, true)
         .sendRequests(WitnessRequest.newBuilder().addAllDatasetKeys(datasetKeys));
   }
 
   /** Gives {@code pointer} to a majority. Its {@link Confirmed} result has no responses. */
   static CompletableFuture<Result> startMerge(
-      WitnessTransport transport, WitnessSet witnesses, ByteString pointer) {
-    return new QuorumRound(transport, witnesses, false)
+      WitnessTransport transport, WitnessSet witnesses, WitnessAdmission admission, ByteString pointer) {
+    return new QuorumRound(transport, witnesses, admission, false)
         .sendRequests(WitnessRequest.newBuilder().setPointer(pointer));
   }
 
@@ -69,17 +71,30 @@ final class QuorumRound {
 
   private void handleCompletion(byte @Nullable [] encoded, @Nullable Throwable failure) {
     if (encoded == null) {
-      if (addFailure() > witnesses.witnessCount() - witnesses.getMajority()) {
-        result.complete(new Failed(String.valueOf(failure)));
-      }
-    } else if (!result.isDone()) {
+      handleFailure(String.valueOf(failure));
+    } else {
       handleResponse(Messages.parse(WitnessResponse.parser(), encoded));
+    }
+  }
+
+  private void handleFailure(String cause) {
+    if (addFailure() > witnesses.witnessCount() - witnesses.getMajority()) {
+      result.complete(new Failed(cause));
     }
   }
 
   private void handleResponse(WitnessResponse response) {
     if (response.getIsObsolete()) {
       result.complete(new Obsolete());
+      return;
+    }
+    // Also after the decision, so that the slowest witness is admitted before it is needed.
+    boolean isAdmitted = admission.admitResponse(response);
+    if (result.isDone()) {
+      return;
+    }
+    if (isRead && !isAdmitted) {
+      handleFailure("a restarted witness has not been compared with the object store yet");
       return;
     }
     List<WitnessResponse> sorted = addResponse(response);
@@ -105,7 +120,7 @@ final class QuorumRound {
     } else if (sorted.size() == majority) {
       // The remaining responses may decide the round sooner, but may also never arrive.
       var _ =
-          startMerge(transport, witnesses, candidate.getPointer())
+          startMerge(transport, witnesses, admission, candidate.getPointer())
               .thenAccept(merge -> result.complete(merge instanceof Confirmed ? confirmed : merge));
     }
   }

@@ -19,9 +19,12 @@ public final class Witness {
   private record Incarnation(long id, WitnessState state) {}
 
   private final Catalog catalog;
+  private final long startId;
   private final AtomicReference<@Nullable Incarnation> incarnation = new AtomicReference<>();
 
-  public Witness(Catalog catalog) {
+  /** {@code startId} tells this process from every other witness, earlier ones included. */
+  public Witness(Catalog catalog, long startId) {
+    this.startId = startId;
     this.catalog = catalog;
   }
 
@@ -44,7 +47,7 @@ public final class Witness {
       }
       // A state that was installed during the read may already have a greater pointer.
       incarnation.compareAndSet(
-          current, new Incarnation(witnesses.incarnation(), new WitnessState(root.pointer())));
+          current, new Incarnation(witnesses.incarnation(), new WitnessState(root.pointer(), startId)));
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.lockstep.commit.witness;
 
+import dev.lockstep.commit.warehouse.RootLowerBound;
+import dev.lockstep.format.pack.PackId;
+import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.commit.proto.DatasetReference;
 import dev.lockstep.commit.proto.PackDelta;
 import dev.lockstep.commit.proto.PublishedDatasets;
@@ -51,10 +54,14 @@ public final class WitnessQuorum {
   private final WitnessTransport transport;
   private final NodeReader nodeReader;
   private final Scheduler scheduler;
+  private final RootLowerBound lowerBound;
+  private final WitnessAdmission admission;
   private final Semaphore refillPermits = new Semaphore(MAX_CONCURRENT_REFILLS);
   private volatile @Nullable WitnessSet activeSet;
 
-  public WitnessQuorum(WitnessTransport transport, NodeReader nodeReader, Scheduler scheduler) {
+  public WitnessQuorum(WitnessTransport transport, NodeReader nodeReader, ObjectStore store, Scheduler scheduler) {
+    this.lowerBound = new RootLowerBound(store);
+    this.admission = new WitnessAdmission(lowerBound, scheduler);
     this.transport = transport;
     this.nodeReader = nodeReader;
     this.scheduler = scheduler;
@@ -81,7 +88,7 @@ public final class WitnessQuorum {
     WitnessSet witnesses = root.witnesses();
     if (witnesses != null) {
       var _ =
-          runRounds(() -> QuorumRound.startMerge(transport, witnesses, root.pointer().toBytes()));
+          runRounds(() -> QuorumRound.startMerge(transport, witnesses, admission, root.pointer().toBytes()));
       activeSet = witnesses;
     }
     return root.pointer();
@@ -95,7 +102,7 @@ public final class WitnessQuorum {
     }
     List<String> keys = toKeys(datasetNames);
     List<WitnessResponse> responses =
-        runRounds(() -> QuorumRound.startRead(transport, witnesses, keys));
+        runRounds(() -> QuorumRound.startRead(transport, witnesses, admission, keys).thenApply(this::applyLowerBound));
     RootPointer pointer = RootPointer.fromBytes(responses.getFirst().getPointer());
     List<String> unknownKeys = new ArrayList<>(keys);
     Map<String, Dataset> datasets = new HashMap<>();
@@ -128,6 +135,17 @@ public final class WitnessQuorum {
     }
   }
 
+  private QuorumRound.Result applyLowerBound(QuorumRound.Result result) {
+    if (result instanceof QuorumRound.Confirmed(List<WitnessResponse> responses)) {
+      Optional<PackId> missingPack =
+          lowerBound.findMissingPack(RootPointer.fromBytes(responses.getFirst().getPointer()));
+      if (missingPack.isPresent()) {
+        return new QuorumRound.Failed(RootLowerBound.formatMissingPack(missingPack.get()));
+      }
+    }
+    return result;
+  }
+
   private List<WitnessResponse> runRounds(Supplier<CompletableFuture<QuorumRound.Result>> starter) {
     Deadline deadline = Deadline.createAfter(scheduler, TIMEOUT);
     for (int retryCount = 0; ; retryCount++) {
@@ -149,7 +167,7 @@ public final class WitnessQuorum {
           // After a pause of this process, the first round alone says nothing about the witnesses.
           if (retryCount > 0 && deadline.hasPassed()) {
             throw new LockstepException(
-                ErrorCode.UNAVAILABLE, "no majority of the catalog's witnesses answers: " + cause);
+                ErrorCode.UNAVAILABLE, "no majority of the catalog's witnesses confirms the latest version: " + cause);
           }
           scheduler.sleep(BACKOFF.getDelay(retryCount, scheduler.getRandom()));
         }

@@ -29,13 +29,15 @@ final class WitnessState {
 
   private final SequencedMap<RootPointer, Delta> deltas = new LinkedHashMap<>();
   private final Map<String, DatasetReference> datasets = new HashMap<>();
+  private final long startId;
   private RootPointer pointer;
   private ByteString encodedPointer;
 
   /** Every dataset that has changed after this sequence is in {@link #datasets}. */
   private long baseSequence;
 
-  WitnessState(RootPointer pointer) {
+  WitnessState(RootPointer pointer, long startId) {
+    this.startId = startId;
     this.pointer = pointer;
     this.encodedPointer = pointer.toBytes();
     this.baseSequence = pointer.getSequence();
@@ -55,7 +57,7 @@ final class WitnessState {
       clearDatasets();
     }
     WitnessResponse.Builder response =
-        WitnessResponse.newBuilder().setPointer(encodedPointer).setSequence(pointer.getSequence());
+        WitnessResponse.newBuilder().setPointer(encodedPointer).setSequence(pointer.getSequence()).setStartId(startId);
     for (String key : request.getDatasetKeysList()) {
       DatasetReference dataset = datasets.get(key);
       if (dataset != null) {

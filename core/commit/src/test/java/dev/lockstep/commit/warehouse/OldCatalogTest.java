@@ -94,20 +94,19 @@ class OldCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-running-node-reads-old-catalog.md",
-      withExceptions = AssertionError.class)
   void refusesLatestReadsOnARunningNodeThatMissedTheLostCommits() {
+    InMemoryCatalog session = catalog.openSession();
     try (CommitService reader =
         CommitService.start(
             CommitConfig.forSingleNode().withSequencerDuty(false),
-            catalog.openSession(),
+            session,
             store,
             new NodeCache(store::getRange, 1 << 20))) {
       commits.commitChanges(node, "second", appendFiles(0));
       commits.commitChanges(node, "third", appendFiles(0));
 
       rollBackRoot();
+      session.reconnect();
 
       assertThatThrownBy(reader.getHeadTracker()::readLatest)
           .hasMessageContaining("the catalog is older than");

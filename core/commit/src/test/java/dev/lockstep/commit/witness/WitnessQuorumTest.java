@@ -1,5 +1,13 @@
 package dev.lockstep.commit.witness;
 
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.io.IOException;
+import dev.lockstep.storage.ObjectPage;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,7 +29,11 @@ import org.junit.jupiter.api.Test;
 
 class WitnessQuorumTest implements WitnessTransport {
   private final InMemoryCatalog catalog = new InMemoryCatalog();
-  private Witness witness = new Witness(catalog);
+  private final ObjectStore store = new InMemoryObjectStore();
+  private final List<Witness> otherWitnesses =
+      List.of(new Witness(catalog, /* startId= */ 10), new Witness(catalog, /* startId= */ 20));
+
+  private Witness witness = new Witness(catalog, /* startId= */ 1);
 
   @Test
   void newIncarnationDiscardsGreaterPointerOfLostCatalog() {
@@ -49,9 +61,54 @@ class WitnessQuorumTest implements WitnessTransport {
                     ? staleRoot
                     : method.invoke(catalog, arguments));
 
-    witness = new Witness(laggingReplica);
+    witness = new Witness(laggingReplica, /* startId= */ 2);
 
     assertThat(node.readLatest(List.of()).orElseThrow().pointer()).isEqualTo(createPointer(3));
+  }
+
+  @Test
+  void refusesReadsFromAWitnessThatRestartedOnAnOldCatalog() {
+    catalog.transact(new Operation.Create(RootEntry.PATH, createPointer(1).toBytes()));
+    WitnessQuorum node = publishRoot(createPointer(2), new WitnessSet(1, 1));
+    assertThat(node.readLatest(List.of()).orElseThrow().pointer()).isEqualTo(createPointer(2));
+    String lostKey = createPointer(3).head().pack().getObjectKey();
+    store.putIfAbsent(lostKey, new byte[1]);
+
+    witness = new Witness(catalog, /* startId= */ 2);
+
+    assertThatThrownBy(() -> node.readLatest(List.of()))
+        .hasMessageContaining("the catalog is older than " + lostKey);
+    var _ = publishRoot(createPointer(3), new WitnessSet(1, 1));
+    assertThat(node.readLatest(List.of()).orElseThrow().pointer()).isEqualTo(createPointer(3));
+  }
+
+  @Test
+  void readsWithoutTheStoreAfterTheRestartOfAMinority() {
+    catalog.transact(new Operation.Create(RootEntry.PATH, createPointer(1).toBytes()));
+    catalog.transact(
+        RootEntry.readLatest(catalog).createSwap(createPointer(2), new WitnessSet(1, 3)));
+    AtomicBoolean isStoreDown = new AtomicBoolean();
+    ObjectStore failingStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public ObjectPage listObjects(String prefix, String startAfter) {
+            if (isStoreDown.get()) {
+              throw new LockstepException(ErrorCode.UNAVAILABLE, "the store is down");
+            }
+            return super.listObjects(prefix, startAfter);
+          }
+        };
+    WitnessQuorum node =
+        new WitnessQuorum(this, _ -> List.of(), failingStore, SystemScheduler.INSTANCE);
+    // The first witness is unreachable, so this read admits the other two.
+    witness = null;
+    var _ = node.revealPointer(RootEntry.readLatest(catalog));
+    var _ = node.readLatest(List.of());
+
+    isStoreDown.set(true);
+    witness = new Witness(catalog, /* startId= */ 2);
+
+    assertThat(node.readLatest(List.of()).orElseThrow().pointer()).isEqualTo(createPointer(2));
   }
 
   @Override
@@ -61,12 +118,15 @@ class WitnessQuorumTest implements WitnessTransport {
 
   @Override
   public CompletableFuture<byte[]> sendRequest(int witnessIndex, byte[] request) {
-    return CompletableFuture.completedFuture(witness.handleRequest(request));
+    Witness target = witnessIndex == 0 ? witness : otherWitnesses.get(witnessIndex - 1);
+    return target == null
+        ? CompletableFuture.failedFuture(new IOException("connection refused"))
+        : CompletableFuture.completedFuture(target.handleRequest(request));
   }
 
   private WitnessQuorum publishRoot(RootPointer pointer, WitnessSet witnesses) {
     catalog.transact(RootEntry.readLatest(catalog).createSwap(pointer, witnesses));
-    WitnessQuorum node = new WitnessQuorum(this, _ -> List.of(), SystemScheduler.INSTANCE);
+    WitnessQuorum node = new WitnessQuorum(this, _ -> List.of(), store, SystemScheduler.INSTANCE);
     assertThat(node.revealPointer(RootEntry.readLatest(catalog))).isEqualTo(pointer);
     return node;
   }

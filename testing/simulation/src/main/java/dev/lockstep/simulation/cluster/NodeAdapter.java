@@ -63,4 +63,8 @@ public interface NodeAdapter {
   default ConflictChecker adaptChecker(ConflictChecker checker) {
     return checker;
   }
+
+  default long adaptWitnessStartId(long startId) {
+    return startId;
+  }
 }

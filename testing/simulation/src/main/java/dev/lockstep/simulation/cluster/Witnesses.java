@@ -39,6 +39,7 @@ public final class Witnesses {
   private final NodeAdapter adapter;
   private final Member[] members = new Member[WITNESS_COUNT];
   private Duration discoveryTime = Duration.ZERO;
+  private long startCount;
 
   public Witnesses(
       Network network, CatalogServer catalog, FreshnessCheck freshness, NodeAdapter adapter) {
@@ -113,7 +114,7 @@ public final class Witnesses {
     SimulatedProcess process = new SimulatedProcess(network.getLoop(), false);
     var _ = process.getExit().thenRun(() -> scheduleRestart(witnessIndex));
     return new Member(
-        process, new Witness(adapter.adaptWitnessCatalog(catalog.connectClient(process))));
+        process, new Witness(adapter.adaptWitnessCatalog(catalog.connectClient(process)), adapter.adaptWitnessStartId(++startCount)));
   }
 
   private void scheduleRestart(int witnessIndex) {
