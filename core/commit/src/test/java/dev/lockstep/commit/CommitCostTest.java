@@ -34,9 +34,9 @@ class CommitCostTest {
     System.out.println("small=" + small + ", large=" + large);
     assertThat(large.metadataBytes()).isLessThanOrEqualTo(2 * small.metadataBytes());
     assertThat(large.coldRequestCount()).isLessThanOrEqualTo(2 * small.coldRequestCount());
-    // One metadata pack, which holds the files too.
-    assertThat(small.requestCount()).isEqualTo(1);
-    assertThat(large.requestCount()).isEqualTo(1);
+    // One metadata pack, which holds the files too, and its version marker.
+    assertThat(small.requestCount()).isEqualTo(2);
+    assertThat(large.requestCount()).isEqualTo(2);
   }
 
   private static Cost measureCost(int tableCount, int versionCount) {

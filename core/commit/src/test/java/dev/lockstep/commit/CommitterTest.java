@@ -161,8 +161,8 @@ class CommitterTest {
         second.getCommitter().submit(attempt, changeSet, ConflictChecker.CONSERVATIVE);
 
     assertThat(outcome).isEqualTo(new Committed(22));
-    assertThat(cluster.getStore().getKeyPrefixes()).containsExactly("metadata/");
-    assertThat(cluster.getStore().getRequestCount(RequestType.PUT)).isEqualTo(1);
+    assertThat(cluster.getStore().getKeyPrefixes()).containsExactly("metadata/", "versions/");
+    assertThat(cluster.getStore().getRequestCount(RequestType.PUT)).isEqualTo(2);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.commit.warehouse.VersionMarker;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.commit.outcome.OutcomeIndex;
@@ -42,6 +43,9 @@ final class Publisher {
 
   /** Keeps a transaction below the catalog's size limit. */
   static final int MAX_INTENTS_PER_TRANSACTION = 1024;
+
+  /** So many version markers take one request to list, and one to delete. */
+  private static final int PACKS_PER_MARKER_DELETION = 256;
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);
@@ -123,13 +127,31 @@ final class Publisher {
         "storing a pack",
         () -> {
           context.witnesses().sendDelta(previous, content.pack());
-          content.pack().encodeObjects().forEach(context.store()::putIfAbsent);
+          storePack(content.pack());
           if (previous.head().pack().epoch() != fence.getEpoch()) {
             checkNotRestored();
           }
           pending.isStored().set(true);
           changed.wakeWaiters();
         });
+  }
+
+  private void storePack(SealedPack pack) {
+    VersionMarker marker =
+        new VersionMarker(
+            pack.getPackId(), pack.getPointer().version(), published.pointer().version());
+    CompletableFuture<?> markerWrite =
+        CompletableFuture.runAsync(() -> marker.writeMarker(context.store()), context.scheduler());
+    pack.encodeObjects().forEach(context.store()::putIfAbsent);
+    context.scheduler().getResult(markerWrite);
+  }
+
+  private void deleteEarlierMarkers(PackId publishedPack) {
+    try {
+      VersionMarker.deleteEarlierMarkers(context.store(), publishedPack);
+    } catch (RuntimeException e) {
+      LOG.warn("cannot delete old version markers: {}", e.getMessage());
+    }
   }
 
   /**
@@ -223,6 +245,10 @@ final class Publisher {
       cacheUpdate = cacheUpdate.thenRunAsync(() -> cacheNodes(content.pack()), context.scheduler());
       outcomes.applyUpdate(content.outcomes());
       notifyListener(() -> context.hooks().listener().onPublished(content.pack()));
+      PackId pack = content.pack().getPackId();
+      if (pack.sequence() % PACKS_PER_MARKER_DELETION == 0) {
+        context.scheduler().execute(() -> deleteEarlierMarkers(pack));
+      }
     }
     synchronized (this) {
       pipeline.remove();

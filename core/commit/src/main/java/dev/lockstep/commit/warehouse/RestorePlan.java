@@ -1,5 +1,6 @@
 package dev.lockstep.commit.warehouse;
 
+import com.google.common.primitives.Longs;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.common.ErrorCode;
@@ -43,10 +44,20 @@ public record RestorePlan(
   /** Chooses the newest complete root of {@code packs}. A tag proves its version published. */
   static RestorePlan create(ObjectStore store, StoredPacks packs, long highestTaggedVersion) {
     List<PackSummary> summaries = packs.listCandidates().stream().map(packs::readSummary).toList();
+    // A marker of an earlier epoch is void, like the packs that were not adopted.
+    Optional<VersionMarker> marker =
+        VersionMarker.findNewest(store)
+            .filter(
+                newest ->
+                    packs.listCandidates().stream()
+                        .allMatch(pack -> pack.epoch() <= newest.pack().epoch()));
+    long markedVersion = marker.map(VersionMarker::version).orElse(0L);
+    long provenVersion =
+        Math.max(highestTaggedVersion, marker.map(VersionMarker::publishedVersion).orElse(0L));
     long publishedVersion =
         summaries.stream()
             .flatMapToLong(summary -> summary.publishedVersion().stream())
-            .reduce(highestTaggedVersion, Math::max);
+            .reduce(provenVersion, Math::max);
     RootPointer base = summaries.isEmpty() ? null : summaries.getLast().previous();
     long baseVersion = base == null ? 0 : base.version();
     SortedSet<String> incompleteKeys = new TreeSet<>();
@@ -59,7 +70,7 @@ public record RestorePlan(
       if (missingKeys.isEmpty()) {
         missingKeys = packs.listMissingPacks(root);
         PackSummary newest = summaries.getFirst();
-        long highestVersion = Math.max(newest.pointer().version(), publishedVersion);
+        long highestVersion = Longs.max(newest.pointer().version(), publishedVersion, markedVersion);
         // Format version 1 does not record what was published.
         long requiredVersion =
             newest.publishedVersion().isPresent() ? publishedVersion : highestVersion;

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.warehouse;
 
+import dev.lockstep.commit.runtime.Deadline;
 import static dev.lockstep.commit.testing.TestCommits.appendFiles;
 import static dev.lockstep.commit.testing.TestCommits.createTables;
 import static dev.lockstep.commit.warehouse.CatalogRestore.restoreCatalog;
@@ -276,23 +277,57 @@ class WarehouseTest {
     assertRefused(() -> restore(restored, false), "--accept-data-loss");
     assertThat(restore(restored, true).plan().root().version()).isEqualTo(25 - packAge);
 
-    try (TestCluster cluster = new TestCluster(restored, store)) {
-      assertThat(
-              new TestCommits(store)
-                  .commitChanges(cluster.startNode("new"), "next", appendFiles(0)))
-          .isEqualTo(new Committed(27));
-    }
+    assertThat(commitAfterRestore(restored)).isEqualTo(new Committed(27));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-restore-misses-lost-newest-packs.md",
-      withExceptions = AssertionError.class)
   void refusesRestoreAfterLossOfNewestPacks() {
     commitAppends(8);
     store.deleteObjects(listPackKeys().reversed().subList(0, 3));
 
-    assertRefused(() -> restore(new InMemoryCatalog(), false), "--accept-data-loss");
+    InMemoryCatalog restored = new InMemoryCatalog();
+
+    assertRefused(() -> restore(restored, false), "--accept-data-loss");
+    assertThat(restore(restored, true).plan().formatDiscardedVersions()).contains("7 to 9");
+    assertThat(commitAfterRestore(restored)).isEqualTo(new Committed(11));
+  }
+
+  @Test
+  void reportsLossOfOnlyTheLastPackAndNeverReusesItsVersion() {
+    commitAppends(8);
+    store.deleteObjects(List.of(listPackKeys().getLast()));
+    InMemoryCatalog restored = new InMemoryCatalog();
+
+    assertThat(restore(restored, false).plan().formatDiscardedVersions()).contains("9 to 9");
+    assertThat(commitAfterRestore(restored)).isEqualTo(new Committed(11));
+  }
+
+  @Test
+  void ignoresVersionMarkerOfFencedEpoch() {
+    RootPointer start = openWarehouse(catalog, store);
+    new VersionMarker(new PackId(false, 1, 5), 5, 0).writeMarker(store);
+    writePack(start, 2, "published", true);
+
+    assertThat(restore(new InMemoryCatalog(), false).plan().hasDiscardedVersions()).isFalse();
+  }
+
+  @Test
+  void deletesOnlyTheVersionMarkersBeforeAPublishedPack() {
+    commitAppends(300);
+
+    long lastSequence = RootEntry.readLatest(catalog).pointer().getSequence();
+    Deadline deadline = Deadline.createAfter(SCHEDULER, Duration.ofMinutes(1));
+    while (store.streamObjects(VersionMarker.ROOT).count() != lastSequence - 255) {
+      assertThat(deadline.hasPassed()).isFalse();
+      SCHEDULER.sleep(Duration.ofMillis(10));
+    }
+    assertThat(VersionMarker.findNewest(store).orElseThrow().version()).isEqualTo(301);
+  }
+
+  private Outcome commitAfterRestore(InMemoryCatalog restored) {
+    try (TestCluster cluster = new TestCluster(restored, store)) {
+      return new TestCommits(store).commitChanges(cluster.startNode("new"), "next", appendFiles(0));
+    }
   }
 
   private List<String> listPackKeys() {

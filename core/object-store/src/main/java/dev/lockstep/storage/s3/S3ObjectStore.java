@@ -1,5 +1,6 @@
 package dev.lockstep.storage.s3;
 
+import java.util.Arrays;
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.DeleteFailure;
@@ -60,12 +61,12 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   /**
-   * Like {@link #open(S3Config)}, but sends each small PUT under {@code keyPrefix} twice at once,
+   * Like {@link #open(S3Config)}, but sends each small PUT under {@code keyPrefixes} twice at once,
    * and waits for the faster copy.
    */
-  public static S3ObjectStore openWithDuplicatePuts(S3Config config, String keyPrefix) {
+  public static S3ObjectStore openWithDuplicatePuts(S3Config config, String... keyPrefixes) {
     return new S3ObjectStore(
-        config, DEFAULT_RETRY_TIMEOUT, MonotonicClock.SYSTEM, key -> key.startsWith(keyPrefix));
+        config, DEFAULT_RETRY_TIMEOUT, MonotonicClock.SYSTEM, key -> Arrays.stream(keyPrefixes).anyMatch(key::startsWith));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.lockstep.cli.role;
 
+import dev.lockstep.commit.warehouse.VersionMarker;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -141,7 +142,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
     S3Config storeConfig = backends.createStoreConfig();
-    ObjectStore store = S3ObjectStore.openWithDuplicatePuts(storeConfig, PackId.ROOT);
+    ObjectStore store = S3ObjectStore.openWithDuplicatePuts(storeConfig, PackId.ROOT, VersionMarker.ROOT);
     ZooKeeperCatalogConfig catalogConfig = backends.createCatalogConfig(tlsFiles);
     ZooKeeperCatalog catalog = ZooKeeperCatalog.connect(catalogConfig);
     WitnessClient witnesses = new WitnessClient(catalog, catalogConfig);

@@ -1,0 +1,77 @@
+package dev.lockstep.commit.warehouse;
+
+import dev.lockstep.format.pack.PackId;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * An empty object that is stored along with each metadata pack, before that is published. Without
+ * it, a store that has lost its newest packs would equal one that never had them.
+ *
+ * @param version the last version that {@code pack} assigns
+ * @param publishedVersion a version that was published before this marker was written
+ */
+public record VersionMarker(PackId pack, long version, long publishedVersion) {
+  /** The keys sort by epoch, and then by sequence. */
+  public static final String ROOT = "versions/";
+
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile(ROOT + "([0-9a-f]{16})-([0-9a-f]{16})-([0-9]{1,18})-([0-9]{1,18})");
+
+  /** Returns the marker of the last pack that the highest epoch began to store. */
+  static Optional<VersionMarker> findNewest(ObjectStore store) {
+    return store
+        .streamObjects(ROOT)
+        .flatMap(object -> parseKey(object.key()).stream())
+        .max(Comparator.comparing(VersionMarker::pack, LaterPacks.PACK_ORDER));
+  }
+
+  /** Deletes the markers before that of the published {@code pack}, which replaces them. */
+  public static void deleteEarlierMarkers(ObjectStore store, PackId pack) {
+    // A key that is not deleted is listed again the next time.
+    var _ =
+        store.deleteObjects(
+            store
+                .streamObjects(ROOT)
+                .map(ObjectSummary::key)
+                .filter(
+                    key ->
+                        parseKey(key)
+                            .filter(marker -> LaterPacks.PACK_ORDER.compare(marker.pack, pack) < 0)
+                            .isPresent())
+                .toList());
+  }
+
+  public void writeMarker(ObjectStore store) {
+    HexFormat hex = HexFormat.of();
+    String key =
+        ROOT
+            + String.join(
+                "-",
+                hex.toHexDigits(pack.epoch()),
+                hex.toHexDigits(pack.sequence()),
+                Long.toString(version),
+                Long.toString(publishedVersion));
+    store.putIfAbsent(key, new byte[0]);
+  }
+
+  private static Optional<VersionMarker> parseKey(String key) {
+    Matcher matcher = KEY_PATTERN.matcher(key);
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new VersionMarker(
+            new PackId(
+                /* checkpoint= */ false,
+                HexFormat.fromHexDigitsToLong(matcher.group(1)),
+                HexFormat.fromHexDigitsToLong(matcher.group(2))),
+            Long.parseLong(matcher.group(3)),
+            Long.parseLong(matcher.group(4))));
+  }
+}
