@@ -1,5 +1,7 @@
 package dev.lockstep.catalogserver;
 
+import org.apache.zookeeper.server.util.ZxidUtils;
+import java.util.Map;
 import java.io.File;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +13,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 /**
  * A transaction log that accepts no write after its first failed one. A failure can leave a partial
  * record, at which every replay stops. ZooKeeper itself would append after that record, and
- * acknowledge transactions that a restart loses.
+ * acknowledge transactions that a restart loses. It also writes the {@link EpochLinks}.
  */
 final class FailStopTxnLog extends FileTxnSnapLog {
   private interface Write {
@@ -19,6 +21,9 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   }
 
   private final CompletableFuture<Throwable> failure;
+
+  /** A transaction that every complete replay of this disk includes, or 0. */
+  private volatile long lastZxid;
 
   /** Opens the directories of {@code log}, and completes {@code failure} at the first error. */
   FailStopTxnLog(FileTxnSnapLog log, CompletableFuture<Throwable> failure) throws IOException {
@@ -28,7 +33,24 @@ final class FailStopTxnLog extends FileTxnSnapLog {
 
   @Override
   public boolean append(Request request) throws IOException {
-    return runWrite(() -> super.append(request));
+    return runWrite(
+        () -> {
+          // A request without a header is not logged.
+          if (request.getHdr() != null) {
+            linkTransaction(request.getHdr().getZxid());
+          }
+          return super.append(request);
+        });
+  }
+
+  /** Also runs after a leader has truncated the log. */
+  @Override
+  public long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
+      throws IOException {
+    long restoredZxid = super.restore(tree, sessions, listener);
+    // Counter 0 names a snapshot at the start of an epoch, which no replay of logs would reach.
+    lastZxid = restoredZxid > 0 && ZxidUtils.getCounterFromZxid(restoredZxid) > 0 ? restoredZxid : 0;
+    return restoredZxid;
   }
 
   @Override
@@ -69,6 +91,13 @@ final class FailStopTxnLog extends FileTxnSnapLog {
     if (!failure.isDone()) {
       super.close();
     }
+  }
+
+  private void linkTransaction(long zxid) throws IOException {
+    if (ZxidUtils.getCounterFromZxid(zxid) == 1) {
+      new EpochLinks(getDataLogDir().toPath()).writeLink(lastZxid, zxid);
+    }
+    lastZxid = zxid;
   }
 
   private synchronized boolean runWrite(Write write) throws IOException {

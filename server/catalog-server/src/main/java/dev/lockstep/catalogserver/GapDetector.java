@@ -23,10 +23,13 @@ final class GapDetector {
 
   private final NavigableSet<Long> snapshotZxids;
   private final NavigableMap<Long, Path> logsByFirstZxid;
+  private final EpochLinks links;
+
   private long previousZxid;
 
   /** {@code snapshotZxids} are those of all snapshot files, readable or not. */
-  GapDetector(NavigableSet<Long> snapshotZxids, NavigableMap<Long, Path> logsByFirstZxid) {
+  GapDetector(NavigableSet<Long> snapshotZxids, NavigableMap<Long, Path> logsByFirstZxid, EpochLinks links) {
+    this.links = links;
     this.snapshotZxids = snapshotZxids;
     this.logsByFirstZxid = logsByFirstZxid;
   }
@@ -37,7 +40,7 @@ final class GapDetector {
    */
   void checkTransaction(long loadedZxid, long zxid) {
     previousZxid = Math.max(previousZxid, loadedZxid);
-    if (zxid > previousZxid + 1 && (!isNextEpochStart(zxid) || followsTruncatedLog(zxid))) {
+    if (zxid > previousZxid + 1 && (!isNextEpochStart(zxid) || previousZxid < links.readPreviousZxid(zxid) || followsTruncatedLog(zxid))) {
       throw new IllegalStateException(
           "the transaction logs have a gap between zxid=0x%x and zxid=0x%x"
               .formatted(previousZxid, zxid));

@@ -40,7 +40,7 @@ record HistoryFiles(Path root) {
   private static final String CATALOG_ID_FILE = "catalogId";
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
   private static final Pattern FILE_NAME =
-      Pattern.compile("(log|snapshot)\\.[0-9a-f]+|currentEpoch|acceptedEpoch|catalogId");
+      Pattern.compile("(log|snapshot|epochLink)\\.[0-9a-f]+|currentEpoch|acceptedEpoch|catalogId");
 
   List<Path> listFiles() throws IOException {
     if (!Files.isDirectory(getFileDirectory())) {
@@ -61,7 +61,7 @@ record HistoryFiles(Path root) {
       GapDetector gaps =
           new GapDetector(
               listFilesByZxid(FileSnap.SNAPSHOT_FILE_PREFIX).navigableKeySet(),
-              listFilesByZxid(FileTxnLog.LOG_FILE_PREFIX));
+              listFilesByZxid(FileTxnLog.LOG_FILE_PREFIX), new EpochLinks(getFileDirectory()));
       long lastZxid =
           snapLog.restore(
               new DataTree(),
@@ -151,6 +151,12 @@ record HistoryFiles(Path root) {
     }
     syncPath(getFileDirectory());
     PurgeTxnLog.purge(root.toFile(), root.toFile(), RETAINED_SNAPSHOT_COUNT);
+    NavigableMap<Long, Path> logs = listFilesByZxid(FileTxnLog.LOG_FILE_PREFIX);
+    if (!logs.isEmpty()) {
+      for (Path link : listFilesByZxid(EpochLinks.FILE_PREFIX).headMap(logs.firstKey()).values()) {
+        Files.delete(link);
+      }
+    }
   }
 
   void syncAll() throws IOException {

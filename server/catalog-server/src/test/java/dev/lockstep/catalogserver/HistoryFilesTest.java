@@ -1,5 +1,9 @@
 package dev.lockstep.catalogserver;
 
+import org.apache.zookeeper.server.ZKDatabase;
+import java.util.concurrent.CompletableFuture;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -90,10 +94,60 @@ final class HistoryFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-catalog-log-loses-whole-records.md",
-      withExceptions = AssertionError.class)
   void refusesAHistoryWithoutTheLogOfOneEpoch() throws IOException {
+    HistoryFiles files = writeLinkedLogsOfTwoEpochs();
+    writeLinkedLog(0x3_0000_0001L);
+    assertThat(files.loadHistory()).isPresent();
+
+    Files.delete(getFirstLog().resolveSibling(Util.makeLogName(0x2_0000_0001L)));
+
+    assertThat(files.loadHistory()).isEmpty();
+  }
+
+  @Test
+  void refusesALogThatIsCutOrZeroedBetweenTwoRecords() throws IOException {
+    HistoryFiles files = writeLinkedLogsOfTwoEpochs();
+    long preallocatedSize = Files.size(getFirstLog());
+
+    truncateFirstLog(SECOND_RECORD_OFFSET);
+    assertThat(files.loadHistory()).isEmpty();
+
+    truncateFirstLog(preallocatedSize);
+    assertThat(files.loadHistory()).isEmpty();
+  }
+
+  @Test
+  void detectsAGapInACopyFromAnotherMember(@TempDir Path target) throws IOException {
+    HistoryFiles files = writeLinkedLogsOfTwoEpochs();
+    truncateFirstLog(SECOND_RECORD_OFFSET);
+    ByteArrayOutputStream archive = new ByteArrayOutputStream();
+    files.writeArchive(archive);
+    HistoryFiles copy = new HistoryFiles(target);
+
+    copy.extractArchive(new ByteArrayInputStream(archive.toByteArray()));
+
+    assertThat(copy.loadHistory()).isEmpty();
+  }
+
+  @Test
+  void linksAnEpochToWhatALeaderHasLeftOfTheLog() throws IOException {
+    HistoryFiles files = new HistoryFiles(directory);
+    files.writeInitialSnapshot("secret");
+    FileTxnSnapLog log = openLinkedLog();
+    appendTransactions(log, 0x1_0000_0001L, 0x1_0000_0002L);
+
+    assertThat(new ZKDatabase(log).truncateLog(0x1_0000_0001L)).isTrue();
+    appendTransactions(log, 0x2_0000_0001L);
+    log.close();
+
+    assertThat(files.loadHistory().orElseThrow().lastZxid()).isEqualTo(0x2_0000_0001L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-catalog-log-loses-whole-records.md",
+      withExceptions = AssertionError.class)
+  void refusesAHistoryOfAnEarlierReleaseWithoutTheLogOfOneEpoch() throws IOException {
     HistoryFiles files = writeLogsOfTwoEpochs();
     writeLog(0x3_0000_0001L);
 
@@ -110,6 +164,14 @@ final class HistoryFilesTest {
     return files;
   }
 
+  private HistoryFiles writeLinkedLogsOfTwoEpochs() throws IOException {
+    HistoryFiles files = new HistoryFiles(directory);
+    files.writeInitialSnapshot("secret");
+    writeLinkedLog(0x1_0000_0001L, 0x1_0000_0002L);
+    writeLinkedLog(0x2_0000_0001L);
+    return files;
+  }
+
   private Path getFirstLog() {
     return directory.resolve("version-2").resolve(Util.makeLogName(0x1_0000_0001L));
   }
@@ -121,14 +183,33 @@ final class HistoryFilesTest {
     }
   }
 
+  /** Writes a log without an epoch link, as earlier releases did. */
   private void writeLog(long... zxids) throws IOException {
     FileTxnSnapLog log = new FileTxnSnapLog(directory.toFile(), directory.toFile());
+    appendTransactions(log, zxids);
+    log.close();
+  }
+
+  private void writeLinkedLog(long... zxids) throws IOException {
+    FileTxnSnapLog log = openLinkedLog();
+    appendTransactions(log, zxids);
+    log.close();
+  }
+
+  private FileTxnSnapLog openLinkedLog() throws IOException {
+    FileTxnSnapLog log =
+        new FailStopTxnLog(
+            new FileTxnSnapLog(directory.toFile(), directory.toFile()), new CompletableFuture<>());
+    var _ = new ZKDatabase(log).loadDataBase();
+    return log;
+  }
+
+  private static void appendTransactions(FileTxnSnapLog log, long... zxids) throws IOException {
     int type = ZooDefs.OpCode.createSession;
     for (long zxid : zxids) {
       TxnHeader header = new TxnHeader(zxid, 0, zxid, 0, type);
       log.append(new Request(zxid, 0, type, header, new CreateSessionTxn(1000), zxid));
     }
     log.commit();
-    log.close();
   }
 }
