@@ -199,7 +199,7 @@ public final class ParquetTail {
    * in format version 1 have no block checksums.
    */
   public void verifyBlocks(long offset, ByteBuffer bytes) {
-    if (location.isImported() && !blockChecksums.hasRemaining()) {
+    if (location.lacksBlockChecksums()) {
       return;
     }
     checkArgument(offset == alignStart(offset), "offset=%s is not at a block boundary", offset);

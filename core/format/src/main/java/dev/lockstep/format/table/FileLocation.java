@@ -37,6 +37,11 @@ public record FileLocation(
     return objectKey.startsWith("s3://");
   }
 
+  /** Returns whether this is an import of format version 1, of which only the footer is checked. */
+  public boolean lacksBlockChecksums() {
+    return isImported() && tail != null && tail.blockChecksums().isEmpty();
+  }
+
   /** Returns whether the object is a pack, which may hold other files too. */
   public boolean isPacked() {
     return !isImported() && objectKey.endsWith(StagingPrefix.PACK_SUFFIX);

@@ -18,17 +18,18 @@ import java.util.function.Predicate;
  *     column's, is set if that is unknown.
  * @param levelBytes the stored bytes of the sealed files, from {@link DataFile#level} 1 up to the
  *     highest level that has a file
+ * @param mayLackChecksums false only if every imported file has block checksums
  */
 public record LayoutSummary(
-    long uncompactedCount, int minSchemaId, BigInteger columnIds, ImmutableLongArray levelBytes) {
+    long uncompactedCount, int minSchemaId, BigInteger columnIds, ImmutableLongArray levelBytes, boolean mayLackChecksums) {
   private static final int NO_SCHEMA_ID = Integer.MAX_VALUE;
 
   static final LayoutSummary EMPTY =
-      new LayoutSummary(0, NO_SCHEMA_ID, BigInteger.ZERO, ImmutableLongArray.of());
+      new LayoutSummary(0, NO_SCHEMA_ID, BigInteger.ZERO, ImmutableLongArray.of(), /* mayLackChecksums= */ false);
 
   /** Stands for a subtree of format version 1, whose large files count as compacted. */
   static final LayoutSummary UNKNOWN =
-      new LayoutSummary(0, 0, BigInteger.ONE, ImmutableLongArray.of());
+      new LayoutSummary(0, 0, BigInteger.ONE, ImmutableLongArray.of(), /* mayLackChecksums= */ true);
 
   static LayoutSummary of(FileEntry entry, DataFile file) {
     long[] levelBytes = new long[file.level()];
@@ -39,7 +40,7 @@ public record LayoutSummary(
         entry.isCompacted() || file.findImportUri().isPresent() ? 0 : 1,
         file.schemaId(),
         file.location().isImported() ? BigInteger.ZERO : toBits(file.columnIds()),
-        ImmutableLongArray.copyOf(levelBytes));
+        ImmutableLongArray.copyOf(levelBytes), file.location().lacksBlockChecksums());
   }
 
   private static BigInteger toBits(List<Integer> ids) {
@@ -77,8 +78,10 @@ public record LayoutSummary(
     int minSchemaId = NO_SCHEMA_ID;
     BigInteger columnIds = BigInteger.ZERO;
     long[] levelBytes = {};
+    boolean mayLackChecksums = false;
     for (LayoutSummary summary : summaries) {
       uncompactedCount += summary.uncompactedCount;
+      mayLackChecksums |= summary.mayLackChecksums;
       minSchemaId = Math.min(minSchemaId, summary.minSchemaId);
       if (!columnIds.equals(summary.columnIds)) {
         columnIds = columnIds.or(summary.columnIds);
@@ -89,13 +92,13 @@ public record LayoutSummary(
       }
     }
     return new LayoutSummary(
-        uncompactedCount, minSchemaId, columnIds, ImmutableLongArray.copyOf(levelBytes));
+        uncompactedCount, minSchemaId, columnIds, ImmutableLongArray.copyOf(levelBytes), mayLackChecksums);
   }
 
   TableProtos.LayoutSummary toProto() {
     var proto =
         TableProtos.LayoutSummary.newBuilder()
-            .setUncompactedCount(uncompactedCount)
+            .setUncompactedCount(uncompactedCount).setHasAllChecksums(!mayLackChecksums)
             .setColumnIds(ByteString.copyFrom(columnIds.toByteArray()))
             .addAllLevelBytes(levelBytes.asList());
     if (minSchemaId != NO_SCHEMA_ID) {
@@ -109,6 +112,6 @@ public record LayoutSummary(
         proto.getUncompactedCount(),
         proto.hasMinSchemaId() ? proto.getMinSchemaId() : NO_SCHEMA_ID,
         new BigInteger(1, proto.getColumnIds().toByteArray()),
-        ImmutableLongArray.copyOf(proto.getLevelBytesList()));
+        ImmutableLongArray.copyOf(proto.getLevelBytesList()), !proto.getHasAllChecksums());
   }
 }

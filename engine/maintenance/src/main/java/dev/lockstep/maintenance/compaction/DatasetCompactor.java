@@ -59,6 +59,9 @@ public final class DatasetCompactor {
   /** The ids of the tables in which a recent check found no replaced rows due. */
   private final Cache<Long, Boolean> erasureChecks;
 
+  /** The ids of the tables in which a recent search found no file without block checksums. */
+  private final Cache<Long, Boolean> checksumChecks;
+
   public DatasetCompactor(
       MaintenanceContext context,
       QueryEngine engine,
@@ -78,12 +81,13 @@ public final class DatasetCompactor {
       long maxOutputBytes) {
     this.scheduler = context.scheduler();
     this.weights = new FileWeights(maxOutputBytes);
-    this.erasureChecks =
+    var cacheBuilder =
         Caffeine.newBuilder()
             .ticker(scheduler::getNanos)
             .executor(Runnable::run)
-            .expireAfterWrite(ERASURE_CHECK_INTERVAL)
-            .build();
+            .expireAfterWrite(ERASURE_CHECK_INTERVAL);
+    this.erasureChecks = cacheBuilder.build();
+    this.checksumChecks = cacheBuilder.build();
     this.claims = new InputClaims(scheduler);
     SortOrders sortOrders =
         new SortOrders(
@@ -213,6 +217,7 @@ public final class DatasetCompactor {
             () ->
                 planner
                     .findPlan(agedVersion, scheduler.getWallTime())
+                    .or(() -> findChecksumPlan(planner))
                     .or(() -> findErasurePlan(planner)));
     if (plan.isEmpty()) {
       return false;
@@ -224,6 +229,21 @@ public final class DatasetCompactor {
     } finally {
       claims.releaseClaim(plan.get());
     }
+  }
+
+  /** Summaries of earlier releases exclude no file, so a search can read the whole manifest. */
+  private Optional<CompactionPlan> findChecksumPlan(MajorPlanner planner) {
+    Table table = planner.table();
+    if (table.getSchema().hasPrimaryKey() || checksumChecks.getIfPresent(table.getId()) != null) {
+      return Optional.empty();
+    }
+    Optional<CompactionPlan> plan = ImportChecksums.findPlan(table, weights, planner.isAvailable());
+    if (plan.isEmpty()
+        && table.findSummary().filter(summary -> summary.layout().mayLackChecksums()).isPresent()
+        && ImportChecksums.listFiles(table, _ -> true).isEmpty()) {
+      checksumChecks.put(table.getId(), true);
+    }
+    return plan;
   }
 
   private Optional<CompactionPlan> findErasurePlan(MajorPlanner planner) {

@@ -64,7 +64,7 @@ record PlanRunner(
       return changes.stream()
           .flatMap(change -> change.contents().stream())
           .flatMap(content -> content.findFile().stream())
-          .filter(file -> !inputs.contains(file.location()))
+          .filter(file -> !inputs.contains(file.location()) && !file.location().isImported())
           .toList();
     }
   }
@@ -156,7 +156,7 @@ record PlanRunner(
                     memory,
                     session,
                     stager)
-                .writeOutputs();
+                .writeOutputs().stream().map(output -> ImportChecksums.addChecksums(output, context.store(), stager)).toList();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
       }
       if (!plan.retiredDeletes().isEmpty()) {

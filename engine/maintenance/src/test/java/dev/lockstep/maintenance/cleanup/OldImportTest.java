@@ -1,5 +1,9 @@
 package dev.lockstep.maintenance.cleanup;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.lockstep.common.ErrorCode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterEach;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,39 +36,87 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OldImportTest {
   private static final String URI = "s3://lake/import.parquet";
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-old-import-has-no-checksums.md",
-      withExceptions = AssertionError.class)
-  void givesItsRowsOrAnErrorAfterLaterDamage(@TempDir Path directory) throws Exception {
+  private static final VersionSelector LATEST = new VersionSelector.Latest();
+
+  private MaintainedWarehouse warehouse;
+  private TableName table;
+  private byte[] content;
+
+  @BeforeEach
+  void importFile(@TempDir Path directory) throws Exception {
     Path file = directory.resolve("import.parquet");
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
-      // Above the size that compaction would copy anyway.
       statement.execute(
           "COPY (SELECT i AS id, i AS customer, if(i = 0, 'marker', repeat(md5(i::VARCHAR), 40)) AS payload FROM range(20000) r(i)) TO '%s' (FORMAT parquet, COMPRESSION uncompressed)"
               .formatted(file));
     }
-    byte[] content = Files.readAllBytes(file);
-    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
-      TableName table = warehouse.createTable("events", false);
-      warehouse.objects.overwriteObject(URI, content.clone());
-      importWithoutChecksums(warehouse, warehouse.getTable(table), directory);
-      warehouse.compactFully();
-      warehouse.passTime(RETENTION);
+    content = Files.readAllBytes(file);
+    warehouse = new MaintainedWarehouse(directory);
+    table = warehouse.createTable("events", false);
+    warehouse.objects.overwriteObject(URI, content.clone());
+    importWithoutChecksums(warehouse, warehouse.getTable(table), directory);
+  }
 
-      content[new String(content, ISO_8859_1).indexOf("marker")] ^= 1;
-      warehouse.objects.overwriteObject(URI, content);
+  @AfterEach
+  void closeWarehouse() {
+    warehouse.close();
+  }
 
-      try {
-        assertThat(
-                warehouse.readRowsCold(new VersionSelector.Latest(), table).stream()
-                    .filter(row -> row.getFirst().equals(0L)))
-            .containsExactly(List.of(0L, 0L, "marker"));
-      } catch (LockstepException e) {
-        assertThat(warehouse.verify().problems()).isNotEmpty();
-      }
-    }
+  @Test
+  void detectsDamageAfterMaintenanceWithoutCopyingTheFile() {
+    warehouse.compactFully();
+    assertThat(warehouse.readRowsCold(LATEST, table)).hasSize(20_000);
+    assertThat(warehouse.metrics.compactionBytesWritten.sum()).isZero();
+    assertThat(warehouse.verify().problems()).isEmpty();
+
+    flipBit(new String(content, ISO_8859_1).indexOf("marker"));
+
+    assertThatThrownBy(() -> warehouse.readRowsCold(LATEST, table))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+    assertThat(warehouse.verify().problems()).isNotEmpty();
+  }
+
+  @Test
+  void keepsAPendingDeleteInEffect() {
+    warehouse.deleteRows(table, "id = 7");
+
+    warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 5);
+
+    assertThat(warehouse.readRowsCold(LATEST, table)).hasSize(19_999);
+    assertThat(warehouse.getTable(table).findSummary().orElseThrow().layout().mayLackChecksums())
+        .isFalse();
+  }
+
+  @Test
+  void givesNoChecksumsToAFileWhoseFooterHasChanged() {
+    // The node's cache now has the intact file.
+    assertThat(warehouse.readRows(table)).hasSize(20_000);
+    flipBit(content.length - 20);
+
+    warehouse.compact(warehouse.getLatest(), /* agedVersion= */ 0);
+
+    assertThat(warehouse.metrics.failureCount.sum()).isOne();
+    assertThat(warehouse.verify().problems()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-import-unchecked-in-old-versions.md",
+      withExceptions = AssertionError.class)
+  void detectsDamageInAVersionFromBeforeMaintenance() {
+    VersionSelector earlier = new VersionSelector.Exact(warehouse.getLatest().getVersion());
+    warehouse.compactFully();
+
+    flipBit(new String(content, ISO_8859_1).indexOf("marker"));
+
+    assertThatThrownBy(() -> warehouse.readRowsCold(earlier, table))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+  }
+
+  private void flipBit(int offset) {
+    content[offset] ^= 1;
+    warehouse.objects.overwriteObject(URI, content);
   }
 
   private static void importWithoutChecksums(

@@ -1,0 +1,79 @@
+package dev.lockstep.maintenance.compaction;
+
+import com.google.common.io.MoreFiles;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.compaction.CompactionPlan.Merge;
+import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
+import dev.lockstep.staging.Stager;
+import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Gives block checksums to the files that were imported in format version 1. */
+final class ImportChecksums {
+  private ImportChecksums() {}
+
+  static List<FileEntry> listFiles(Table table, Predicate<FileEntry> isAvailable) {
+    return table.listEntries(
+        summary -> summary.layout().mayLackChecksums(),
+        entry ->
+            !entry.isDelete()
+                && FileWeights.getFile(entry).location().lacksBlockChecksums()
+                && isAvailable.test(entry),
+        CompactionPlan.MAX_INPUT_COUNT);
+  }
+
+  /** A file stays where it is, unless a pending delete removes some of its rows. */
+  static Optional<CompactionPlan> findPlan(
+      Table table, FileWeights weights, Predicate<FileEntry> isAvailable) {
+    List<FileEntry> files = listFiles(table, isAvailable);
+    if (files.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Merge> merges =
+        weights.takePrefix(files, weights.getMaxOutputWeight()).stream()
+            .map(file -> new Merge(List.of(file), Output.INPUT_IF_LIVE, /* level= */ 1))
+            .toList();
+    return Optional.of(new CompactionPlan(table, merges, List.of()));
+  }
+
+  /** Returns {@code output}, with block checksums if it is an import that lacks them. */
+  static EntryContent addChecksums(EntryContent output, ObjectStore store, Stager stager) {
+    if (!(output instanceof EntryContent.Rows(DataFile file))
+        || !file.location().lacksBlockChecksums()) {
+      return output;
+    }
+    return new EntryContent.Rows(file.withLocation(describeObject(file.location(), store, stager)));
+  }
+
+  private static FileLocation describeObject(FileLocation file, ObjectStore store, Stager stager) {
+    try {
+      Path copy = stager.createScratchFile();
+      try {
+        store.downloadRange(file.objectKey(), 0, file.length(), copy);
+        // Throws if the object has been replaced, which new checksums would conceal.
+        int tailLength = requireNonNull(file.tail()).length();
+        var _ = ParquetTail.parse(file, MoreFiles.asByteSource(copy).slice(file.length() - tailLength, tailLength).read());
+        return ParquetTail.describeImport(copy, file.objectKey());
+      } finally {
+        Files.deleteIfExists(copy);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot compute the checksums of " + file, e);
+    }
+  }
+}
