@@ -1,5 +1,6 @@
 package dev.lockstep.commit.retention;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -62,6 +63,7 @@ public final class Retention {
   private final Scheduler scheduler;
   private volatile @Nullable Confirmed confirmed;
   private volatile @Nullable Observation observation;
+  private volatile VersionSet backedUpRetained = VersionSet.from(0);
 
   private Retention(
       Catalog catalog,
@@ -212,6 +214,7 @@ public final class Retention {
           new Observation(
               current.rotationCount(), scheduler.getNanos() - current.getOpenDuration().toNanos());
     }
+    backUpRetained(current.retained());
   }
 
   private RetentionRecord rotateRecord(RetentionRecord record, long dueRotationCount) {
@@ -278,14 +281,29 @@ public final class Retention {
   /** Any node completes the backup, because the node that made the change may have failed. */
   private void backUpSettings(RetentionSettings settings) {
     if (!settings.isBackedUp()) {
-      // The restored catalog would give its next backup the same name.
-      if (PackHistory.isSuperseded(store, heads.readFromCatalog())) {
-        throw new LockstepException(
-            ErrorCode.DATA_CORRUPTED,
-            "`lockstep catalog restore` has replaced this node's catalog; stop this cluster");
-      }
+      checkNotSuperseded();
       SettingsBackups.write(store, settings);
       update(record -> record.markBackedUp(settings));
+    }
+  }
+
+  /** The backup follows the rotation, because until then a pin can still keep any version. */
+  private void backUpRetained(VersionSet retained) {
+    if (!backedUpRetained.equals(retained)) {
+      if (!RetainedBackups.hasBackup(store, retained)) {
+        checkNotSuperseded();
+        RetainedBackups.writeBackup(store, retained);
+      }
+      backedUpRetained = retained;
+    }
+  }
+
+  /** The restored catalog would give its next backup the same name. */
+  private void checkNotSuperseded() {
+    if (PackHistory.isSuperseded(store, heads.readFromCatalog())) {
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "`lockstep catalog restore` has replaced this node's catalog; stop this cluster");
     }
   }
 
@@ -302,8 +320,13 @@ public final class Retention {
     }
     NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
     VersionIndex index = new VersionIndex(reader, Head.read(reader, pointer));
+    List<VersionSet> needed = new ArrayList<>();
+    needed.add(RetainedBackups.readLatest(store).orElse(VersionSet.from(0)));
+    // An old copy of the catalog can have retained more than the backup.
+    needed.add(VersionSet.from(pointer.version()));
+    settings.tags().values().forEach(version -> needed.add(VersionSet.of(version)));
     return RetentionRecord.createPinned(
-        VersionSet.fromIndex(index), 0, settings, pointer.version());
+        VersionSet.fromIndex(index).intersect(VersionSet.union(needed)), 0, settings, pointer.version());
   }
 
   RetentionRecord read() {
@@ -321,7 +344,7 @@ public final class Retention {
       Entry entry = catalog.read(PATH).orElse(null);
       RetentionRecord current =
           entry == null ? createInitialRecord() : RetentionRecord.fromBytes(entry.value());
-      RetentionRecord next = change.apply(current);
+      RetentionRecord next = applyChange(change, current);
       if ((entry != null && next.equals(current)) || swap(entry, next, onUnknownOutcome)) {
         confirmed = new Confirmed(next, startNanos);
         return next;
@@ -331,6 +354,18 @@ public final class Retention {
     throw new LockstepException(
         ErrorCode.UNAVAILABLE,
         "the retention record could not be updated in %d attempts".formatted(MAX_SWAP_ATTEMPTS));
+  }
+
+  /** A restore must not undo an expiry that a client has learned of. */
+  private RetentionRecord applyChange(UnaryOperator<RetentionRecord> change, RetentionRecord record) {
+    try {
+      return change.apply(record);
+    } catch (LockstepException e) {
+      if (e.getCode() == ErrorCode.VERSION_EXPIRED) {
+        backUpRetained(record.retained());
+      }
+      throw e;
+    }
   }
 
   private boolean swap(@Nullable Entry expected, RetentionRecord next, Runnable onUnknownOutcome) {

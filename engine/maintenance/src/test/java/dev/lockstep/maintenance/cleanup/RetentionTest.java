@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.cleanup;
 
+import dev.lockstep.commit.retention.VersionSet;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -190,9 +191,6 @@ class RetentionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-restore-revives-expired-versions.md",
-      withExceptions = AssertionError.class)
   void keepsVersionsExpiredAfterCatalogLossBeforeCleanup() {
     runRotations(context.retention(), RETENTION, 30);
     checkState(!isRetained(oldVersion), "version %s has not expired", oldVersion);
@@ -200,6 +198,31 @@ class RetentionTest {
     deleteRecord();
 
     assertThat(isRetained(oldVersion)).isFalse();
+  }
+
+  @Test
+  void completesTheBackupOfAnExpiryBeforeItRefusesTheVersion() {
+    runRotations(context.retention(), RETENTION, 30);
+    assertThat(warehouse.listKeys("retained/")).hasSize(1);
+    // As if the rotating node had died after its swap.
+    warehouse.objects.deleteObjects(warehouse.listKeys("retained/"));
+
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> startNode(null).createTag("late", oldVersion));
+    deleteRecord();
+
+    assertThat(isRetained(oldVersion)).isFalse();
+  }
+
+  @Test
+  void keepsATaggedVersionAmongExpiredOnesAfterCatalogLoss() {
+    context.retention().createTag("audit", oldVersion + 1);
+    runRotations(context.retention(), RETENTION, 30);
+    VersionSet retained = context.retention().readRetainedVersions();
+
+    deleteRecord();
+
+    assertThat(context.retention().readRetainedVersions()).isEqualTo(retained);
+    assertThat(isRetained(oldVersion + 1)).isTrue();
   }
 
   @Test
