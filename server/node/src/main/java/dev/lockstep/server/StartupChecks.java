@@ -38,6 +38,8 @@ final class StartupChecks {
               Membership.readCoordinatorAddress(backends.catalog()).ifPresent(client::checkSecret));
     }
     repeatWhileRetryable(() -> checkFormatVersions(backends.catalog()));
+    String clusterSecret = config.network().security().clusterSecret();
+    repeatWhileRetryable(() -> SecretVerifier.checkSecret(backends.catalog(), clusterSecret));
     // Last, because it locks out the running nodes of release 0.1.0.
     repeatWhileRetryable(backends.catalog()::restrictAccess);
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,16 +96,15 @@ class NodeStartTest {
           CompletableFuture.supplyAsync(
               () -> Node.start(second, new Backends(catalog, store, List.of(), "region")),
               Futures.VIRTUAL_THREADS);
+      // Only the running sequencer keeps the node out.
+      SecretVerifier.replaceSecret(catalog, second.network().security().clusterSecret());
       assertThatThrownBy(() -> start.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
     start.get().close();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-wrong-secret-starts-first.md",
-      withExceptions = AssertionError.class)
-  void doesNotStartFirstWithAnotherSecret(@TempDir Path directory) {
+  void doesNotStartFirstWithAnotherSecret(@TempDir Path directory) throws Exception {
     InMemoryCatalog catalog = new InMemoryCatalog();
     ObjectStore store = new InMemoryObjectStore();
     Set<Duty> duties = EnumSet.allOf(Duty.class);
@@ -120,9 +120,28 @@ class NodeStartTest {
             new RpcSecurity("another-secret-for-tests", null),
             NodeConfig.Tuning.EMBEDDED);
 
-    assertThatThrownBy(
-            () -> Node.start(second, new Backends(catalog, store, List.of(), "region")).close())
-        .hasMessageContaining("cluster-secret");
+    Semaphore verifierReads = new Semaphore(0);
+    Catalog observedCatalog =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("read") && arguments[0].equals("/secret-verifier")) {
+                verifierReads.release();
+              }
+              return method.invoke(catalog, arguments);
+            });
+
+    CompletableFuture<Node> start =
+        CompletableFuture.supplyAsync(
+            () -> Node.start(second, new Backends(observedCatalog, store, List.of(), "region")),
+            Futures.VIRTUAL_THREADS);
+
+    TestCluster.waitUntil(() -> start.isDone() || verifierReads.availablePermits() >= 2);
+    assertThat(start).isNotDone();
+    assertThatThrownBy(() -> SecretVerifier.checkSecret(catalog, "another-secret-for-tests"))
+        .hasMessageContainingAll("cluster-secret differs", "set-cluster-secret");
+    SecretVerifier.replaceSecret(catalog, "another-secret-for-tests");
+    start.get(60, TimeUnit.SECONDS).close();
   }
 
   @Test

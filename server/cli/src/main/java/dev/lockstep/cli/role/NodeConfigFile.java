@@ -15,6 +15,10 @@ record NodeConfigFile(ConfigValues values) {
         .createCatalogConfig(bindOptions(new TlsOptions()).getTlsFiles());
   }
 
+  String getClusterSecret() {
+    return bindOptions(new BackendOptions()).getClusterSecret();
+  }
+
   S3Config createStoreConfig() {
     return bindOptions(new BackendOptions()).createStoreConfig();
   }

@@ -1,5 +1,9 @@
 package dev.lockstep.cli.role;
 
+import dev.lockstep.common.MonotonicClock;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.util.Map;
 import static dev.lockstep.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +40,30 @@ final class CatalogRestoreCommandTest {
       assertThat(restored.output()).contains("no tags and no retention period");
       // This throws if the catalog is not bound to the warehouse in the store.
       openWarehouse(cluster);
+    } finally {
+      cluster.stopAll();
+    }
+  }
+
+  @Test
+  void startsANodeWithANewClusterSecretOnlyAfterItIsSet(@TempDir Path directory) throws Exception {
+    LocalCluster cluster =
+        LocalCluster.start(directory, ClusterOptions.DEFAULTS.withProcessCounts(1, 1, 1));
+    try {
+      cluster.stopProcess("node-0");
+      cluster.startProcess("node-0", Map.of("cluster-secret", "another-secret-for-tests"));
+      long startNanos = MonotonicClock.SYSTEM.getNanos();
+      while (!Files.readString(cluster.getLogFile("node-0")).contains("set-cluster-secret")) {
+        assertThat(MonotonicClock.SYSTEM.hasElapsed(startNanos, Duration.ofMinutes(2))).isFalse();
+        Thread.sleep(100);
+      }
+      assertThat(cluster.probeState("node-0")).isEqualTo(LocalCluster.State.NOT_READY);
+
+      Path config = directory.resolve("config").resolve("node-0.properties");
+      CommandResult result = runCommand("catalog", "set-cluster-secret", "--node-config", config);
+
+      assertThat(result.exitCode()).as(result.output()).isZero();
+      cluster.awaitReady("node-0");
     } finally {
       cluster.stopAll();
     }
