@@ -86,6 +86,8 @@ final class FaultInjector {
       case CATALOG_ONE_WAY -> blockLinks(findCatalogLeader(), everyone, pickDirection());
       case CATALOG_OLD_DISK -> restoreOldDisk(pickProcess(Role.CATALOG));
       case CATALOG_EMPTY_DISK -> wipeDisk(pickProcess(Role.CATALOG));
+      case CATALOG_DISK_FULL -> new CatalogDiskFaults(cluster, random).fillDisks();
+      case CATALOG_DAMAGED_LOG -> new CatalogDiskFaults(cluster, random).damageLog();
       case WITNESS_KILL -> killProcesses(pickCatalogFollower());
       case WITNESS_PAUSE -> pauseProcess(pickCatalogFollower());
       case WITNESS_PARTITION -> partitionWitnesses();

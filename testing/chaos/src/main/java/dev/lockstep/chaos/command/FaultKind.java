@@ -46,6 +46,10 @@ enum FaultKind {
   CATALOG_ONE_WAY,
   CATALOG_OLD_DISK,
   CATALOG_EMPTY_DISK,
+  /** Each member's disk is full for a moment, and then all processes restart. */
+  CATALOG_DISK_FULL,
+  /** All processes restart, and one member has lost the end of an older log. */
+  CATALOG_DAMAGED_LOG,
   /** All catalog disks are lost under load, and {@code catalog restore} replaces them. */
   CATALOG_RESTORE,
   WITNESS_KILL,
