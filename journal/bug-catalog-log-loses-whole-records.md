@@ -2,9 +2,8 @@
 
 - Ids: history-3, operator-3
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the catalog
-- Known issue: If a catalog member's disk has no intact snapshot from after its last restart, as before its first start with this release, and an earlier transaction log is deleted, zeroed at its end or cut exactly between two records, the member can serve a catalog without those writes after a restart of all members.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ truncation leaves, and an epoch without a log is what an election without writes
 
 ## Fix
 
-The disk must record the last zxid before each new log, and the archive that members exchange must carry that record. It would not help
-a disk of an earlier release. ZooKeeper's tree digest would show the gap, but is disabled because it reports false mismatches.
+Before a member logs the first transaction of an epoch, it writes the zxid that its disk ended with to `epochLink.ZXID` (`EpochLinks`).
+A replay that enters the epoch from an earlier zxid has a gap, so the disk counts as corrupt. The archive that members exchange includes these
+files. [Logs of earlier releases](bug-old-catalog-log-loses-whole-records.md) have none.
 
 ## Failed attempts
 
@@ -27,8 +27,10 @@ None.
 
 ## Cost
 
-None yet.
+One small synced file for each election; not measured. A member of the previous release refuses an archive with these files, so it cannot
+copy from an upgraded member in a full restart.
 
 ## Tests
 
-`HistoryFilesTest.refusesAHistoryWithoutTheLogOfOneEpoch` is expected to fail.
+`HistoryFilesTest.refusesAHistoryWithoutTheLogOfOneEpoch`, `refusesALogThatIsCutOrZeroedBetweenTwoRecords` and `detectsAGapInACopyFromAnotherMember`
+failed without the fix. `linksAnEpochToWhatALeaderHasLeftOfTheLog` checks that an intact disk still loads. The chaos fault `catalog-damaged-log` covers real members.

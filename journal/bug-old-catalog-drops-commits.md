@@ -22,7 +22,7 @@ A sequencer took up to 16 packs beyond the root for unpublished, by their names 
 - A running node answers `UNAVAILABLE` if the catalog returns a root before one that it has seen.
 
 Publishing the adopted root in a swap of its own was rejected: a late first pack of an earlier epoch could then hide it from a restore.
-[One case remains](bug-running-node-reads-old-catalog.md).
+[A running node that missed the last commits](bug-running-node-reads-old-catalog.md) needed a fix of its own.
 
 ## Failed attempts
 

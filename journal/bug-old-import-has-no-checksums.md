@@ -2,9 +2,8 @@
 
 - Ids: N8a
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known limits of checksums
-- Known issue: A file that release 0.1.0 imported has no block checksums, so later damage to it gives wrong values and passes `verify`. Delete its rows and import it again.
 
 ## Symptom
 One bit of such a file flipped after the upgrade. A sum was wrong, and `verify` exited 0.
@@ -13,13 +12,21 @@ One bit of such a file flipped after the upgrade. A sum was wrong, and `verify` 
 The entries of format version 1 have a checksum of the footer alone, so `ParquetTail.verifyBlocks` has nothing to compare.
 
 ## Fix
-Maintenance must read each such file once, and commit its block checksums. Damage from before that moment cannot be detected.
+
+A major compaction step reads each such file, checks its footer, and commits the same entry with block checksums (`ImportChecksums`). It copies
+a file only if a pending delete removes some of its rows. A flag in the manifest's summaries skips the subtrees without such files.
+Damage from before that step cannot be detected, and [earlier versions keep the old entry](bug-old-import-unchecked-in-old-versions.md).
 
 ## Failed attempts
+
 None.
 
 ## Cost
-None yet.
+
+Each such file is read about twice, once; not measured. A summary has two more bytes. Those of earlier releases lack the flag, so a compactor
+reads the manifests that they wrote for tables without a key once an hour.
 
 ## Tests
-`OldImportTest` is an expected failure.
+
+`OldImportTest.detectsDamageAfterMaintenanceWithoutCopyingTheFile`, `keepsAPendingDeleteInEffect` and `givesNoChecksumsToAFileWhoseFooterHasChanged`
+failed without the fix.

@@ -2,9 +2,8 @@
 
 - Ids: N3b
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known bugs
-- Known issue: If the catalog is lost and the store has also lost its newest metadata packs, `catalog restore` gives no warning, and assigns the lost commits' versions again, unless a tag names one of them.
 
 ## Symptom
 
@@ -18,9 +17,13 @@ copy of their commits, so the store is identical to that of a warehouse that nev
 
 ## Fix
 
-The rows cannot be recovered. To report the loss, the store needs a second record of each published version,
-written before the acknowledgement. That is one more PUT for each batch, with its own cleanup. A record
-written in the background would be cheaper, but would miss the last second.
+Along with each pack, the sequencer stores an empty `VersionMarker` under `versions/`, and publishes only after both. Its name has the pack's last
+version, and a version that was already published. A restore never assigns a marked version again, and refuses to go back before a published one
+without `--accept-data-loss`. The rows cannot be recovered.
+
+If only the packs of the last root swap are missing, a crash between the two PUTs leaves the same objects. The restore then discards their
+versions and prints them, as for any interrupted upload. A marker that is written after the swap would tell the two apart, but would put a
+second PUT in sequence before each acknowledgement. A store that loses the markers along with the packs equals an older backup of itself.
 
 ## Failed attempts
 
@@ -28,8 +31,11 @@ None.
 
 ## Cost
 
-Not measured.
+One more PUT for each batch, concurrent with the pack's and also sent twice, so a small commit on an idle cluster takes four requests instead of two. Its latency is
+that of the slower object; not measured. Every 256 batches, one listing and one deletion. The bundled store keeps one more tombstone for each batch.
+A restore after a crash under load more often discards an unacknowledged version.
 
 ## Tests
 
-`WarehouseTest.refusesRestoreAfterLossOfNewestPacks` is expected to fail.
+`WarehouseTest.refusesRestoreAfterLossOfNewestPacks` and `reportsLossOfOnlyTheLastPackAndNeverReusesItsVersion` failed without the fix.
+`CommitCostTest` and `CommitterTest` now count the marker. The reproduction holds.

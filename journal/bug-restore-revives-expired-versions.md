@@ -2,9 +2,8 @@
 
 - Ids: N27b
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known bugs
-- Known issue: After `catalog restore`, versions that expired since cleanup's last commit are readable again for one period, with their correct rows.
 
 ## Symptom
 
@@ -18,9 +17,9 @@ commits the release of garbage.
 
 ## Fix
 
-The retained set needs a backup in the store at each rotation. A backup before the swap could expire a version that a
-concurrent pin has kept, so it must follow the swap, and a node must complete it before it answers `VERSION_EXPIRED`,
-as for tags.
+After a rotation that expires versions, the rotating node stores the retained set under `retained/` (`RetainedBackups`), and a restore retains
+no more than that. A backup before the swap could expire a version that a concurrent pin has kept. So it follows the swap, and a node
+makes sure that it exists before it answers `VERSION_EXPIRED`.
 
 ## Failed attempts
 
@@ -28,8 +27,10 @@ None.
 
 ## Cost
 
-Not measured.
+One PUT, one deletion and two listings for each such rotation, and one listing on each other node that refuses a version after it; not measured.
+During a store outage, that refusal can be `UNAVAILABLE` instead.
 
 ## Tests
 
-`RetentionTest.keepsVersionsExpiredAfterCatalogLossBeforeCleanup` is expected to fail.
+`RetentionTest.keepsVersionsExpiredAfterCatalogLossBeforeCleanup`, `completesTheBackupOfAnExpiryBeforeItRefusesTheVersion` and
+`keepsATaggedVersionAmongExpiredOnesAfterCatalogLoss` failed without the fix. The reproduction holds.

@@ -2,9 +2,8 @@
 
 - Ids: N3a
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: the developer (a model) of [the fix for old catalogs](bug-old-catalog-drops-commits.md), from the code
-- Known issue: If a majority of the catalog's members restarts from old disks while nodes keep running, a node that had not yet learned of the last commits answers latest reads without them, until a sequencer adopts them or the node is stopped.
 
 ## Symptom
 
@@ -17,8 +16,12 @@ change feed may not have delivered the last ones.
 
 ## Fix
 
-A node must repeat `CatalogFreshness.checkCatalog` before its first read after an outage of the catalog. A sequencer that
-refuses the catalog could also record that in it.
+A catalog can lose writes only while its connections break and its witnesses restart. So a node lists the packs once for each new catalog
+connection and each new witness process, and returns no latest root before the newest of them (`RootLowerBound`). A current catalog publishes
+that pack within milliseconds, or replaces it in a new epoch. An old one passes it only by adoption, and reads get `UNAVAILABLE` until then.
+
+A restarted witness does not count in a read's majority until its listing has ended (`WitnessAdmission`). Repeating `CatalogFreshness`
+was rejected: it reads the catalog, so latest reads would pause with its leader.
 
 ## Failed attempts
 
@@ -26,8 +29,12 @@ None.
 
 ## Cost
 
-Not measured.
+One listing on each node for each reconnection or restart of a witness; not measured. After the restart of a majority of the witnesses, or
+any reconnection without witnesses, latest reads need the store for that listing, and a sequencer if packs are pending. A witness's response
+has a new field, `start_id`. A witness of the previous release sends none, so its restart is not noticed.
 
 ## Tests
 
-`OldCatalogTest.refusesLatestReadsOnARunningNodeThatMissedTheLostCommits` is expected to fail.
+`OldCatalogTest.refusesLatestReadsOnARunningNodeThatMissedTheLostCommits`, whose rollback now breaks the connection as a real one does, and
+`WitnessQuorumTest.refusesReadsFromAWitnessThatRestartedOnAnOldCatalog` failed without the fix. `readsWithoutTheStoreAfterTheRestartOfAMinority` covers the cost.
+The simulation's bug `RESTARTS_EMPTY` now keeps its start id, because the listing would conceal it.

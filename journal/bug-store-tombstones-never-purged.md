@@ -19,7 +19,12 @@ A delete replaces the version of its key with a tombstone, and nothing removes a
 
 A purge needs a replicated watermark, below which a key that the peers lack counts as deleted. Without one, a member
 that restarts on an older disk would bring the object back; see store-replication.md. That changes the protocol and the
-disk format.
+disk format. It was not attempted, because each of these must hold, and an error in any deletes a live object or revives one:
+
+- The watermark is a ballot, and every replica refuses lower ones, also in a copy that was in flight.
+- It rises only once all three replicas hold every register below it, and never reaches a disk before its catch-up has ended.
+- A write that is retried after a purge no longer finds its parent id, by which `WriteProposal` applies it only once.
+- No member of an earlier release may join afterwards.
 
 ## Failed attempts
 

@@ -2,9 +2,8 @@
 
 - Ids: operator-9
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the operator's tools
-- Known issue: After a full stop, a node with a wrong `cluster-secret` becomes ready if it starts first, and keeps the other nodes out until it is stopped.
 
 ## Symptom
 After a full stop, a node with a wrong secret started first and became the sequencer. Every node with the right secret then waited with `cluster-secret differs`.
@@ -13,14 +12,20 @@ After a full stop, a node with a wrong secret started first and became the seque
 `StartupChecks` compares the secret only with the last coordinator, and passes if that one is unreachable. Nothing durable records the secret.
 
 ## Fix
-The catalog must hold a verifier of the secret. Changing the secret then needs a command that replaces the verifier, because a restart with a new secret, which
-is how it is changed today, looks exactly like this mistake.
+
+The first node records a hash of its secret in the catalog (`SecretVerifier`), and a node with another secret waits, as it does beside a running
+cluster. A restart with a new secret looks exactly like the mistake, so a change now needs `lockstep catalog set-cluster-secret`.
+A new, restored or just upgraded catalog has no hash, and takes the secret of its first node.
 
 ## Failed attempts
+
 None.
 
 ## Cost
-None yet.
+
+One catalog read at each start, and one more step to change the secret.
 
 ## Tests
-`NodeStartTest.doesNotStartFirstWithAnotherSecret` is an expected failure.
+
+`NodeStartTest.doesNotStartFirstWithAnotherSecret` failed without the fix. `CatalogRestoreCommandTest.startsANodeWithANewClusterSecretOnlyAfterItIsSet`
+covers the command. The reproduction holds.

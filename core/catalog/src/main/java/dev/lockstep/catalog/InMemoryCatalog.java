@@ -1,6 +1,5 @@
 package dev.lockstep.catalog;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Operation.Check;
 import dev.lockstep.catalog.Operation.Create;
@@ -21,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**

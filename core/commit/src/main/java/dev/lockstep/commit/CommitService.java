@@ -1,6 +1,5 @@
 package dev.lockstep.commit;
 
-import dev.lockstep.commit.warehouse.RootLowerBound;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.LeaseLocator;
@@ -17,6 +16,7 @@ import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.sequencer.Sequencer;
 import dev.lockstep.commit.sequencer.SequencerContext;
 import dev.lockstep.commit.warehouse.CatalogFreshness;
+import dev.lockstep.commit.warehouse.RootLowerBound;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.commit.witness.WitnessQuorum;
 import dev.lockstep.common.MemoryBudget;
@@ -45,7 +45,11 @@ public final class CommitService implements AutoCloseable {
   private final Committer committer;
 
   private CommitService(
-      CommitConfig config, Catalog catalog, ObjectStore store, NodeCache nodeCache, RootLowerBound lowerBound) {
+      CommitConfig config,
+      Catalog catalog,
+      ObjectStore store,
+      NodeCache nodeCache,
+      RootLowerBound lowerBound) {
     Scheduler scheduler = config.scheduler();
     NodeIdentity identity = config.identity();
     this.catalog = catalog;

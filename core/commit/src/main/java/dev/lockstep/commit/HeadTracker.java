@@ -1,19 +1,18 @@
 package dev.lockstep.commit;
 
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.commit.warehouse.RootLowerBound;
-import dev.lockstep.format.pack.PackId;
-import dev.lockstep.common.Backoff;
-import java.time.Duration;
-import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.commit.warehouse.RootLowerBound;
 import dev.lockstep.commit.witness.ConfirmedRoot;
 import dev.lockstep.commit.witness.WitnessQuorum;
+import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +38,8 @@ public final class HeadTracker {
 
   private volatile @Nullable CachedHead cachedHead;
 
-  HeadTracker(Catalog catalog, WitnessQuorum witnesses, RootLowerBound lowerBound, Scheduler scheduler) {
+  HeadTracker(
+      Catalog catalog, WitnessQuorum witnesses, RootLowerBound lowerBound, Scheduler scheduler) {
     this.catalog = catalog;
     this.witnesses = witnesses;
     this.lowerBound = lowerBound;

@@ -161,7 +161,8 @@ class CommitterTest {
         second.getCommitter().submit(attempt, changeSet, ConflictChecker.CONSERVATIVE);
 
     assertThat(outcome).isEqualTo(new Committed(22));
-    assertThat(cluster.getStore().getKeyPrefixes()).containsExactlyInAnyOrder("metadata/", "versions/");
+    assertThat(cluster.getStore().getKeyPrefixes())
+        .containsExactlyInAnyOrder("metadata/", "versions/");
     assertThat(cluster.getStore().getRequestCount(RequestType.PUT)).isEqualTo(2);
   }
 

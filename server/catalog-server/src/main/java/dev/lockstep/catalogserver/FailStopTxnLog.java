@@ -1,14 +1,14 @@
 package dev.lockstep.catalogserver;
 
-import org.apache.zookeeper.server.util.ZxidUtils;
-import java.util.Map;
 import java.io.File;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * A transaction log that accepts no write after its first failed one. A failure can leave a partial
@@ -49,7 +49,8 @@ final class FailStopTxnLog extends FileTxnSnapLog {
       throws IOException {
     long restoredZxid = super.restore(tree, sessions, listener);
     // Counter 0 names a snapshot at the start of an epoch, which no replay of logs would reach.
-    lastZxid = restoredZxid > 0 && ZxidUtils.getCounterFromZxid(restoredZxid) > 0 ? restoredZxid : 0;
+    lastZxid =
+        restoredZxid > 0 && ZxidUtils.getCounterFromZxid(restoredZxid) > 0 ? restoredZxid : 0;
     return restoredZxid;
   }
 

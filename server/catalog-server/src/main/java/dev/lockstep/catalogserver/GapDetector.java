@@ -28,7 +28,10 @@ final class GapDetector {
   private long previousZxid;
 
   /** {@code snapshotZxids} are those of all snapshot files, readable or not. */
-  GapDetector(NavigableSet<Long> snapshotZxids, NavigableMap<Long, Path> logsByFirstZxid, EpochLinks links) {
+  GapDetector(
+      NavigableSet<Long> snapshotZxids,
+      NavigableMap<Long, Path> logsByFirstZxid,
+      EpochLinks links) {
     this.links = links;
     this.snapshotZxids = snapshotZxids;
     this.logsByFirstZxid = logsByFirstZxid;
@@ -40,7 +43,10 @@ final class GapDetector {
    */
   void checkTransaction(long loadedZxid, long zxid) {
     previousZxid = Math.max(previousZxid, loadedZxid);
-    if (zxid > previousZxid + 1 && (!isNextEpochStart(zxid) || previousZxid < links.readPreviousZxid(zxid) || followsTruncatedLog(zxid))) {
+    if (zxid > previousZxid + 1
+        && (!isNextEpochStart(zxid)
+            || previousZxid < links.readPreviousZxid(zxid)
+            || followsTruncatedLog(zxid))) {
       throw new IllegalStateException(
           "the transaction logs have a gap between zxid=0x%x and zxid=0x%x"
               .formatted(previousZxid, zxid));

@@ -61,7 +61,8 @@ record HistoryFiles(Path root) {
       GapDetector gaps =
           new GapDetector(
               listFilesByZxid(FileSnap.SNAPSHOT_FILE_PREFIX).navigableKeySet(),
-              listFilesByZxid(FileTxnLog.LOG_FILE_PREFIX), new EpochLinks(getFileDirectory()));
+              listFilesByZxid(FileTxnLog.LOG_FILE_PREFIX),
+              new EpochLinks(getFileDirectory()));
       long lastZxid =
           snapLog.restore(
               new DataTree(),

@@ -1,6 +1,5 @@
 package dev.lockstep.catalogserver;
 
-import java.security.SecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.catalog.Catalog;
@@ -11,6 +10,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -42,7 +42,8 @@ final class WitnessLoad {
       WitnessClient client = new WitnessClient(sequencer.catalog(), config);
       var _ = client.discoverWitnesses();
       load.nodes.add(
-          new WitnessQuorum(client, new NodeFetcher(store::getRange), store, SystemScheduler.INSTANCE));
+          new WitnessQuorum(
+              client, new NodeFetcher(store::getRange), store, SystemScheduler.INSTANCE));
       var _ = load.nodes.getLast().revealPointer(RootEntry.readLatest(sequencer.catalog()));
     }
     Thread.ofPlatform().daemon().start(() -> load.runCommits(sequencer));

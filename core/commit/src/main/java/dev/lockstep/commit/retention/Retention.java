@@ -1,6 +1,5 @@
 package dev.lockstep.commit.retention;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -25,6 +24,7 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -326,7 +326,10 @@ public final class Retention {
     needed.add(VersionSet.from(pointer.version()));
     settings.tags().values().forEach(version -> needed.add(VersionSet.of(version)));
     return RetentionRecord.createPinned(
-        VersionSet.fromIndex(index).intersect(VersionSet.union(needed)), 0, settings, pointer.version());
+        VersionSet.fromIndex(index).intersect(VersionSet.union(needed)),
+        0,
+        settings,
+        pointer.version());
   }
 
   RetentionRecord read() {
@@ -357,7 +360,8 @@ public final class Retention {
   }
 
   /** A restore must not undo an expiry that a client has learned of. */
-  private RetentionRecord applyChange(UnaryOperator<RetentionRecord> change, RetentionRecord record) {
+  private RetentionRecord applyChange(
+      UnaryOperator<RetentionRecord> change, RetentionRecord record) {
     try {
       return change.apply(record);
     } catch (LockstepException e) {

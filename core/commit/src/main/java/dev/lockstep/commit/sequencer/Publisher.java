@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.commit.warehouse.VersionMarker;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.commit.outcome.OutcomeIndex;
@@ -10,6 +9,7 @@ import dev.lockstep.commit.warehouse.CatalogFreshness;
 import dev.lockstep.commit.warehouse.LaterPacks;
 import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.commit.warehouse.VersionMarker;
 import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.edit.SealedPack;
@@ -43,9 +43,6 @@ final class Publisher {
 
   /** Keeps a transaction below the catalog's size limit. */
   static final int MAX_INTENTS_PER_TRANSACTION = 1024;
-
-  /** So many version markers take one request to list, and one to delete. */
-  private static final int PACKS_PER_MARKER_DELETION = 256;
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);
@@ -246,7 +243,7 @@ final class Publisher {
       outcomes.applyUpdate(content.outcomes());
       notifyListener(() -> context.hooks().listener().onPublished(content.pack()));
       PackId pack = content.pack().getPackId();
-      if (pack.sequence() % PACKS_PER_MARKER_DELETION == 0) {
+      if (pack.sequence() % VersionMarker.DELETION_INTERVAL == 0) {
         context.scheduler().execute(() -> deleteEarlierMarkers(pack));
       }
     }

@@ -1,8 +1,8 @@
 package dev.lockstep.commit.warehouse;
 
-import com.google.common.primitives.Longs;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Longs;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
@@ -70,7 +70,8 @@ public record RestorePlan(
       if (missingKeys.isEmpty()) {
         missingKeys = packs.listMissingPacks(root);
         PackSummary newest = summaries.getFirst();
-        long highestVersion = Longs.max(newest.pointer().version(), publishedVersion, markedVersion);
+        long highestVersion =
+            Longs.max(newest.pointer().version(), publishedVersion, markedVersion);
         // Format version 1 does not record what was published.
         long requiredVersion =
             newest.publishedVersion().isPresent() ? publishedVersion : highestVersion;

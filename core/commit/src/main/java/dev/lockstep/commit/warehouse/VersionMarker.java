@@ -1,10 +1,13 @@
 package dev.lockstep.commit.warehouse;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,8 +20,14 @@ import java.util.regex.Pattern;
  * @param publishedVersion a version that was published before this marker was written
  */
 public record VersionMarker(PackId pack, long version, long publishedVersion) {
-  /** The keys sort by epoch, and then by sequence. */
+  /** The keys sort by sequence. */
   public static final String ROOT = "versions/";
+
+  /** The number of packs between two calls of {@link #deleteEarlierMarkers}. */
+  public static final int DELETION_INTERVAL = 256;
+
+  /** Fits one page, and gives a marker three chances. One that misses all is merely left over. */
+  private static final int DELETION_WINDOW = 3 * DELETION_INTERVAL;
 
   private static final Pattern KEY_PATTERN =
       Pattern.compile(ROOT + "([0-9a-f]{16})-([0-9a-f]{16})-([0-9]{1,18})-([0-9]{1,18})");
@@ -31,20 +40,23 @@ public record VersionMarker(PackId pack, long version, long publishedVersion) {
         .max(Comparator.comparing(VersionMarker::pack, LaterPacks.PACK_ORDER));
   }
 
-  /** Deletes the markers before that of the published {@code pack}, which replaces them. */
+  /**
+   * Deletes the recent markers before that of the published {@code pack}, which replaces them. The
+   * listing starts near {@code pack}, because a store may read through every key that it has
+   * deleted.
+   */
   public static void deleteEarlierMarkers(ObjectStore store, PackId pack) {
-    // A key that is not deleted is listed again the next time.
-    var _ =
-        store.deleteObjects(
-            store
-                .streamObjects(ROOT)
-                .map(ObjectSummary::key)
-                .filter(
-                    key ->
-                        parseKey(key)
-                            .filter(marker -> LaterPacks.PACK_ORDER.compare(marker.pack, pack) < 0)
-                            .isPresent())
-                .toList());
+    long firstSequence = Math.max(0, pack.sequence() - DELETION_WINDOW);
+    List<String> keys =
+        store.listObjects(ROOT, ROOT + HexFormat.of().toHexDigits(firstSequence)).objects().stream()
+            .map(ObjectSummary::key)
+            .filter(
+                key ->
+                    parseKey(key)
+                        .filter(marker -> LaterPacks.PACK_ORDER.compare(marker.pack, pack) < 0)
+                        .isPresent())
+            .toList();
+    var _ = store.deleteObjects(keys);
   }
 
   public void writeMarker(ObjectStore store) {
@@ -53,8 +65,8 @@ public record VersionMarker(PackId pack, long version, long publishedVersion) {
         ROOT
             + String.join(
                 "-",
-                hex.toHexDigits(pack.epoch()),
                 hex.toHexDigits(pack.sequence()),
+                hex.toHexDigits(pack.epoch()),
                 Long.toString(version),
                 Long.toString(publishedVersion));
     store.putIfAbsent(key, new byte[0]);
@@ -69,9 +81,9 @@ public record VersionMarker(PackId pack, long version, long publishedVersion) {
         new VersionMarker(
             new PackId(
                 /* checkpoint= */ false,
-                HexFormat.fromHexDigitsToLong(matcher.group(1)),
-                HexFormat.fromHexDigitsToLong(matcher.group(2))),
-            Long.parseLong(matcher.group(3)),
-            Long.parseLong(matcher.group(4))));
+                HexFormat.fromHexDigitsToLong(requireNonNull(matcher.group(2))),
+                HexFormat.fromHexDigitsToLong(requireNonNull(matcher.group(1)))),
+            Long.parseLong(requireNonNull(matcher.group(3))),
+            Long.parseLong(requireNonNull(matcher.group(4)))));
   }
 }

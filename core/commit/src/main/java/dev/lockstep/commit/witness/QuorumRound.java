@@ -40,7 +40,11 @@ final class QuorumRound {
   private final List<WitnessResponse> responses = new ArrayList<>();
   private int failureCount;
 
-  private QuorumRound(WitnessTransport transport, WitnessSet witnesses, WitnessAdmission admission, boolean isRead) {
+  private QuorumRound(
+      WitnessTransport transport,
+      WitnessSet witnesses,
+      WitnessAdmission admission,
+      boolean isRead) {
     this.admission = admission;
     this.transport = transport;
     this.witnesses = witnesses;
@@ -49,14 +53,20 @@ final class QuorumRound {
 
   /** Finds a pointer that a majority has, and that is at least any that a majority had before. */
   static CompletableFuture<Result> startRead(
-      WitnessTransport transport, WitnessSet witnesses, WitnessAdmission admission, List<String> datasetKeys) {
+      WitnessTransport transport,
+      WitnessSet witnesses,
+      WitnessAdmission admission,
+      List<String> datasetKeys) {
     return new QuorumRound(transport, witnesses, admission, true)
         .sendRequests(WitnessRequest.newBuilder().addAllDatasetKeys(datasetKeys));
   }
 
   /** Gives {@code pointer} to a majority. Its {@link Confirmed} result has no responses. */
   static CompletableFuture<Result> startMerge(
-      WitnessTransport transport, WitnessSet witnesses, WitnessAdmission admission, ByteString pointer) {
+      WitnessTransport transport,
+      WitnessSet witnesses,
+      WitnessAdmission admission,
+      ByteString pointer) {
     return new QuorumRound(transport, witnesses, admission, false)
         .sendRequests(WitnessRequest.newBuilder().setPointer(pointer));
   }

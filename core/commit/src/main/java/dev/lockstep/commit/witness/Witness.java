@@ -47,7 +47,8 @@ public final class Witness {
       }
       // A state that was installed during the read may already have a greater pointer.
       incarnation.compareAndSet(
-          current, new Incarnation(witnesses.incarnation(), new WitnessState(root.pointer(), startId)));
+          current,
+          new Incarnation(witnesses.incarnation(), new WitnessState(root.pointer(), startId)));
     }
   }
 }

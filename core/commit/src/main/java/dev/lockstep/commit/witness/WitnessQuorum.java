@@ -1,8 +1,5 @@
 package dev.lockstep.commit.witness;
 
-import dev.lockstep.commit.warehouse.RootLowerBound;
-import dev.lockstep.format.pack.PackId;
-import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.commit.proto.DatasetReference;
 import dev.lockstep.commit.proto.PackDelta;
 import dev.lockstep.commit.proto.PublishedDatasets;
@@ -11,6 +8,7 @@ import dev.lockstep.commit.proto.WitnessResponse;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.commit.warehouse.RootLowerBound;
 import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
@@ -18,10 +16,12 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,7 +59,8 @@ public final class WitnessQuorum {
   private final Semaphore refillPermits = new Semaphore(MAX_CONCURRENT_REFILLS);
   private volatile @Nullable WitnessSet activeSet;
 
-  public WitnessQuorum(WitnessTransport transport, NodeReader nodeReader, ObjectStore store, Scheduler scheduler) {
+  public WitnessQuorum(
+      WitnessTransport transport, NodeReader nodeReader, ObjectStore store, Scheduler scheduler) {
     this.lowerBound = new RootLowerBound(store);
     this.admission = new WitnessAdmission(lowerBound, scheduler);
     this.transport = transport;
@@ -88,7 +89,10 @@ public final class WitnessQuorum {
     WitnessSet witnesses = root.witnesses();
     if (witnesses != null) {
       var _ =
-          runRounds(() -> QuorumRound.startMerge(transport, witnesses, admission, root.pointer().toBytes()));
+          runRounds(
+              () ->
+                  QuorumRound.startMerge(
+                      transport, witnesses, admission, root.pointer().toBytes()));
       activeSet = witnesses;
     }
     return root.pointer();
@@ -102,7 +106,10 @@ public final class WitnessQuorum {
     }
     List<String> keys = toKeys(datasetNames);
     List<WitnessResponse> responses =
-        runRounds(() -> QuorumRound.startRead(transport, witnesses, admission, keys).thenApply(this::applyLowerBound));
+        runRounds(
+            () ->
+                QuorumRound.startRead(transport, witnesses, admission, keys)
+                    .thenApply(this::applyLowerBound));
     RootPointer pointer = RootPointer.fromBytes(responses.getFirst().getPointer());
     List<String> unknownKeys = new ArrayList<>(keys);
     Map<String, Dataset> datasets = new HashMap<>();
@@ -167,7 +174,8 @@ public final class WitnessQuorum {
           // After a pause of this process, the first round alone says nothing about the witnesses.
           if (retryCount > 0 && deadline.hasPassed()) {
             throw new LockstepException(
-                ErrorCode.UNAVAILABLE, "no majority of the catalog's witnesses confirms the latest version: " + cause);
+                ErrorCode.UNAVAILABLE,
+                "no majority of the catalog's witnesses confirms the latest version: " + cause);
           }
           scheduler.sleep(BACKOFF.getDelay(retryCount, scheduler.getRandom()));
         }

@@ -57,7 +57,10 @@ final class WitnessState {
       clearDatasets();
     }
     WitnessResponse.Builder response =
-        WitnessResponse.newBuilder().setPointer(encodedPointer).setSequence(pointer.getSequence()).setStartId(startId);
+        WitnessResponse.newBuilder()
+            .setPointer(encodedPointer)
+            .setSequence(pointer.getSequence())
+            .setStartId(startId);
     for (String key : request.getDatasetKeysList()) {
       DatasetReference dataset = datasets.get(key);
       if (dataset != null) {

@@ -1,6 +1,5 @@
 package dev.lockstep.commit.warehouse;
 
-import dev.lockstep.commit.runtime.Deadline;
 import static dev.lockstep.commit.testing.TestCommits.appendFiles;
 import static dev.lockstep.commit.testing.TestCommits.createTables;
 import static dev.lockstep.commit.warehouse.CatalogRestore.restoreCatalog;
@@ -16,6 +15,7 @@ import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.testing.TestCluster;
@@ -45,7 +45,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WarehouseTest {
   private static final Scheduler SCHEDULER = SystemScheduler.INSTANCE;

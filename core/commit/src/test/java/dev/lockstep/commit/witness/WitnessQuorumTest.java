@@ -1,13 +1,5 @@
 package dev.lockstep.commit.witness;
 
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.io.IOException;
-import dev.lockstep.storage.ObjectPage;
-import dev.lockstep.storage.ForwardingObjectStore;
-import dev.lockstep.storage.InMemoryObjectStore;
-import dev.lockstep.storage.ObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,12 +11,20 @@ import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.WitnessSet;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectPage;
+import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class WitnessQuorumTest implements WitnessTransport {

@@ -21,15 +21,21 @@ import java.util.function.Predicate;
  * @param mayLackChecksums false only if every imported file has block checksums
  */
 public record LayoutSummary(
-    long uncompactedCount, int minSchemaId, BigInteger columnIds, ImmutableLongArray levelBytes, boolean mayLackChecksums) {
+    long uncompactedCount,
+    int minSchemaId,
+    BigInteger columnIds,
+    ImmutableLongArray levelBytes,
+    boolean mayLackChecksums) {
   private static final int NO_SCHEMA_ID = Integer.MAX_VALUE;
 
   static final LayoutSummary EMPTY =
-      new LayoutSummary(0, NO_SCHEMA_ID, BigInteger.ZERO, ImmutableLongArray.of(), /* mayLackChecksums= */ false);
+      new LayoutSummary(
+          0, NO_SCHEMA_ID, BigInteger.ZERO, ImmutableLongArray.of(), /* mayLackChecksums= */ false);
 
   /** Stands for a subtree of format version 1, whose large files count as compacted. */
   static final LayoutSummary UNKNOWN =
-      new LayoutSummary(0, 0, BigInteger.ONE, ImmutableLongArray.of(), /* mayLackChecksums= */ true);
+      new LayoutSummary(
+          0, 0, BigInteger.ONE, ImmutableLongArray.of(), /* mayLackChecksums= */ true);
 
   static LayoutSummary of(FileEntry entry, DataFile file) {
     long[] levelBytes = new long[file.level()];
@@ -40,7 +46,8 @@ public record LayoutSummary(
         entry.isCompacted() || file.findImportUri().isPresent() ? 0 : 1,
         file.schemaId(),
         file.location().isImported() ? BigInteger.ZERO : toBits(file.columnIds()),
-        ImmutableLongArray.copyOf(levelBytes), file.location().lacksBlockChecksums());
+        ImmutableLongArray.copyOf(levelBytes),
+        file.location().lacksBlockChecksums());
   }
 
   private static BigInteger toBits(List<Integer> ids) {
@@ -92,13 +99,18 @@ public record LayoutSummary(
       }
     }
     return new LayoutSummary(
-        uncompactedCount, minSchemaId, columnIds, ImmutableLongArray.copyOf(levelBytes), mayLackChecksums);
+        uncompactedCount,
+        minSchemaId,
+        columnIds,
+        ImmutableLongArray.copyOf(levelBytes),
+        mayLackChecksums);
   }
 
   TableProtos.LayoutSummary toProto() {
     var proto =
         TableProtos.LayoutSummary.newBuilder()
-            .setUncompactedCount(uncompactedCount).setHasAllChecksums(!mayLackChecksums)
+            .setUncompactedCount(uncompactedCount)
+            .setHasAllChecksums(!mayLackChecksums)
             .setColumnIds(ByteString.copyFrom(columnIds.toByteArray()))
             .addAllLevelBytes(levelBytes.asList());
     if (minSchemaId != NO_SCHEMA_ID) {
@@ -112,6 +124,7 @@ public record LayoutSummary(
         proto.getUncompactedCount(),
         proto.hasMinSchemaId() ? proto.getMinSchemaId() : NO_SCHEMA_ID,
         new BigInteger(1, proto.getColumnIds().toByteArray()),
-        ImmutableLongArray.copyOf(proto.getLevelBytesList()), !proto.getHasAllChecksums());
+        ImmutableLongArray.copyOf(proto.getLevelBytesList()),
+        !proto.getHasAllChecksums());
   }
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.storage.s3;
 
-import java.util.Arrays;
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.DeleteFailure;
@@ -15,6 +14,7 @@ import dev.lockstep.storage.StoreLocation.Address;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
@@ -66,7 +66,10 @@ public final class S3ObjectStore implements ObjectStore {
    */
   public static S3ObjectStore openWithDuplicatePuts(S3Config config, String... keyPrefixes) {
     return new S3ObjectStore(
-        config, DEFAULT_RETRY_TIMEOUT, MonotonicClock.SYSTEM, key -> Arrays.stream(keyPrefixes).anyMatch(key::startsWith));
+        config,
+        DEFAULT_RETRY_TIMEOUT,
+        MonotonicClock.SYSTEM,
+        key -> Arrays.stream(keyPrefixes).anyMatch(key::startsWith));
   }
 
   @Override

@@ -1,10 +1,8 @@
 package dev.lockstep.maintenance.compaction;
 
-import com.google.common.io.MoreFiles;
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
+import com.google.common.io.MoreFiles;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
@@ -67,7 +65,10 @@ final class ImportChecksums {
         store.downloadRange(file.objectKey(), 0, file.length(), copy);
         // Throws if the object has been replaced, which new checksums would conceal.
         int tailLength = requireNonNull(file.tail()).length();
-        var _ = ParquetTail.parse(file, MoreFiles.asByteSource(copy).slice(file.length() - tailLength, tailLength).read());
+        var _ =
+            ParquetTail.parse(
+                file,
+                MoreFiles.asByteSource(copy).slice(file.length() - tailLength, tailLength).read());
         return ParquetTail.describeImport(copy, file.objectKey());
       } finally {
         Files.deleteIfExists(copy);

@@ -156,7 +156,9 @@ record PlanRunner(
                     memory,
                     session,
                     stager)
-                .writeOutputs().stream().map(output -> ImportChecksums.addChecksums(output, context.store(), stager)).toList();
+                .writeOutputs().stream()
+                    .map(output -> ImportChecksums.addChecksums(output, context.store(), stager))
+                    .toList();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
       }
       if (!plan.retiredDeletes().isEmpty()) {

@@ -1,15 +1,11 @@
 package dev.lockstep.maintenance.cleanup;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.lockstep.common.ErrorCode;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.data.StagingPrefix;
@@ -28,6 +24,8 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;

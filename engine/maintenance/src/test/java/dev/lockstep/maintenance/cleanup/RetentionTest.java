@@ -1,6 +1,5 @@
 package dev.lockstep.maintenance.cleanup;
 
-import dev.lockstep.commit.retention.VersionSet;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.proto.RetentionProtos;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
+import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.PackTrailer;
@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds versions across differently configured nodes, upgrades and catalog losses. */
 class RetentionTest {

@@ -20,7 +20,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "catalog",
     description = "Run one member of the catalog.",
-    subcommands = {CatalogBootstrapCommand.class, CatalogRestoreCommand.class, CatalogSetClusterSecretCommand.class})
+    subcommands = {
+      CatalogBootstrapCommand.class,
+      CatalogRestoreCommand.class,
+      CatalogSetClusterSecretCommand.class
+    })
 public final class CatalogCommand implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogCommand.class);
 

@@ -1,8 +1,8 @@
 package dev.lockstep.cli.role;
 
-import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
+import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.server.SecretVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +34,10 @@ final class CatalogSetClusterSecretCommand implements Callable<Integer> {
     try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig())) {
       SecretVerifier.replaceSecret(catalog, config.getClusterSecret());
     }
-    command.commandLine().getOut().println("Recorded the cluster-secret. Restart all nodes with it.");
+    command
+        .commandLine()
+        .getOut()
+        .println("Recorded the cluster-secret. Restart all nodes with it.");
     return ExitCode.OK;
   }
 }

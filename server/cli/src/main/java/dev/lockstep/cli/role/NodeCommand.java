@@ -1,6 +1,5 @@
 package dev.lockstep.cli.role;
 
-import dev.lockstep.commit.warehouse.VersionMarker;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,6 +12,7 @@ import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.commit.warehouse.VersionMarker;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.iceberg.IcebergApi;
@@ -142,7 +142,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
     S3Config storeConfig = backends.createStoreConfig();
-    ObjectStore store = S3ObjectStore.openWithDuplicatePuts(storeConfig, PackId.ROOT, VersionMarker.ROOT);
+    ObjectStore store =
+        S3ObjectStore.openWithDuplicatePuts(storeConfig, PackId.ROOT, VersionMarker.ROOT);
     ZooKeeperCatalogConfig catalogConfig = backends.createCatalogConfig(tlsFiles);
     ZooKeeperCatalog catalog = ZooKeeperCatalog.connect(catalogConfig);
     WitnessClient witnesses = new WitnessClient(catalog, catalogConfig);

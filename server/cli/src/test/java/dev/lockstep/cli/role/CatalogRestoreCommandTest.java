@@ -1,9 +1,5 @@
 package dev.lockstep.cli.role;
 
-import dev.lockstep.common.MonotonicClock;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.Map;
 import static dev.lockstep.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,8 +11,12 @@ import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.s3.S3ObjectStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,6 +1,5 @@
 package dev.lockstep.chaos.command;
 
-import dev.lockstep.cli.cluster.Role;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
 import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.cluster.Role;
 import dev.lockstep.common.LockstepException;
 import java.io.IOException;
 import java.nio.file.Path;

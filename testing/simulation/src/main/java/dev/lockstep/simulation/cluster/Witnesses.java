@@ -114,7 +114,10 @@ public final class Witnesses {
     SimulatedProcess process = new SimulatedProcess(network.getLoop(), false);
     var _ = process.getExit().thenRun(() -> scheduleRestart(witnessIndex));
     return new Member(
-        process, new Witness(adapter.adaptWitnessCatalog(catalog.connectClient(process)), adapter.adaptWitnessStartId(++startCount)));
+        process,
+        new Witness(
+            adapter.adaptWitnessCatalog(catalog.connectClient(process)),
+            adapter.adaptWitnessStartId(++startCount)));
   }
 
   private void scheduleRestart(int witnessIndex) {
