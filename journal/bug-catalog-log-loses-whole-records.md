@@ -34,3 +34,4 @@ copy from an upgraded member in a full restart.
 
 `HistoryFilesTest.refusesAHistoryWithoutTheLogOfOneEpoch`, `refusesALogThatIsCutOrZeroedBetweenTwoRecords` and `detectsAGapInACopyFromAnotherMember`
 failed without the fix. `linksAnEpochToWhatALeaderHasLeftOfTheLog` checks that an intact disk still loads. The chaos fault `catalog-damaged-log` covers real members.
+On the servers of commit `989b95bc`, one run of that fault and one of `catalog-disk-full` each found a lost write.

@@ -29,4 +29,4 @@ reads the manifests that they wrote for tables without a key once an hour.
 ## Tests
 
 `OldImportTest.detectsDamageAfterMaintenanceWithoutCopyingTheFile`, `keepsAPendingDeleteInEffect` and `givesNoChecksumsToAFileWhoseFooterHasChanged`
-failed without the fix.
+failed without the fix. The reproduction damages the file seconds after the upgrade, before that step, and still fails. It holds if the damage comes 75 s later.

@@ -38,3 +38,4 @@ has a new field, `start_id`. A witness of the previous release sends none, so it
 `OldCatalogTest.refusesLatestReadsOnARunningNodeThatMissedTheLostCommits`, whose rollback now breaks the connection as a real one does, and
 `WitnessQuorumTest.refusesReadsFromAWitnessThatRestartedOnAnOldCatalog` failed without the fix. `readsWithoutTheStoreAfterTheRestartOfAMinority` covers the cost.
 The simulation's bug `RESTARTS_EMPTY` now keeps its start id, because the listing would conceal it.
+On real processes, a node that was paused while three catalog disks were rolled back gave a stale count with the previous release, and `UNAVAILABLE` with the fix.
