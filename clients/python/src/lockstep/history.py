@@ -29,6 +29,10 @@ class WriteHistory:
         self._nonempty_writes: dict[str, set[tuple[str, int]]] = {}
         self._lock = threading.Lock()
 
+    def __reduce__(self) -> tuple[type["WriteHistory"], tuple[()]]:
+        """A pickled client starts without history, since iterators stay in their process."""
+        return WriteHistory, ()
+
     def record_run(self, key: str, writes: Sequence[Write], *, may_omit_writes: bool) -> set[str]:
         """Returns the tables for which a write had rows in an earlier run, and now has none."""
         write_counts: Counter[str] = Counter()
