@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of SQL answers
-- Known issue: In a statement on two tables of one name that has a `dataset.table.column`, the bare table name as a whole row, as in `to_json(orders)`, fails or reads the outer table's row; give each table an alias.
 
 ## Symptom
 
@@ -17,7 +16,8 @@
 
 ## Fix
 
-Rename a table only if its own name, in the scope of a `dataset.table.column`, denotes another item. Or resolve the lone name when the statement is bound.
+If a lone name could denote a renamed table, `TableRenamer` renames every other item of that name instead, so the name binds as in DuckDB, to a column or to the row.
+If it could denote two different tables, none keeps the name: a column still binds, and a whole row is refused as not found.
 
 ## Failed attempts
 
@@ -25,8 +25,8 @@ None.
 
 ## Cost
 
-None.
+A statement that reads the whole rows of two tables of one name, and also writes `dataset.table.column`, needs aliases.
 
 ## Tests
 
-`DuplicateTableNameTest.bindsAWholeRowToTheInnermostTable` is expected to fail.
+`DuplicateTableNameTest.bindsAWholeRowToTheInnermostTable` and `refusesTheWholeRowsOfTwoTables` failed without the fix.

@@ -1,5 +1,10 @@
 package dev.lockstep.query.sql;
 
+import java.util.function.BiConsumer;
+import java.util.Collection;
+import dev.lockstep.format.schema.Identifiers;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableRenamer {
   /** The FROM items of one SELECT that precede a node, and those of the enclosing SELECTs. */
-  private record Scope(List<JsonNode> relations, @Nullable Scope parent) {}
+  private record Scope(List<ObjectNode> relations, @Nullable Scope parent) {}
 
   private final IdentityHashMap<ObjectNode, String> newAliases;
 
@@ -24,31 +29,78 @@ final class TableRenamer {
     this.newAliases = newAliases;
   }
 
+  /**
+   * Applies {@code newAliases}. Without the schema, a lone alias may be a column or a whole row, so
+   * it cannot be updated. If it could denote a renamed item, only that item keeps the old alias;
+   * none does if it could denote several.
+   */
   static void renameTables(JsonNode query, IdentityHashMap<ObjectNode, String> newAliases) {
-    if (!newAliases.isEmpty()) {
-      new TableRenamer(newAliases).visitNode(query, new Scope(new ArrayList<>(), null));
-      newAliases.forEach((relation, alias) -> relation.put("alias", alias));
+    if (newAliases.isEmpty()) {
+      return;
     }
+    ListMultimap<String, ObjectNode> rowSources = findRowSources(query);
+    rowSources.asMap().values().removeIf(items -> items.stream().noneMatch(newAliases::containsKey));
+    IdentityHashMap<ObjectNode, String> allAliases = new IdentityHashMap<>(newAliases);
+    for (ObjectNode node : Ast.listNodes(query)) {
+      String alias = Ast.getText(node, "alias");
+      if (Ast.isRelation(node) && rowSources.containsKey(Identifiers.normalize(alias))) {
+        allAliases.putIfAbsent(node, alias + ":" + allAliases.size());
+      }
+    }
+    IdentityHashMap<ObjectNode, String> keptAliases = new IdentityHashMap<>();
+    for (Collection<ObjectNode> items : rowSources.asMap().values()) {
+      if (items.stream().map(allAliases::get).distinct().count() == 1) {
+        items.forEach(item -> keptAliases.put(item, Ast.getText(item, "alias")));
+      }
+    }
+    new TableRenamer(allAliases).applyAliases(query);
+    new TableRenamer(keptAliases).applyAliases(query);
   }
 
-  private void visitNode(JsonNode node, Scope outer) {
+  /** Returns the FROM items that each lone name would denote if no column had that name. */
+  private static ListMultimap<String, ObjectNode> findRowSources(JsonNode query) {
+    ListMultimap<String, ObjectNode> sources = ArrayListMultimap.create();
+    visitNode(
+        query,
+        new Scope(new ArrayList<>(), null),
+        (node, scope) -> {
+          // The second form is a method call, as in t.to_json().
+          String name =
+              node.path("column_names").size() == 1
+                  ? node.path("column_names").path(0).asText()
+                  : Ast.hasClass(node, "FUNCTION") && node.at("/qualified_name/path").size() == 2
+                      ? Ast.getText(node, "schema")
+                      : "";
+          sources.putAll(Identifiers.normalize(name), findRelations(name, scope));
+        });
+    return sources;
+  }
+
+  private void applyAliases(JsonNode query) {
+    visitNode(query, new Scope(new ArrayList<>(), null), this::updateQualifier);
+    newAliases.forEach((relation, alias) -> relation.put("alias", alias));
+  }
+
+  private static void visitNode(JsonNode node, Scope outer, BiConsumer<ObjectNode, Scope> visitor) {
     Scope scope = Ast.hasType(node, "SELECT_NODE") ? new Scope(new ArrayList<>(), outer) : outer;
     if (node.isObject()) {
-      updateQualifier((ObjectNode) node, scope);
+      visitor.accept((ObjectNode) node, scope);
       // A CTE sees none of the FROM items, and the other clauses see all.
       List<String> firstFields = List.of("cte_map", "from_table");
-      firstFields.stream().filter(node::has).forEach(field -> visitNode(node.get(field), scope));
+      firstFields.stream()
+          .filter(node::has)
+          .forEach(field -> visitNode(node.get(field), scope, visitor));
       node.forEachEntry(
           (field, child) -> {
             if (!firstFields.contains(field)) {
-              visitNode(child, scope);
+              visitNode(child, scope, visitor);
             }
           });
     } else {
-      node.forEach(element -> visitNode(element, scope));
+      node.forEach(element -> visitNode(element, scope, visitor));
     }
     if (Ast.isRelation(node)) {
-      scope.relations.add(node);
+      scope.relations.add((ObjectNode) node);
     }
   }
 
@@ -72,21 +124,25 @@ final class TableRenamer {
     findNewAlias(Ast.getText(node, field), scope).ifPresent(alias -> node.put(field, alias));
   }
 
-  private Optional<String> findNewAlias(String qualifier, @Nullable Scope scope) {
-    if (scope == null || qualifier.isEmpty()) {
-      return Optional.empty();
-    }
-    List<JsonNode> matches =
-        scope.relations.stream()
-            .filter(relation -> Ascii.equalsIgnoreCase(Ast.getText(relation, "alias"), qualifier))
-            .toList();
+  private Optional<String> findNewAlias(String qualifier, Scope scope) {
+    List<ObjectNode> matches = findRelations(qualifier, scope);
     if (matches.size() > 1 && matches.stream().anyMatch(newAliases::containsKey)) {
       throw Ast.createError(
           "the table name %s is ambiguous; add its dataset, or give each table an alias"
               .formatted(qualifier));
     }
-    return matches.isEmpty()
-        ? findNewAlias(qualifier, scope.parent)
-        : Optional.ofNullable(newAliases.get(matches.getFirst()));
+    return matches.stream().findFirst().map(newAliases::get);
+  }
+
+  /** Returns the items with {@code alias} in the innermost scope that has any. */
+  private static List<ObjectNode> findRelations(String alias, @Nullable Scope scope) {
+    if (scope == null || alias.isEmpty()) {
+      return List.of();
+    }
+    List<ObjectNode> matches =
+        scope.relations.stream()
+            .filter(relation -> Ascii.equalsIgnoreCase(Ast.getText(relation, "alias"), alias))
+            .toList();
+    return matches.isEmpty() ? findRelations(alias, scope.parent) : matches;
   }
 }
