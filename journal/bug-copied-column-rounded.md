@@ -20,7 +20,8 @@ None.
 
 ## Cost
 Statements that relied on the rounding of a copied column now get `INVALID_DATA`.
-So does a computed column behind `UNPIVOT`, `COLUMNS`, a struct field, a generated name, or a union with a table's `*`. A tester found these, and a union of two `SELECT *, x`, which is now traced.
+So does a computed column that is selected by name from a union with a table's `*`, or renamed by a column list after `*`, `COLUMNS` or a pivot.
+A tester found such refusals behind `UNPIVOT`, `COLUMNS`, struct fields and generated names too. These and `PIVOT` are now traced.
 
 ## Tests
-`CopiedValueTest.refusesACopiedColumnBesideAComputedOne` failed without the fix; `roundsTheSameColumnIfItIsComputed` checks the other direction. The reproduction holds.
+`CopiedValueTest.refusesACopiedColumnBesideAComputedOne` failed without the fix; `roundsTheSameColumnIfItIsComputed` and `roundsAComputedColumnWithAGeneratedName` check the other direction. The reproduction holds.

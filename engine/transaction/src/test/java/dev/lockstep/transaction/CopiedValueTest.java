@@ -1,5 +1,8 @@
 package dev.lockstep.transaction;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
@@ -20,6 +23,15 @@ class CopiedValueTest extends WarehouseTestBase {
           "INSERT INTO fleet.t (id, n) SELECT a, b FROM (SELECT id + 0, %s FROM fleet.s) AS q(a, b)",
           "INSERT INTO fleet.t (id, n) SELECT 3, 1 WHERE false UNION ALL SELECT id + 0, %s FROM fleet.s",
           "INSERT INTO fleet.t (id, n) SELECT id, x FROM (SELECT *, %s AS x FROM fleet.s UNION ALL SELECT *, 1 FROM fleet.s)",
+          "INSERT INTO fleet.t (id, n) SELECT id, p.x FROM (SELECT id + 0 AS id, {'x': %s} AS p FROM fleet.s)",
+          "INSERT INTO fleet.t (id, n) SELECT id, q.p.x FROM (SELECT id + 0 AS id, {'x': %s} AS p FROM fleet.s) q",
+          "INSERT INTO fleet.t (id, n) SELECT COLUMNS(*) FROM (SELECT id + 0 AS id, %s AS x FROM fleet.s)",
+          "INSERT INTO fleet.t (id, n) SELECT COLUMNS('^[ix]') FROM (SELECT id + 0 AS id, 1 AS y, %s AS x FROM fleet.s)",
+          "INSERT INTO fleet.t (id, n) SELECT id, #2 FROM (SELECT id + 0 AS id, %s FROM fleet.s)",
+          "INSERT INTO fleet.t (id, n) SELECT id, y FROM (UNPIVOT (SELECT id + 0 AS id, %s AS x FROM fleet.s) ON x INTO NAME k VALUE y)",
+          "INSERT INTO fleet.t (id, n) SELECT id, value FROM (UNPIVOT (SELECT id + 0 AS id, %s AS x FROM fleet.s) ON COLUMNS(* EXCLUDE (id)))",
+          "INSERT INTO fleet.t (id, n) SELECT id, u.y FROM (SELECT id + 0 AS id, %s AS x FROM fleet.s) UNPIVOT (y FOR k IN (x)) u",
+          "INSERT INTO fleet.t (id, n) SELECT * EXCLUDE (k) FROM (SELECT id + 0 AS id, %s AS x FROM fleet.s) q UNPIVOT (y FOR k IN (x))",
           "WITH a(k, x) AS (SELECT id + 0, %s FROM fleet.s), b AS (SELECT k, x y FROM a) INSERT INTO fleet.t (id, n) SELECT k, y FROM b",
           "INSERT INTO fleet.t (id, n) SELECT 2, q.x FROM (SELECT %s AS x FROM fleet.s) q, (SELECT 1 + 1 AS x) p",
           "WITH a AS (SELECT id + 0 AS k, %s AS x FROM fleet.s) UPDATE fleet.t SET n = (SELECT x FROM a)",
@@ -38,8 +50,12 @@ class CopiedValueTest extends WarehouseTestBase {
   @Test
   void refusesACopiedColumnBesideAComputedOne() {
     for (String statement : STATEMENTS) {
-      warehouse.assertRefused(
-          ErrorCode.INVALID_DATA, () -> warehouse.execute(statement.formatted("v")));
+      assertThatCode(
+              () ->
+                  warehouse.assertRefused(
+                      ErrorCode.INVALID_DATA, () -> warehouse.execute(statement.formatted("v"))))
+          .as(statement)
+          .doesNotThrowAnyException();
     }
   }
 
@@ -51,6 +67,22 @@ class CopiedValueTest extends WarehouseTestBase {
       assertThat(warehouse.query("SELECT max(n) FROM fleet.t")).as(statement).containsExactly("8");
       warehouse.execute("TRUNCATE fleet.t", "INSERT INTO fleet.t (id) VALUES (1)");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT COLUMNS(*) * 1 FROM fleet.s",
+        "SELECT max(COLUMNS(*)) FROM fleet.s",
+        "SELECT id, v FROM (SELECT max(COLUMNS(*)) FROM fleet.s)",
+        "SELECT id, \"avg(v)\" FROM (SELECT id, avg(v) FROM fleet.s GROUP BY id)",
+        "SELECT 2, \"2\" FROM fleet.s PIVOT (avg(v) FOR id IN (2))",
+        "SELECT 2, a FROM (PIVOT fleet.s ON id IN (2 AS a) USING avg(v))"
+      })
+  void roundsAComputedColumnWithAGeneratedName(String query) {
+    warehouse.execute("INSERT INTO fleet.t (id, n) " + query);
+
+    assertThat(warehouse.query("SELECT max(n) FROM fleet.t")).containsExactly("8");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.lockstep.transaction.sql;
 
+import static java.util.function.Predicate.not;
+import java.util.regex.Pattern;
+import com.google.common.primitives.Ints;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
@@ -15,11 +18,17 @@ import org.jspecify.annotations.Nullable;
  * leaves syntax errors to DuckDB. A name that it cannot trace counts as copied.
  */
 record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
-  /** A column of the relation {@code qualifier}. Names are normalized, and empty if unknown. */
+  /**
+   * A column of the relation {@code qualifier}. Names are normalized, and empty if unknown. One
+   * that ends in a star stands for all names with that prefix.
+   */
   record Output(String qualifier, String name, boolean isComputed) {}
 
   /** Any number of a table's columns. */
   static final Output STORED_COLUMNS = new Output("", "*", false);
+
+  /** DuckDB's name for a call or an operation without an alias. */
+  private static final Pattern GENERATED_NAME = Pattern.compile("\\w*\\(.*\\)");
 
   private static final int MAX_DEPTH = 100;
   private static final String[] LATER_CLAUSES = {
@@ -59,7 +68,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
   List<Output> traceRelations(List<Token> tokens, List<Output> outerColumns) {
     List<Output> columns = new ArrayList<>();
     for (List<Token> joined : split(tokens, ",", "JOIN")) {
-      List<Token> relation = skip(joined, isAt(joined, 0, "LATERAL") ? 1 : 0);
+      List<List<Token>> pivots = split(joined, "PIVOT", "UNPIVOT");
+      List<Token> relation = skip(pivots.getFirst(), isAt(joined, 0, "LATERAL") ? 1 : 0);
       int end = findEnd(relation, 0);
       List<Output> outputs = List.of(STORED_COLUMNS);
       String alias = "";
@@ -73,6 +83,15 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
       if (aliasIndex < relation.size() && !startsJoin(relation, aliasIndex)) {
         alias = getName(relation.get(aliasIndex));
         outputs = renameOutputs(outputs, relation, aliasIndex + 1);
+      }
+      if (pivots.size() > 1) {
+        List<Token> clause = pivots.get(1);
+        int listIndex = isAt(clause, 1, "NULLS") ? 2 : 0;
+        outputs = PivotColumns.traceClause(
+            this, joined.get(pivots.getFirst().size()), getContent(clause, listIndex), outputs);
+        int nameIndex = findEnd(clause, listIndex);
+        nameIndex += isAt(clause, nameIndex, "AS") ? 1 : 0;
+        alias = nameIndex < clause.size() && !startsJoin(clause, nameIndex) ? getName(clause.get(nameIndex)) : "";
       }
       for (Output output : outputs) {
         columns.add(
@@ -95,15 +114,48 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
           return true;
         }
         index = findEnd(value, index) - 1;
-      } else if (ValueOrigins.isColumn(value, index) && !isAt(value, index + 1, ".")) {
+      } else if (isAt(value, index, "#") && index + 1 < value.size()) {
+        Integer position = Ints.tryParse(value.get(index + 1).text());
+        List<Output> leading = columns.stream().takeWhile(not(STORED_COLUMNS::equals)).toList();
+        if (position != null
+            && position >= 1
+            && position <= leading.size()
+            && leading.get(position - 1).isComputed) {
+          return true;
+        }
+      } else if (ValueOrigins.isColumn(value, index)) {
         String name = getName(value.get(index));
-        if (filterByQualifier(columns, value, index)
-            .anyMatch(column -> column.isComputed && column.name.equals(name))) {
+        List<Output> candidates = filterByQualifier(columns, value, index).toList();
+        // A name before a dot is a relation, or else a struct.
+        if (isAt(value, index + 1, ".")
+            ? columns.stream().noneMatch(column -> column.qualifier.equals(name))
+                && candidates.stream().anyMatch(column -> column.isComputed && column.name.equals(name))
+            : isComputedName(name, candidates)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code name} denotes a computed one of {@code columns}. */
+  static boolean isComputedName(String name, List<Output> columns) {
+    if (columns.stream().anyMatch(column -> column.name.equals(name))) {
+      return columns.stream().anyMatch(column -> column.isComputed && column.name.equals(name));
+    }
+    return columns.stream()
+        .filter(Output::isComputed)
+        .map(Output::name)
+        .anyMatch(
+            other ->
+                other.endsWith("*")
+                    ? name.startsWith(other.substring(0, other.length() - 1))
+                    : other.isEmpty() && GENERATED_NAME.matcher(name).matches());
+  }
+
+  /** Returns {@code columns} in a form that is matched only by name. */
+  static List<Output> hidePositions(List<Output> columns) {
+    return concat(List.of(STORED_COLUMNS), concat(columns, List.of(STORED_COLUMNS)));
   }
 
   /** Adds the CTEs of the WITH clause that starts {@code tokens}, and returns what follows it. */
@@ -136,6 +188,9 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
           .mapToObj(index -> new Output("", "col" + index, values.get(index).isComputed))
           .toList();
     }
+    if (isAt(query, 0, "PIVOT", "UNPIVOT")) {
+      return PivotColumns.traceStatement(this, query, outerColumns);
+    }
     if (!isAt(query, 0, "SELECT", "FROM")) {
       // A query or a join in parentheses.
       return traceRelations(query, outerColumns);
@@ -147,7 +202,7 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     return items.isEmpty() ? columns : traceItems(skip(items, start), columns, outerColumns);
   }
 
-  private List<Output> traceItems(
+  List<Output> traceItems(
       List<Token> items, List<Output> columns, List<Output> outerColumns) {
     List<Output> outputs = new ArrayList<>();
     List<Output> visibleColumns = new ArrayList<>(concat(columns, outerColumns));
@@ -155,6 +210,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
       int starIndex = isAt(item, 1, ".") ? 2 : 0;
       if (isAt(item, starIndex, "*")) {
         outputs.addAll(expandStar(item, starIndex, columns));
+      } else if (findColumnsCall(item) >= 0) {
+        outputs.addAll(expandColumnsCall(item, columns));
       } else if (!item.isEmpty()) {
         Token name = isAt(item, 1, ":") ? item.getFirst() : item.getLast();
         Output output =
@@ -166,6 +223,26 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
       }
     }
     return outputs;
+  }
+
+  /** Returns the index of a {@code COLUMNS(...)} that precedes any subquery, or -1. */
+  private static int findColumnsCall(List<Token> item) {
+    return IntStream.range(0, item.size())
+        .takeWhile(index -> !isAt(item, index, "SELECT", "FROM"))
+        .filter(index -> isAt(item, index, "COLUMNS") && isAt(item, index + 1, "("))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private List<Output> expandColumnsCall(List<Token> item, List<Output> columns) {
+    int index = findColumnsCall(item);
+    List<Token> expression = new ArrayList<>(item.subList(0, index + 1));
+    expression.addAll(skip(item, findEnd(item, index + 1)));
+    if (ValueOrigins.hasComputation(expression)) {
+      return List.of(new Output("", "*", true), STORED_COLUMNS);
+    }
+    List<Token> selector = getContent(item, index + 1);
+    return isAt(selector, 0, "*") ? expandStar(selector, 0, columns) : hidePositions(columns);
   }
 
   private List<Output> expandStar(List<Token> item, int starIndex, List<Output> columns) {
@@ -256,13 +333,13 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
             "POSITIONAL");
   }
 
-  private static List<Token> findClause(List<Token> query, String keyword, String nextKeyword) {
+  static List<Token> findClause(List<Token> query, String keyword, String nextKeyword) {
     List<List<Token>> parts = split(query, keyword);
     return parts.size() < 2 ? List.of() : split(parts.get(1), nextKeyword).getFirst();
   }
 
   /** Splits at the separators outside of brackets. */
-  private static List<List<Token>> split(List<Token> tokens, String... separators) {
+  static List<List<Token>> split(List<Token> tokens, String... separators) {
     List<List<Token>> parts = new ArrayList<>();
     int start = 0;
     for (int index = 0; index < tokens.size(); index = findEnd(tokens, index)) {
@@ -279,7 +356,7 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
   }
 
   /** Returns the index after the token, or the bracketed group, at {@code startIndex}. */
-  private static int findEnd(List<Token> tokens, int startIndex) {
+  static int findEnd(List<Token> tokens, int startIndex) {
     int index = startIndex;
     for (int nesting = 0; index < tokens.size() && (index == startIndex || nesting > 0); index++) {
       nesting += tokens.get(index).getNestingChange();
@@ -287,26 +364,26 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     return index;
   }
 
-  private static List<Token> getContent(List<Token> tokens, int bracketIndex) {
+  static List<Token> getContent(List<Token> tokens, int bracketIndex) {
     int end = findEnd(tokens, bracketIndex) - 1;
     return end > bracketIndex ? tokens.subList(bracketIndex + 1, end) : List.of();
   }
 
-  private static List<Token> skip(List<Token> tokens, int count) {
+  static List<Token> skip(List<Token> tokens, int count) {
     return tokens.subList(Math.min(count, tokens.size()), tokens.size());
   }
 
-  private static boolean isAt(List<Token> tokens, int index, String... texts) {
+  static boolean isAt(List<Token> tokens, int index, String... texts) {
     return index >= 0
         && index < tokens.size()
         && Stream.of(texts).anyMatch(tokens.get(index)::matches);
   }
 
-  private static String getName(Token token) {
+  static String getName(Token token) {
     return Identifiers.normalize(token.getUnquotedText());
   }
 
-  private static List<Output> concat(List<Output> first, List<Output> second) {
+  static List<Output> concat(List<Output> first, List<Output> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -78,9 +78,7 @@ public final class ValueOrigins {
               if (index >= names.size() - trailingCount) {
                 return outputs.get(outputs.size() - names.size() + index).isComputed();
               }
-              String name = Identifiers.normalize(names.get(index));
-              return outputs.stream()
-                  .anyMatch(output -> output.isComputed() && output.name().equals(name));
+              return ColumnTracer.isComputedName(Identifiers.normalize(names.get(index)), outputs);
             })
         .toList();
   }
