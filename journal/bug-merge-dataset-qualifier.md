@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing SQL and storage over HTTP
-- Known issue: MERGE and ON CONFLICT refuse `dataset.table.column`, and MERGE refuses a source with its target's table name; give the tables aliases.
 
 ## Symptom
 
@@ -18,7 +17,8 @@ table for the qualifier.
 
 ## Fix
 
-The statement must bind with the relations' qualified names, and a source needs an alias that differs from the target's.
+The executors name a temporary relation as `relation.dataset.table`, which `TableReferences` reads in place of that table. `JoinColumns` accepts the qualifier too, so the join still prunes.
+A source that is written without its dataset cannot be qualified with one.
 
 ## Failed attempts
 
@@ -26,9 +26,8 @@ None.
 
 ## Cost
 
-None so far.
+None.
 
 ## Tests
 
-`StatementSyntaxTest.mergesOnAColumnThatIsQualifiedWithItsDataset` and
-`updatesOnConflictFromAColumnThatIsQualifiedWithItsDataset` are expected to fail.
+`StatementSyntaxTest.mergesOnAColumnThatIsQualifiedWithItsDataset`, `updatesOnConflictFromAColumnThatIsQualifiedWithItsDataset`, and the MERGE cases of `DuplicateTableNameTest.changesTheRowsThatDuckDbChanges` failed without the fix.

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing SQL and storage over HTTP
-- Known issue: An aggregate in the `INSERT ... VALUES` of a MERGE is not refused, and inserts one row even if every source row matched.
 
 ## Symptom
 
@@ -16,7 +15,7 @@
 
 ## Fix
 
-Refuse an aggregate or a window function in a clause's values.
+The select list of an INSERT clause also reads a column of the source, so DuckDB refuses an aggregate beside it, as it already did in an UPDATE clause. A window function is still accepted: it adds no row.
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-None so far.
+None.
 
 ## Tests
 
-`StatementSyntaxTest.refusesAnAggregateInTheInsertOfAMerge` is expected to fail.
+`StatementSyntaxTest.refusesAnAggregateInTheInsertOfAMerge` failed without the fix. `acceptsAnAggregateInASubqueryOfAMerge` is its control.

@@ -10,10 +10,8 @@ import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares statements on tables of one name, in different datasets, with plain DuckDB. */
 class DuplicateTableNameTest extends WarehouseTestBase {
@@ -54,6 +52,11 @@ class DuplicateTableNameTest extends WarehouseTestBase {
         "UPDATE a.t SET n = (SELECT max(t.n) FROM b.t WHERE b.t.id = a.t.id) WHERE t.id < 3",
         "DELETE FROM a.t WHERE id IN (SELECT t.id FROM b.t WHERE b.t.n = 5)",
         "DELETE FROM a.t WHERE EXISTS (SELECT 1 FROM b.t WHERE b.t.id > 0 AND t.k = a.t.k)",
+        "MERGE INTO a.t USING b.t USING (id) WHEN MATCHED THEN UPDATE SET n = a.t.n + b.t.n WHEN NOT MATCHED THEN INSERT",
+        "MERGE INTO a.t USING b.t ON a.t.id = b.t.id WHEN MATCHED THEN UPDATE WHEN NOT MATCHED BY SOURCE AND a.t.k = 20 THEN DELETE",
+        "MERGE INTO a.t AS x USING b.t ON x.k = b.t.k WHEN MATCHED THEN UPDATE SET n = t.n",
+        "MERGE INTO a.t USING b.t s ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = (SELECT max(b.t.k) FROM b.t WHERE b.t.id > a.t.id)",
+        "MERGE INTO a.t USING b.t s ON a.t.id = s.id WHEN MATCHED THEN UPDATE SET n = a.t.n + (SELECT max(a.t.n) FROM a.t)",
         "WITH t AS (SELECT 20 AS k) DELETE FROM a.t WHERE EXISTS (FROM t WHERE t.k = a.t.k)"
       })
   void changesTheRowsThatDuckDbChanges(String sql) throws SQLException {
@@ -93,12 +96,31 @@ class DuplicateTableNameTest extends WarehouseTestBase {
         .hasMessageContaining("ambiguous");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-duplicate-table-row-reference.md",
-      withExceptions = AssertionError.class)
-  void bindsAWholeRowToTheInnermostTable() throws SQLException {
-    assertEqualRows("SELECT (SELECT t::VARCHAR FROM b.t WHERE b.t.id = 7) FROM a.t");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT t::VARCHAR FROM b.t WHERE b.t.id = 7) FROM a.t",
+        "SELECT (SELECT t::VARCHAR FROM b.t WHERE b.t.id = a.t.id) FROM a.t ORDER BY t.id",
+        "SELECT t::VARCHAR FROM a.t WHERE EXISTS (FROM b.t WHERE t.n = 5 AND b.t.k = a.t.k)",
+        "SELECT t::VARCHAR FROM a.t WHERE EXISTS (FROM (SELECT 20 AS k) t WHERE t.k = a.t.k)",
+        "WITH t AS (SELECT 1 AS x) SELECT t.x, (SELECT t::VARCHAR FROM b.t WHERE b.t.id = 7) FROM t",
+        "SELECT (SELECT t::VARCHAR FROM (SELECT a.t.k) t) FROM a.t ORDER BY 1",
+        "SELECT t FROM (SELECT a.t.n + b.t.n AS t FROM a.t, b.t) ORDER BY 1"
+      })
+  void bindsAWholeRowToTheInnermostTable(String sql) throws SQLException {
+    assertEqualRows(sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT t::VARCHAR FROM a.t, b.t WHERE a.t.id = 1",
+        "SELECT t::VARCHAR, (SELECT t::VARCHAR FROM b.t WHERE b.t.id = 7) FROM a.t"
+      })
+  void refusesTheWholeRowsOfTwoTables(String sql) {
+    assertThatThrownBy(() -> warehouse.query(sql))
+        .isInstanceOf(LockstepException.class)
+        .hasMessageContaining("\"t\" not found");
   }
 
   private void executeOnBoth(String sql) throws SQLException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.LockstepException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StatementSyntaxTest extends WarehouseTestBase {
   @Test
@@ -20,9 +19,6 @@ class StatementSyntaxTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-merge-dataset-qualifier.md",
-      withExceptions = LockstepException.class)
   void mergesOnAColumnThatIsQualifiedWithItsDataset() {
     warehouse.execute(
         "MERGE INTO fleet.vehicles USING (SELECT 1 AS id) s ON fleet.vehicles.id = s.id"
@@ -32,9 +28,6 @@ class StatementSyntaxTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-merge-dataset-qualifier.md",
-      withExceptions = LockstepException.class)
   void updatesOnConflictFromAColumnThatIsQualifiedWithItsDataset() {
     warehouse.execute(
         "INSERT INTO fleet.vehicles (id, trips) VALUES (1, 1)"
@@ -44,15 +37,22 @@ class StatementSyntaxTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-merge-insert-aggregate.md",
-      withExceptions = AssertionError.class)
   void refusesAnAggregateInTheInsertOfAMerge() {
     assertThatThrownBy(
             () ->
                 warehouse.execute(
                     "MERGE INTO fleet.events e USING (SELECT 9 AS id) s ON e.id = s.id"
                         + " WHEN NOT MATCHED THEN INSERT (id) VALUES (max(s.id))"))
-        .isInstanceOf(LockstepException.class);
+        .isInstanceOf(LockstepException.class)
+        .hasMessageContaining("cannot be aggregates");
+  }
+
+  @Test
+  void acceptsAnAggregateInASubqueryOfAMerge() {
+    warehouse.execute(
+        "MERGE INTO fleet.vehicles v USING (SELECT 99 AS id) s ON v.id = s.id WHEN NOT MATCHED"
+            + " THEN INSERT (id, trips) VALUES (s.id, (SELECT max(range) FROM range(5)))");
+
+    assertThat(warehouse.query("SELECT trips FROM fleet.vehicles WHERE id = 99")).containsExactly("4");
   }
 }

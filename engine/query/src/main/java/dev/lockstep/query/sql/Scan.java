@@ -22,6 +22,12 @@ public record Scan(
     Condition condition) {
   public static final String CATALOG_NAME = "lockstep";
 
+  /**
+   * Starts the name of a session's temporary relation. As {@code name.dataset.table}, the relation
+   * is read in place of that table, so {@code dataset.table.column} denotes its columns.
+   */
+  public static final String EXPOSED_PREFIX = "lockstep_relation_";
+
   /** Returns the columns that the statement may read, and at least one. */
   public List<Column> selectColumns(TableSchema schema) {
     if (columnNames == null) {

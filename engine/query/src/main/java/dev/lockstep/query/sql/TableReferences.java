@@ -123,8 +123,9 @@ final class TableReferences {
     List<String> path = Ast.getTexts(node.path("qualified_name").path("path"));
     String name = path.getLast();
     String dataset = path.size() > 1 ? path.get(path.size() - 2) : null;
+    boolean isStandIn = path.size() == 3 && path.getFirst().startsWith(Scan.EXPOSED_PREFIX);
     if (path.size() > 3
-        || (path.size() == 3 && !Ascii.equalsIgnoreCase(path.getFirst(), Scan.CATALOG_NAME))) {
+        || (path.size() == 3 && !isStandIn && !Ascii.equalsIgnoreCase(path.getFirst(), Scan.CATALOG_NAME))) {
       throw Ast.createError(
           "%s is not of the form dataset.table".formatted(String.join(".", path)));
     }
@@ -137,7 +138,7 @@ final class TableReferences {
       }
     }
     Cte cte = scope.get(Identifiers.normalize(name));
-    if (cte != null && (dataset == null || Ascii.equalsIgnoreCase(dataset, "recurring"))) {
+    if (cte != null && !isStandIn && (dataset == null || Ascii.equalsIgnoreCase(dataset, "recurring"))) {
       cte.uses().add(node);
       ctesByUse.put(node, cte);
       Ast.replaceWithTable(
@@ -150,7 +151,10 @@ final class TableReferences {
           "a query cannot read the file '%s'; name a table as dataset.table".formatted(name));
     }
     int scanIndex = references.size();
-    references.add(new Reference(node, dataset, name, describe));
+    references.add(
+        isStandIn
+            ? new Reference(node, null, path.getFirst(), describe)
+            : new Reference(node, dataset, name, describe));
     RowCounts counts = rowCounts; // The cached template must not retain the syntax tree.
     Ast.replaceWithTable(
         node,

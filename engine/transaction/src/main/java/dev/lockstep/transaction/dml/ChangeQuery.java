@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * #REMOVES_ROW}, {@value #ADDS_ROW}, the identity of the removed row ({@code oN}) and the added row
  * ({@code cN}). An update both removes and adds.
  *
- * @param hasOtherTables whether the statement is an UPDATE with FROM or a DELETE with USING
+ * @param hasOtherTables whether the statement joins a table that may have the target's name
  */
 record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolean hasOtherTables) {
   static final String REMOVES_ROW = "removes_row";
@@ -62,6 +62,11 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
   /** Returns the target as a FROM item. */
   String renderTarget() {
     return target.table().toSql() + (target.alias() == null ? "" : " AS " + getAlias());
+  }
+
+  /** Returns a FROM item that reads the exposed {@code relation} under the target's names. */
+  String renderTarget(String relation) {
+    return relation + "." + renderTarget();
   }
 
   /** Makes the statement's common table expressions visible to {@code query}. */

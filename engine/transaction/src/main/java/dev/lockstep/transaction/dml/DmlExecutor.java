@@ -203,7 +203,8 @@ public final class DmlExecutor {
     BoundTable table = workspace.resolveWritableTable(target.table());
     boolean hasOtherTables =
         (statement instanceof Update update && update.from() != null)
-            || (statement instanceof Delete delete && delete.using() != null);
+            || (statement instanceof Delete delete && delete.using() != null)
+            || (statement instanceof Merge merge && merge.hasDuplicateName());
     try (TableSession session = workspace.openSession(table)) {
       long rowCount =
           executor.applyAsLong(

@@ -151,10 +151,9 @@ final class InsertExecutor {
                     INPUT,
                     renderDeduplication(onConflict)));
     String join =
-        "JOIN %s AS %s ON %s"
+        "JOIN %s ON %s"
             .formatted(
-                target,
-                query.getAlias(),
+                query.renderTarget(target),
                 keyColumns.stream()
                     .map(
                         column -> query.renderTargetColumn(column) + " = " + renderExcluded(column))

@@ -1,5 +1,8 @@
 package dev.lockstep.transaction.dml;
 
+import java.util.stream.IntStream;
+import dev.lockstep.transaction.sql.DmlStatement.Target;
+import com.google.common.collect.Iterables;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import dev.lockstep.format.schema.Column;
@@ -16,27 +19,24 @@ import java.util.Set;
 
 /** Finds the pairs of target and source columns that the join of a MERGE requires to be equal. */
 final class JoinColumns {
-  /** The tokens of {@code t.a = s.b}. */
-  private static final int EQUALITY_TOKEN_COUNT = 7;
-
   private static final Set<TypeKind> INTEGER_KINDS =
       Sets.immutableEnumSet(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
 
   private final ChangeQuery query;
-  private final String sourceAlias;
+  private final Merge merge;
   private final List<ResultColumn> sourceColumns;
   private final Map<Column, String> pairs = new LinkedHashMap<>();
 
-  private JoinColumns(ChangeQuery query, String sourceAlias, List<ResultColumn> sourceColumns) {
+  private JoinColumns(ChangeQuery query, Merge merge, List<ResultColumn> sourceColumns) {
     this.query = query;
-    this.sourceAlias = sourceAlias;
+    this.merge = merge;
     this.sourceColumns = sourceColumns;
   }
 
   /** Returns the name of the source column for each such target column. May miss pairs. */
   static Map<Column, String> find(
       Merge merge, ChangeQuery query, List<ResultColumn> sourceColumns) {
-    JoinColumns finder = new JoinColumns(query, merge.sourceAlias(), sourceColumns);
+    JoinColumns finder = new JoinColumns(query, merge, sourceColumns);
     merge.usingColumns().forEach(name -> finder.addPair(name, name));
     SqlFragment condition = merge.condition();
     if (condition != null) {
@@ -46,24 +46,44 @@ final class JoinColumns {
   }
 
   private void addEquality(List<Token> tokens) {
-    if (tokens.size() != EQUALITY_TOKEN_COUNT || !tokens.get(3).matches("=")) {
+    int index = Iterables.indexOf(tokens, token -> token.matches("="));
+    if (index < 0) {
       return;
     }
-    List<Token> left = tokens.subList(0, 3);
-    List<Token> right = tokens.subList(4, EQUALITY_TOKEN_COUNT);
-    String targetAlias = query.target().getVisibleName();
-    if (isColumnOf(left, targetAlias) && isColumnOf(right, sourceAlias)) {
+    List<Token> left = tokens.subList(0, index);
+    List<Token> right = tokens.subList(index + 1, tokens.size());
+    if (isTargetColumn(left) && isSourceColumn(right)) {
       addPair(left.getLast().getUnquotedText(), right.getLast().getUnquotedText());
-    } else if (isColumnOf(right, targetAlias) && isColumnOf(left, sourceAlias)) {
+    } else if (isTargetColumn(right) && isSourceColumn(left)) {
       addPair(right.getLast().getUnquotedText(), left.getLast().getUnquotedText());
     }
   }
 
-  private static boolean isColumnOf(List<Token> reference, String alias) {
-    return reference.getFirst().isIdentifier()
-        && Ascii.equalsIgnoreCase(reference.getFirst().getUnquotedText(), alias)
-        && reference.get(1).matches(".")
-        && reference.getLast().isIdentifier();
+  private boolean isTargetColumn(List<Token> reference) {
+    Target target = merge.target();
+    return isColumnOf(reference, target.getVisibleName())
+        || (target.alias() == null
+            && isColumnOf(reference, target.table().dataset(), target.table().name()));
+  }
+
+  private boolean isSourceColumn(List<Token> reference) {
+    return isColumnOf(reference, merge.sourceAlias())
+        || merge
+            .findSourceTable()
+            .filter(table -> isColumnOf(reference, table.dataset(), table.name()))
+            .isPresent();
+  }
+
+  private static boolean isColumnOf(List<Token> reference, String... qualifiers) {
+    return reference.size() == 2 * qualifiers.length + 1
+        && reference.getLast().isIdentifier()
+        && IntStream.range(0, qualifiers.length)
+            .allMatch(
+                i ->
+                    reference.get(2 * i).isIdentifier()
+                        && Ascii.equalsIgnoreCase(
+                            reference.get(2 * i).getUnquotedText(), qualifiers[i])
+                        && reference.get(2 * i + 1).matches("."));
   }
 
   private void addPair(String targetName, String sourceName) {

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.dml;
 
+import dev.lockstep.format.schema.TableName;
 import static dev.lockstep.format.schema.Identifiers.quote;
 import static java.util.stream.Collectors.joining;
 
@@ -63,9 +64,14 @@ final class MergeExecutor {
         SOURCE,
         session.bindSelect(ChangeQuery.addWithClause(with, "SELECT * FROM " + merge.source())));
     List<ResultColumn> sourceColumns = session.describe(SOURCE);
-    String source = session.exposeRelation(SOURCE) + " AS " + quote(merge.sourceAlias());
+    Optional<String> sourceTable = merge.findSourceTable().map(TableName::toSql);
+    String source =
+        session.exposeRelation(SOURCE)
+            + sourceTable.map("."::concat).orElse(" AS " + quote(merge.sourceAlias()));
+    String sourceQualifier =
+        sourceTable.filter(_ -> merge.hasDuplicateName()).orElse(quote(merge.sourceAlias()));
     String target =
-        session.exposeTable(computeTargetFilter(merge, sourceColumns)) + " AS " + query.getAlias();
+        query.renderTarget(session.exposeTable(computeTargetFilter(merge, sourceColumns)));
     List<String> selects = new ArrayList<>();
     for (MatchKind kind : MatchKind.values()) {
       String tables =
@@ -81,7 +87,7 @@ final class MergeExecutor {
                   clause ->
                       new Branch(
                           clause.condition(),
-                          renderChange(clause, merge.sourceAlias(), sourceColumns)))
+                          renderChange(clause, sourceQualifier, sourceColumns)))
               .toList();
       selects.addAll(renderSelects(branches, tables + " " + renderJoin(merge)));
     }
@@ -97,7 +103,17 @@ final class MergeExecutor {
     String changes =
         session.bindSelect(ChangeQuery.addWithClause(with, String.join(" UNION ALL ", selects)));
     workspace.getReads().recordScans(session.getScans());
-    return new ChangeApplier(workspace, session, changes).applyChanges();
+    try {
+      return new ChangeApplier(workspace, session, changes).applyChanges();
+    } catch (LockstepException e) {
+      throw String.valueOf(e.getMessage()).contains("must appear in the GROUP BY clause")
+          ? new LockstepException(
+              e.getCode(),
+              "table %s: the values of a WHEN clause cannot be aggregates, and a subquery must group the columns that it does not aggregate: %s"
+                  .formatted(query.table().name(), e.getMessage()),
+              e)
+          : e;
+    }
   }
 
   private static List<SqlFragment> listClauseFragments(Merge merge) {
@@ -170,15 +186,20 @@ final class MergeExecutor {
   }
 
   private Optional<String> renderChange(
-      WhenClause clause, String sourceAlias, List<ResultColumn> sourceColumns) {
+      WhenClause clause, String sourceQualifier, List<ResultColumn> sourceColumns) {
     return switch (clause.action()) {
       case DoNothing _ -> Optional.empty();
       case DeleteRow _ -> Optional.of(query.renderDeletion());
       case UpdateRow(var assignments) ->
           Optional.of(query.renderUpdate(query.bindAssignments(assignments)));
-      case InsertRow(var columns, var values) ->
-          Optional.of(
-              query.renderInsertion(query.bindValues(query.resolveColumns(columns), values)));
+      case InsertRow(var columns, var values) -> {
+        // With a column in the select list, DuckDB refuses an aggregate, which would return a row
+        // for no input. The other changes already read the target's columns.
+        String column = sourceQualifier + "." + quote(sourceColumns.getFirst().name());
+        yield Optional.of(
+            "%s IS NULL AND ".formatted(column)
+                + query.renderInsertion(query.bindValues(query.resolveColumns(columns), values)));
+      }
       case CopySourceRow(boolean byName) -> {
         List<String> sourceNames = Lists.transform(sourceColumns, ResultColumn::name);
         List<Boolean> isComputed = query.origins().classifySourceColumns(sourceNames);
@@ -189,7 +210,7 @@ final class MergeExecutor {
                 sourceColumns.size(),
                 index -> {
                   ResultColumn source = sourceColumns.get(index);
-                  String value = quote(sourceAlias) + "." + quote(source.name());
+                  String value = sourceQualifier + "." + quote(source.name());
                   return ExactCasts.renderColumn(
                       value, source.type(), isComputed.get(index), columns.get(index));
                 });

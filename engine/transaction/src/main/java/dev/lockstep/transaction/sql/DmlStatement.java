@@ -1,5 +1,8 @@
 package dev.lockstep.transaction.sql;
 
+import java.util.Optional;
+import dev.lockstep.sql.lexer.Token;
+import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.TableName;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,7 +54,20 @@ public sealed interface DmlStatement extends Statement {
       @Nullable SqlFragment condition,
       List<String> usingColumns,
       List<WhenClause> clauses)
-      implements DmlStatement {}
+      implements DmlStatement {
+    /** Returns the source's name if it is written as {@code dataset.table}, without an alias. */
+    public Optional<TableName> findSourceTable() {
+      List<Token> tokens = source.tokens();
+      return tokens.size() == 3 && tokens.get(1).matches(".")
+          ? Optional.of(new TableName(tokens.getFirst().getUnquotedText(), sourceAlias))
+          : Optional.empty();
+    }
+
+    /** Returns whether only a dataset can distinguish the source's name from the target's. */
+    public boolean hasDuplicateName() {
+      return Ascii.equalsIgnoreCase(sourceAlias, target.getVisibleName());
+    }
+  }
 
   /** The rows of an INSERT. */
   sealed interface InsertSource {

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.workspace;
 
+import dev.lockstep.query.sql.Scan;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
@@ -170,7 +171,7 @@ public final class TableSession implements AutoCloseable {
 
   /** Returns a name under which user SQL can read {@code relation}. */
   public String exposeRelation(String relation) {
-    String name = "lockstep_relation_" + nameCount++;
+    String name = Scan.EXPOSED_PREFIX + nameCount++;
     session.execute("CREATE TEMP VIEW %s AS SELECT * FROM %s".formatted(name, relation));
     session.exposeRelation(name);
     return name;
