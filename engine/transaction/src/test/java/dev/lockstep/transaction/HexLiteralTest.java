@@ -58,6 +58,7 @@ class HexLiteralTest extends WarehouseTestBase {
 
     assertThat(select.apply("$1 IS NULL OR b = $1")).hasSize(1);
     assertThat(select.apply("$1 IS NULL OR s = $1")).hasSize(1);
+    assertThat(select.apply("b = $1 AND hex($1) = 'DEADBEEF'")).hasSize(1);
     warehouse
         .assertRefused(ErrorCode.INVALID_SQL, () -> select.apply("b = $1 AND s = $1"))
         .contains("two parameters");

@@ -1,5 +1,6 @@
 package dev.lockstep.query.sql;
 
+import dev.lockstep.sql.SqlLiterals;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -73,8 +74,11 @@ public final class HexLiterals {
           : isUsedAsBlob(
               renderer.apply(insertPlaceholders(arguments, indexes[i])), literal, typeInferrer)) {
         String digits = literal.substring(PREFIX.length(), literal.length() - 1);
-        values.set(
-            indexes[i], PREFIX + String.join("\\x", Splitter.fixedLength(2).split(digits)) + "'");
+        String escaped = PREFIX + String.join("\\x", Splitter.fixedLength(2).split(digits)) + "'";
+        // A use that infers no type, as in hex($1), must not see the escaped text.
+        boolean isShared =
+            indexes[i] >= arguments.literals().size() && useCounts.count("$" + (i + 1)) > 1;
+        values.set(indexes[i], isShared ? SqlLiterals.cast(escaped, "BLOB") : escaped);
       }
     }
     return replaceValues(arguments, values);
