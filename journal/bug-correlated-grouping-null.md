@@ -19,7 +19,7 @@ executor gets the same plan.
 ## Fix
 
 `GroupingCalls` replaces each call with `coalesce(grouping(...), <all bits set>)`, since the restored row belongs to the empty grouping set.
-A repeated empty set is still wrong: see [bug-correlated-repeated-total.md](bug-correlated-repeated-total.md).
+A repeated empty set is refused: see [bug-correlated-repeated-total.md](bug-correlated-repeated-total.md).
 
 ## Failed attempts
 

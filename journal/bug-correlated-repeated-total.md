@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing SQL and storage over HTTP
-- Known issue: A correlated or LATERAL subquery that repeats the empty grouping set, as in `GROUPING SETS ((), ())`, returns only one total row for an outer row that matches nothing.
 
 ## Symptom
 
@@ -16,7 +15,8 @@ Inferred from the results: DuckDB restores the total row of an empty input with 
 
 ## Fix
 
-DuckDB's binder must add one row for each empty set, or Lockstep must refuse the statement.
+The statement is refused. Only DuckDB's binder knows whether a subquery is correlated, and it refuses to sample one that is. So `RepeatedTotals` binds a probe in which each subquery with several empty sets is sampled.
+A rewrite was rejected: the missing rows must exist before the subquery's window functions run.
 
 ## Failed attempts
 
@@ -24,8 +24,8 @@ None.
 
 ## Cost
 
-None so far.
+One more binding for a statement that has such a subquery. A correlated one is refused even if it has input rows for every outer row.
 
 ## Tests
 
-`CorrelatedGroupingTest.repeatsTheTotalRow` is expected to fail.
+`CorrelatedGroupingTest.refusesARepeatedTotalRow` failed without the fix. `repeatsTheTotalRowWithoutACorrelation` is its control.

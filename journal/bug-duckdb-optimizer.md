@@ -51,8 +51,8 @@ Some fallbacks and DML are slower. Plain DuckDB on two threads of a busy machine
 | Join with 10 keys, without the scan filter that Java derives for queries | 8, 9, 6 | 27, 42, 35 |
 | `QUALIFY row_number() = 1` | 42, 57, 43 | 496, 556, 495 |
 
-A join whose equality is spelled `NOT (a <> b)` or `a IN (b)` compares all pairs of rows in DuckDB. The last digit of some averages changes.
-A tester found more such joins: see [bug-joins-compare-all-pairs.md](bug-joins-compare-all-pairs.md) and [bug-unsimplified-join-condition.md](bug-unsimplified-join-condition.md).
+The last digit of some averages changes.
+A tester found joins that compared all pairs of rows: see [bug-joins-compare-all-pairs.md](bug-joins-compare-all-pairs.md) and [bug-unsimplified-join-condition.md](bug-unsimplified-join-condition.md).
 
 ## Tests
 

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the clients
-- Known issue: A comparison with a decimal parameter of many fractional digits, such as Python's `Decimal(1) / 3`, fails with a conversion error if the other value's integer digits and those digits exceed 38; round the parameter.
 
 ## Symptom
 
@@ -16,7 +15,8 @@ A [typed parameter](bug-parameters-sent-as-text.md) keeps its scale. DuckDB cast
 
 ## Fix
 
-An exact comparison of decimals whose common type exceeds 38 digits. Rounding the parameter would bring back the wrong answers.
+For a constant of 20 or more fractional digits, `LongDecimals` compares a value that is far from it as a DOUBLE, and any other value exactly. The value's magnitude then decides, so no result changes.
+This covers comparisons, BETWEEN and IN, for parameters and literals, in queries and DML.
 
 ## Failed attempts
 
@@ -24,8 +24,9 @@ None.
 
 ## Cost
 
-Not measured.
+DuckDB evaluates the other operand up to three times, and cannot push such a comparison into its Parquet reader; not measured.
+A volatile operand, a constant of 38 significant digits, and arithmetic such as `n + $1` still overflow as in DuckDB.
 
 ## Tests
 
-`test_compares_large_value_with_decimal_quotient` is expected to fail.
+`ConstantOperandTest.comparesALongDecimalExactly` and `keepsTheNameOfAComparisonWithALongDecimal` failed without the fix. `test_compares_large_value_with_decimal_quotient` was the expected failure.

@@ -23,7 +23,7 @@ None.
 
 ## Cost
 
-An addition to the HTTP API. Older nodes refuse such a parameter, so nodes are upgraded before clients. Older clients still send strings. A [long fraction](bug-long-decimal-parameter-fails.md) can now fail a comparison.
+An addition to the HTTP API. Older nodes refuse such a parameter, so nodes are upgraded before clients. Older clients still send strings. A [long fraction](bug-long-decimal-parameter-fails.md) failed comparisons at first.
 
 ## Tests
 

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of SQL answers
-- Known issue: A join that DuckDB runs compares all pairs of rows, and can time out, if its key is inside a constant condition, as in `ON 'x' = 'all' OR a.k = b.k` or a `CASE` on constants, or is negated, as in `NOT (a.k <> b.k)`; write the plain `a.k = b.k`.
 
 ## Symptom
 
@@ -23,7 +22,9 @@ On two tables of 150,000 rows, each of these took under 0.3 s before the passes 
 
 ## Fix
 
-It needs constant conditions folded when a statement is bound, or a DuckDB whose rewriter keeps results.
+When a statement is bound for DuckDB, `ConditionSimplifier` evaluates the constant operands of each WHERE and ON condition, removes the branches that they decide, and spells the negated and wrapped equalities plainly.
+A removed branch stays under `CASE WHEN false`, so its names are still checked. `ImpliedJoinKeys` also adds a range that all branches share.
+Two forms remain: see [bug-join-key-not-recognized.md](bug-join-key-not-recognized.md).
 
 ## Failed attempts
 
@@ -31,8 +32,10 @@ None.
 
 ## Cost
 
-None.
+Four more calls of DuckDB each time that such a statement is bound for it. On a busy machine, three runs of a fallback with two optional filters took 20 to 40 ms, and 20 ms with `989b95bc`.
+A statement of over 256 KiB is not simplified. The Java executor's plans are unchanged, except for the shared range.
 
 ## Tests
 
-`JoinPlanTest.hashesAJoinWithAConstantBranch` is expected to fail.
+`JoinPlanTest.hashesAJoinWhoseConditionNeedsSimplification`, `sortsAJoinWhoseBranchesShareARange` and `ConstantOperandTest.skipsAFailingBranchBesideATrueOne` failed without the fix.
+On a node, four of the joins took 0.10 to 0.27 s in DuckDB, and 0.13 to 0.18 s with `989b95bc`, in one run each.

@@ -281,11 +281,6 @@ def test_parameter_keeps_its_type(
     assert client.query(f"SELECT {condition}", [parameter]).table[0].to_pylist() == [True]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=lockstep.LockstepError,
-    reason="journal/bug-long-decimal-parameter-fails.md",
-)
 def test_compares_large_value_with_decimal_quotient(client: lockstep.Client) -> None:
     result = client.query("SELECT 10000000000::BIGINT > $1", [Decimal(1) / 3])
 

@@ -53,6 +53,7 @@ class StatementSyntaxTest extends WarehouseTestBase {
         "MERGE INTO fleet.vehicles v USING (SELECT 99 AS id) s ON v.id = s.id WHEN NOT MATCHED"
             + " THEN INSERT (id, trips) VALUES (s.id, (SELECT max(range) FROM range(5)))");
 
-    assertThat(warehouse.query("SELECT trips FROM fleet.vehicles WHERE id = 99")).containsExactly("4");
+    assertThat(warehouse.query("SELECT trips FROM fleet.vehicles WHERE id = 99"))
+        .containsExactly("4");
   }
 }

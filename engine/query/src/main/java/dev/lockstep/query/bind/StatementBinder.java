@@ -15,10 +15,12 @@ import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Fragment;
 import dev.lockstep.query.sql.HexLiterals;
+import dev.lockstep.query.sql.RepeatedTotals;
 import dev.lockstep.query.sql.Scan;
 import dev.lockstep.query.sql.SessionKeywords;
 import dev.lockstep.query.sql.StatementParser;
 import dev.lockstep.query.sql.Template;
+import dev.lockstep.query.sql.ValueRewriter;
 import dev.lockstep.sql.ResultColumn;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -29,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements of one execution. Every table of a statement passes through it. */
@@ -161,35 +164,59 @@ public final class StatementBinder {
             defaultDataset,
             context.snapshot().getBaseVersion());
     arguments.checkParameterCount(template.parameterCount());
-    return bindArguments(template, escapeBlobs(template, arguments, findings), inherited, findings);
+    Arguments escaped = escapeBlobs(template, arguments, findings);
+    List<BoundStatement.Renderer> relations = bindScans(template, escaped, inherited, findings);
+    template
+        .correlationProbe()
+        .ifPresent(
+            probe -> {
+              var _ =
+                  describeParameters(
+                      createRenderer(probe, escaped, relations).render(BoundScan::renderEmpty),
+                      RepeatedTotals::checkProbeError);
+            });
+    return createRenderer(
+        ValueRewriter.rewriteBody(execution, template, escaped), escaped, relations);
+  }
+
+  private static BoundStatement.Renderer createRenderer(
+      Fragment body, Arguments arguments, List<BoundStatement.Renderer> relations) {
+    return subqueries -> body.render(arguments, index -> relations.get(index).render(subqueries));
   }
 
   private Arguments escapeBlobs(Template template, Arguments arguments, Findings findings) {
     return HexLiterals.escapeBlobs(
         arguments,
-        placeholders ->
-            bindArguments(
-                    template,
-                    placeholders,
-                    FilterBinder.Restriction.NONE,
-                    new Findings(findings.openViews))
-                .render(BoundScan::renderEmpty),
-        sql -> {
-          try {
-            return exposedRelations.isEmpty()
-                ? execution.describeParameters(sql)
-                : execution.describeSessionParameters(sql);
-          } catch (LockstepException e) {
-            if (e.getCode() != ErrorCode.INVALID_SQL) {
-              throw e;
-            }
-            // Some syntax takes a string but no parameter. Execution reports any other error.
-            return List.of();
-          }
-        });
+        placeholders -> {
+          List<BoundStatement.Renderer> relations =
+              bindScans(
+                  template,
+                  placeholders,
+                  FilterBinder.Restriction.NONE,
+                  new Findings(findings.openViews));
+          return createRenderer(template.body(), placeholders, relations)
+              .render(BoundScan::renderEmpty);
+        },
+        // Some syntax takes a string but no parameter.
+        sql -> describeParameters(sql, _ -> {}));
   }
 
-  private BoundStatement.Renderer bindArguments(
+  /** Returns no types for invalid {@code sql}. Execution reports the statement's own errors. */
+  private List<String> describeParameters(String sql, Consumer<LockstepException> errorHandler) {
+    try {
+      return exposedRelations.isEmpty()
+          ? execution.describeParameters(sql)
+          : execution.describeSessionParameters(sql);
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL) {
+        throw e;
+      }
+      errorHandler.accept(e);
+      return List.of();
+    }
+  }
+
+  private List<BoundStatement.Renderer> bindScans(
       Template template,
       Arguments arguments,
       FilterBinder.Restriction inherited,
@@ -213,8 +240,7 @@ public final class StatementBinder {
               filters.bind(scan.condition(), arguments, inherited),
               findings));
     }
-    Fragment body = template.body();
-    return subqueries -> body.render(arguments, index -> relations.get(index).render(subqueries));
+    return relations;
   }
 
   private void reserveExpansion(long length, Findings findings) {

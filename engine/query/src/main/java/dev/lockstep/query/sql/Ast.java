@@ -109,11 +109,48 @@ final class Ast {
   }
 
   static ObjectNode createCast(JsonNode expression, String typeName) {
-    ObjectNode cast = MAPPER.createObjectNode().put("class", "CAST").put("type", "OPERATOR_CAST");
+    ObjectNode cast = createExpression("CAST", "OPERATOR_CAST");
     cast.put("try_cast", false).set("child", expression);
     ObjectNode type = cast.putObject("type_expr").put("class", "TYPE").put("type", "TYPE");
     type.put("type_name", typeName).putObject("qualified_name").putArray("path").add(typeName);
     return cast;
+  }
+
+  static ObjectNode createBoolean(boolean value) {
+    return createLiteral("BOOLEAN", Boolean.toString(value));
+  }
+
+  static ObjectNode createLiteral(String kind, String text) {
+    ObjectNode constant = createExpression("CONSTANT", "VALUE_CONSTANT");
+    constant.putObject("literal").put("kind", kind).put("text", text);
+    return constant;
+  }
+
+  static ObjectNode createComparison(String type, JsonNode left, JsonNode right) {
+    return createExpression("COMPARISON", type).<ObjectNode>set("left", left).set("right", right);
+  }
+
+  /** {@code type} starts with its class, as CONJUNCTION_AND and OPERATOR_COALESCE do. */
+  static ObjectNode createOperator(String type, List<? extends JsonNode> operands) {
+    ObjectNode operator = createExpression(type.substring(0, type.indexOf('_')), type);
+    operator.putArray("children").addAll(operands);
+    return operator;
+  }
+
+  static ObjectNode createCase(JsonNode condition, JsonNode result, JsonNode otherwise) {
+    ObjectNode node = createExpression("CASE", "CASE_EXPR").set("else_expr", otherwise);
+    ObjectNode check = node.putArray("case_checks").addObject();
+    check.<ObjectNode>set("when_expr", condition).set("then_expr", result);
+    return node;
+  }
+
+  private static ObjectNode createExpression(String expressionClass, String type) {
+    return MAPPER.createObjectNode().put("class", expressionClass).put("type", type);
+  }
+
+  /** Turns {@code node} into {@code replacement}, keeping its alias. */
+  static void replaceExpression(ObjectNode node, ObjectNode replacement) {
+    node.retain("alias").setAll(replacement);
   }
 
   static ObjectNode createSelect(JsonNode expression) {

@@ -96,11 +96,17 @@ final class ConditionParser {
   }
 
   static boolean isConstant(JsonNode expression) {
+    return isConstant(expression, Set.of());
+  }
+
+  /** Also accepts the expression classes {@code otherClasses}. */
+  static boolean isConstant(JsonNode expression, Set<String> otherClasses) {
     // A qualified function call may be a method call on a column, as in name.lower().
     return Ast.listNodes(expression).stream()
         .allMatch(
             node ->
                 isSlot(node)
+                    || otherClasses.contains(Ast.getText(node, "class"))
                     || (CONSTANT_CLASSES.contains(Ast.getText(node, "class"))
                         && !Functions.isVolatile(node)
                         && node.path("qualified_name").path("path").size() <= 1));

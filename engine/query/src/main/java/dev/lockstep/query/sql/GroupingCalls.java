@@ -16,10 +16,8 @@ final class GroupingCalls {
 
   static void rewriteCall(ObjectNode call) {
     ObjectNode original = call.objectNode().<ObjectNode>setAll(call).put("alias", "");
-    ObjectNode bits = call.objectNode().put("class", "CONSTANT").put("type", "VALUE_CONSTANT");
-    bits.putObject("literal")
-        .put("kind", "INTEGER")
-        .put("text", Long.toString(~(-1L << original.path("children").size())));
+    ObjectNode bits =
+        Ast.createLiteral("INTEGER", Long.toString(~(-1L << original.path("children").size())));
     call.put("type", "OPERATOR_COALESCE").putArray("children").add(original).add(bits);
   }
 }

@@ -1,10 +1,10 @@
 package dev.lockstep.query.sql;
 
-import dev.lockstep.sql.SqlLiterals;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;

@@ -7,15 +7,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Adds to a condition the equalities that all branches of an OR imply, as in {@code a = b OR (a IS
- * NULL AND b IS NULL)}. DuckDB runs without its expression rewriter, and would compare all pairs of
- * rows in such a join.
+ * Adds to a condition the equalities and ranges that all branches of an OR imply, as in {@code a =
+ * b OR (a IS NULL AND b IS NULL)}. DuckDB runs without its expression rewriter, and would compare
+ * all pairs of rows in such a join.
  */
 final class ImpliedJoinKeys {
-  private static final String AND = "CONJUNCTION_AND";
-  private static final String OR = "CONJUNCTION_OR";
-  private static final String EQUAL = "COMPARE_EQUAL";
-  private static final String NOT_DISTINCT = "COMPARE_NOT_DISTINCT_FROM";
+  static final String AND = "CONJUNCTION_AND";
+  static final String OR = "CONJUNCTION_OR";
+  static final String EQUAL = "COMPARE_EQUAL";
+  static final String NOT_DISTINCT = "COMPARE_NOT_DISTINCT_FROM";
 
   /** Bounds the comparisons of subtrees for one OR. */
   private static final int MAX_CANDIDATE_COUNT = 32;
@@ -42,7 +42,7 @@ final class ImpliedJoinKeys {
   }
 
   /** In an ASOF join, a further comparison could change which row is the nearest. */
-  private static String getConditionField(JsonNode node) {
+  static String getConditionField(JsonNode node) {
     return Ast.getText(node, "ref_type").equals("REGULAR") ? "condition" : "where_clause";
   }
 
@@ -67,12 +67,34 @@ final class ImpliedJoinKeys {
                     keys.add(key.put("type", rejectsNull ? EQUAL : NOT_DISTINCT));
                   }
                 });
+        keys.addAll(findSharedRanges(branches));
       }
     }
     return keys;
   }
 
-  private static List<JsonNode> listOperands(JsonNode node, String type) {
+  private static List<JsonNode> findSharedRanges(List<JsonNode> branches) {
+    return listOperands(branches.getFirst(), AND).stream()
+        .filter(ImpliedJoinKeys::isRangeComparison)
+        .limit(MAX_CANDIDATE_COUNT)
+        .filter(range -> branches.stream().allMatch(branch -> hasOperand(branch, range)))
+        .<JsonNode>map(JsonNode::deepCopy)
+        .toList();
+  }
+
+  private static boolean isRangeComparison(JsonNode node) {
+    return Ast.getText(node, "type").matches("COMPARE_(LESSTHAN|GREATERTHAN|BETWEEN).*")
+        && isKey(node)
+        && node.valueStream().filter(ImpliedJoinKeys::isKey).count() > 1;
+  }
+
+  private static boolean hasOperand(JsonNode branch, JsonNode test) {
+    List<String> description = describeOperand(test);
+    return listOperands(branch, AND).stream()
+        .anyMatch(operand -> describeOperand(operand).equals(description));
+  }
+
+  static List<JsonNode> listOperands(JsonNode node, String type) {
     return Ast.hasType(node, type) ? node.path("children").valueStream().toList() : List.of(node);
   }
 
@@ -82,7 +104,7 @@ final class ImpliedJoinKeys {
         && isKey(node.path("right"));
   }
 
-  private static boolean isKey(JsonNode node) {
+  static boolean isKey(JsonNode node) {
     return Ast.containsNode(node, child -> Ast.hasClass(child, "COLUMN_REF"))
         && !Ast.containsNode(
             node,

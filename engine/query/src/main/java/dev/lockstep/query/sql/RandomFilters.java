@@ -39,16 +39,9 @@ final class RandomFilters {
       ObjectNode test = filter.objectNode().put("class", "SUBQUERY").put("type", "SUBQUERY");
       test.put("subquery_type", "ANY").put("comparison_type", "COMPARE_EQUAL");
       test.set("child", Ast.createCast(filter.objectNode().setAll(filter), "BOOLEAN"));
-      test.putObject("subquery").set("node", Ast.createSelect(createBoolean(filter, true)));
+      test.putObject("subquery").set("node", Ast.createSelect(Ast.createBoolean(true)));
       filter.removeAll().put("class", "OPERATOR").put("type", "OPERATOR_COALESCE");
-      filter.putArray("children").add(test).add(createBoolean(filter, false));
+      filter.putArray("children").add(test).add(Ast.createBoolean(false));
     }
-  }
-
-  private static ObjectNode createBoolean(ObjectNode factory, boolean value) {
-    ObjectNode constant =
-        factory.objectNode().put("class", "CONSTANT").put("type", "VALUE_CONSTANT");
-    constant.putObject("literal").put("kind", "BOOLEAN").put("text", Boolean.toString(value));
-    return constant;
   }
 }

@@ -157,6 +157,8 @@ final class TablePlaceholders {
         shared.deterministic(),
         shared.hasRandomFilter(),
         shared.hasAliasedSeries(),
+        shared.hasSimplifiableCondition(),
+        shared.correlationProbe(),
         shared.keywords(),
         shared.slots());
   }

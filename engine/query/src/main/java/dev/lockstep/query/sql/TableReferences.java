@@ -125,7 +125,9 @@ final class TableReferences {
     String dataset = path.size() > 1 ? path.get(path.size() - 2) : null;
     boolean isStandIn = path.size() == 3 && path.getFirst().startsWith(Scan.EXPOSED_PREFIX);
     if (path.size() > 3
-        || (path.size() == 3 && !isStandIn && !Ascii.equalsIgnoreCase(path.getFirst(), Scan.CATALOG_NAME))) {
+        || (path.size() == 3
+            && !isStandIn
+            && !Ascii.equalsIgnoreCase(path.getFirst(), Scan.CATALOG_NAME))) {
       throw Ast.createError(
           "%s is not of the form dataset.table".formatted(String.join(".", path)));
     }
@@ -138,7 +140,9 @@ final class TableReferences {
       }
     }
     Cte cte = scope.get(Identifiers.normalize(name));
-    if (cte != null && !isStandIn && (dataset == null || Ascii.equalsIgnoreCase(dataset, "recurring"))) {
+    if (cte != null
+        && !isStandIn
+        && (dataset == null || Ascii.equalsIgnoreCase(dataset, "recurring"))) {
       cte.uses().add(node);
       ctesByUse.put(node, cte);
       Ast.replaceWithTable(

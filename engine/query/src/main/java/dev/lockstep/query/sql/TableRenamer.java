@@ -1,18 +1,18 @@
 package dev.lockstep.query.sql;
 
-import java.util.function.BiConsumer;
-import java.util.Collection;
-import dev.lockstep.format.schema.Identifiers;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ArrayListMultimap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.lockstep.format.schema.Identifiers;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,10 @@ final class TableRenamer {
       return;
     }
     ListMultimap<String, ObjectNode> rowSources = findRowSources(query);
-    rowSources.asMap().values().removeIf(items -> items.stream().noneMatch(newAliases::containsKey));
+    rowSources
+        .asMap()
+        .values()
+        .removeIf(items -> items.stream().noneMatch(newAliases::containsKey));
     IdentityHashMap<ObjectNode, String> allAliases = new IdentityHashMap<>(newAliases);
     for (ObjectNode node : Ast.listNodes(query)) {
       String alias = Ast.getText(node, "alias");

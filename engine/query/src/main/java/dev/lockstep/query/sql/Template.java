@@ -1,6 +1,7 @@
 package dev.lockstep.query.sql;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A validated statement, shared by all statements that differ from it only in literals. It depends
@@ -9,6 +10,8 @@ import java.util.List;
  * @param deterministic whether equal arguments and table contents give an equal result
  * @param hasRandomFilter whether an ON condition calls a random function
  * @param hasAliasedSeries whether the alias of a table function also names its column
+ * @param hasSimplifiableCondition whether {@link ConditionSimplifier} may change it
+ * @param correlationProbe the statement that {@link RepeatedTotals} binds, with the same scans
  */
 public record Template(
     Fragment body,
@@ -17,5 +20,7 @@ public record Template(
     boolean deterministic,
     boolean hasRandomFilter,
     boolean hasAliasedSeries,
+    boolean hasSimplifiableCondition,
+    Optional<Fragment> correlationProbe,
     SessionKeywords keywords,
     SlotAnalysis slots) {}

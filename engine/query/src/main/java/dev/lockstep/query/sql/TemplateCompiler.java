@@ -69,6 +69,8 @@ final class TemplateCompiler {
         deterministic,
         Ast.containsNode(query, RandomFilters::hasRandomJoinCondition),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
+        Ast.containsNode(query, ConditionSimplifier::appliesTo),
+        RepeatedTotals.formatProbe(execution, query).map(slots::split),
         keywords,
         new SlotAnalysis(query, slots));
   }
@@ -104,13 +106,7 @@ final class TemplateCompiler {
     IdentityHashMap<ObjectNode, Fragment> names = new IdentityHashMap<>();
     for (JsonNode select : Ast.listNodes(query)) {
       for (JsonNode item : select.path("select_list")) {
-        boolean expands =
-            Ast.listNodes(item, node -> !node.has("cte_map") && !RowCounts.isRowCount(node))
-                .stream()
-                .anyMatch(node -> Ast.hasClass(node, "STAR"));
-        if (Ast.getText(item, "alias").isEmpty()
-            && !expands
-            && Ast.containsNode(item, TemplateCompiler::isSubstituted)) {
+        if (isNamedByExpression(item) && Ast.containsNode(item, TemplateCompiler::isSubstituted)) {
           names.put(
               (ObjectNode) item, slots.splitColumnName(Ast.formatExpression(execution, item)));
         }
@@ -121,6 +117,13 @@ final class TemplateCompiler {
             item.put(
                 "alias",
                 slots.addIdentifier((arguments, _) -> Identifiers.quote(name.render(arguments)))));
+  }
+
+  /** Returns whether {@code item} of a select list has no alias, and expands to no columns. */
+  static boolean isNamedByExpression(JsonNode item) {
+    return Ast.getText(item, "alias").isEmpty()
+        && Ast.listNodes(item, node -> !node.has("cte_map") && !RowCounts.isRowCount(node)).stream()
+            .noneMatch(node -> Ast.hasClass(node, "STAR"));
   }
 
   private static boolean isSubstituted(JsonNode node) {

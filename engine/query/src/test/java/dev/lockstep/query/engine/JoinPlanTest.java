@@ -52,12 +52,37 @@ final class JoinPlanTest extends EngineTestBase {
         .doesNotContain("DISTINCT FROM");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a JOIN b ON 'one' = 'all' OR a.k = b.k",
+        "a JOIN b ON a.k = b.k OR FALSE OR NULL",
+        "a, b WHERE (1 = 1 AND a.k = b.k) OR (1 = 2 AND a.k < b.k)",
+        "a JOIN b ON CASE 'two' WHEN 'one' THEN a.k < b.k WHEN 'two' THEN a.k = b.k ELSE TRUE END",
+        "a LEFT JOIN b ON CASE WHEN 1 = 2 THEN a.k < b.k ELSE a.k = b.k END WHERE a.k > 0",
+        "a JOIN b ON NOT (a.k <> b.k)",
+        "a JOIN b ON NOT (a.k IS DISTINCT FROM b.k) AND a.k > 0",
+        "a JOIN b ON (a.k = b.k) = TRUE",
+        "a JOIN b ON (a.k = b.k) IS TRUE",
+        "a JOIN b ON a.k IN (b.k)",
+        "a JOIN b ON (1 = 2 OR a.k = b.k OR (a.k IS NULL AND b.k IS NULL)) AND a.k > 0"
+      })
+  void hashesAJoinWhoseConditionNeedsSimplification(String join) {
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  @Test
+  void sortsAJoinWhoseBranchesShareARange() {
+    assertThat(explainJoin("a JOIN b ON (a.k > b.k AND b.k = 999) OR (a.k > b.k AND a.k = 2)", 2))
+        .doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unsimplified-join-condition.md",
+      value = "journal/bug-join-key-not-recognized.md",
       withExceptions = AssertionError.class)
-  void hashesAJoinWithAConstantBranch() {
-    assertThat(explainJoin("a JOIN b ON 'one' = 'all' OR a.k = b.k", 1000))
+  void hashesAJoinWhoseKeyHasTwoSpellings() {
+    assertThat(explainJoin("a JOIN b AS c(j) ON (k = j AND k < 3) OR (a.k = j AND k > 2)", 1000))
         .doesNotContainPattern(ALL_PAIRS_OPERATOR);
   }
 

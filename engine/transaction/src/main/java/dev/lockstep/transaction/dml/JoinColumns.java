@@ -1,9 +1,7 @@
 package dev.lockstep.transaction.dml;
 
-import java.util.stream.IntStream;
-import dev.lockstep.transaction.sql.DmlStatement.Target;
-import com.google.common.collect.Iterables;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -11,11 +9,13 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.DmlStatement.Merge;
+import dev.lockstep.transaction.sql.DmlStatement.Target;
 import dev.lockstep.transaction.sql.SqlFragment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Finds the pairs of target and source columns that the join of a MERGE requires to be equal. */
 final class JoinColumns {

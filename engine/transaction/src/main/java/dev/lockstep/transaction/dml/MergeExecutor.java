@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.dml;
 
-import dev.lockstep.format.schema.TableName;
 import static dev.lockstep.format.schema.Identifiers.quote;
 import static java.util.stream.Collectors.joining;
 
@@ -10,6 +9,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.transaction.sql.DmlStatement.CopySourceRow;
 import dev.lockstep.transaction.sql.DmlStatement.DeleteRow;
@@ -86,8 +86,7 @@ final class MergeExecutor {
               .map(
                   clause ->
                       new Branch(
-                          clause.condition(),
-                          renderChange(clause, sourceQualifier, sourceColumns)))
+                          clause.condition(), renderChange(clause, sourceQualifier, sourceColumns)))
               .toList();
       selects.addAll(renderSelects(branches, tables + " " + renderJoin(merge)));
     }

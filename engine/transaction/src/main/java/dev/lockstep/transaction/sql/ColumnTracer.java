@@ -1,7 +1,7 @@
 package dev.lockstep.transaction.sql;
 
 import static java.util.function.Predicate.not;
-import java.util.regex.Pattern;
+
 import com.google.common.primitives.Ints;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.lexer.Token;
@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,11 +88,15 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
       if (pivots.size() > 1) {
         List<Token> clause = pivots.get(1);
         int listIndex = isAt(clause, 1, "NULLS") ? 2 : 0;
-        outputs = PivotColumns.traceClause(
-            this, joined.get(pivots.getFirst().size()), getContent(clause, listIndex), outputs);
+        outputs =
+            PivotColumns.traceClause(
+                this, joined.get(pivots.getFirst().size()), getContent(clause, listIndex), outputs);
         int nameIndex = findEnd(clause, listIndex);
         nameIndex += isAt(clause, nameIndex, "AS") ? 1 : 0;
-        alias = nameIndex < clause.size() && !startsJoin(clause, nameIndex) ? getName(clause.get(nameIndex)) : "";
+        alias =
+            nameIndex < clause.size() && !startsJoin(clause, nameIndex)
+                ? getName(clause.get(nameIndex))
+                : "";
       }
       for (Output output : outputs) {
         columns.add(
@@ -129,7 +134,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
         // A name before a dot is a relation, or else a struct.
         if (isAt(value, index + 1, ".")
             ? columns.stream().noneMatch(column -> column.qualifier.equals(name))
-                && candidates.stream().anyMatch(column -> column.isComputed && column.name.equals(name))
+                && candidates.stream()
+                    .anyMatch(column -> column.isComputed && column.name.equals(name))
             : isComputedName(name, candidates)) {
           return true;
         }
@@ -202,8 +208,7 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     return items.isEmpty() ? columns : traceItems(skip(items, start), columns, outerColumns);
   }
 
-  List<Output> traceItems(
-      List<Token> items, List<Output> columns, List<Output> outerColumns) {
+  List<Output> traceItems(List<Token> items, List<Output> columns, List<Output> outerColumns) {
     List<Output> outputs = new ArrayList<>();
     List<Output> visibleColumns = new ArrayList<>(concat(columns, outerColumns));
     for (List<Token> item : split(items, ",")) {

@@ -1,10 +1,10 @@
 package dev.lockstep.transaction.sql;
 
-import java.util.Optional;
-import dev.lockstep.sql.lexer.Token;
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.sql.lexer.Token;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -28,7 +28,8 @@ final class PivotColumns {
     }
     List<List<Token>> parts = split(statement, "INTO");
     // The names follow INTO NAME name VALUE.
-    List<String> valueNames = parts.size() == 1 ? List.of("value") : listNames(skip(parts.get(1), 3));
+    List<String> valueNames =
+        parts.size() == 1 ? List.of("value") : listNames(skip(parts.get(1), 3));
     return traceUnpivot(tracer, findClause(statement, "ON", "INTO"), valueNames, source);
   }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.workspace;
 
-import dev.lockstep.query.sql.Scan;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
@@ -21,6 +20,7 @@ import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.sql.FilterSql;
+import dev.lockstep.query.sql.Scan;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Token;

@@ -1,0 +1,52 @@
+package dev.lockstep.query.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.duckdb.Execution;
+import java.util.IdentityHashMap;
+import java.util.stream.Stream;
+
+/** Applies the rewrites that depend on a statement's values to the SQL that DuckDB runs. */
+public final class ValueRewriter {
+  /** The result is not cached, so a longer statement would be parsed at a high cost each time. */
+  private static final int MAX_STATEMENT_LENGTH = 256 << 10;
+
+  private ValueRewriter() {}
+
+  /** Returns the body of {@code template}, which is valid only for {@code arguments}. */
+  public static Fragment rewriteBody(Execution execution, Template template, Arguments arguments) {
+    boolean hasLongDecimal =
+        Stream.concat(arguments.literals().stream(), arguments.parameters().stream())
+            .anyMatch(LongDecimals::occursIn);
+    if (!hasLongDecimal && !template.hasSimplifiableCondition()) {
+      return template.body();
+    }
+    Slots slots = new Slots();
+    String sql =
+        template
+            .body()
+            .render(
+                arguments, index -> slots.addIdentifier((_, relations) -> relations.apply(index)));
+    if (sql.length() > MAX_STATEMENT_LENGTH) {
+      return template.body();
+    }
+    ObjectNode query = Ast.parse(execution, sql);
+    JsonNode original = query.deepCopy();
+    IdentityHashMap<ObjectNode, JsonNode> unnamedItems = new IdentityHashMap<>();
+    Ast.listNodes(query).stream()
+        .flatMap(select -> select.path("select_list").valueStream())
+        .filter(TemplateCompiler::isNamedByExpression)
+        .forEach(item -> unnamedItems.put((ObjectNode) item, item.deepCopy()));
+    if (hasLongDecimal) {
+      LongDecimals.rewriteQuery(query);
+    }
+    ConditionSimplifier.simplifyQuery(execution, query);
+    if (query.equals(original)) {
+      return template.body();
+    }
+    unnamedItems.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
+    unnamedItems.forEach(
+        (item, originalItem) -> item.put("alias", Ast.formatExpression(execution, originalItem)));
+    return slots.split(Ast.formatQuery(execution, query));
+  }
+}
