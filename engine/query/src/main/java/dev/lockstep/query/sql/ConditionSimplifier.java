@@ -99,7 +99,7 @@ final class ConditionSimplifier {
     String row = Ast.formatQuery(execution, select).substring("SELECT ".length());
     try {
       // Unlike a select list, VALUES refuses an aggregate, as the condition does.
-      List<Object> results = execution.queryAll("VALUES (" + row + ")").rows().getFirst();
+      List<?> results = execution.queryAll("VALUES (" + row + ")").rows().getFirst();
       for (int index = 0; index < constants.size(); index++) {
         if (results.get(index) instanceof Boolean value) {
           values.put(constants.get(index), value);

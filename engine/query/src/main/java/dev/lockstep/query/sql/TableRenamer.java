@@ -1,5 +1,6 @@
 package dev.lockstep.query.sql;
 
+import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -52,7 +53,7 @@ final class TableRenamer {
     }
     IdentityHashMap<ObjectNode, String> keptAliases = new IdentityHashMap<>();
     for (Collection<ObjectNode> items : rowSources.asMap().values()) {
-      if (items.stream().map(allAliases::get).distinct().count() == 1) {
+      if (items.stream().map(item -> requireNonNull(allAliases.get(item))).distinct().count() == 1) {
         items.forEach(item -> keptAliases.put(item, Ast.getText(item, "alias")));
       }
     }
