@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the clients
-- Known issue: An HTTP query of `pending` without `attempt` evaluates the operations anew, so a later commit of them can write other values of `now()`, `uuid()` or `random()`; the Java client always sends an `attempt`.
 
 ## Symptom
 
@@ -16,7 +15,7 @@ A query showed the random id of a pending INSERT. The same commit request, under
 
 ## Fix
 
-Refuse a `pending` with a statement, `where`, import or restore unless it has an `attempt` and a numeric base. That would also refuse previews that are never committed, which the previous release accepts.
+`CommitRequest.checkPreview` refuses such a `pending` if it has a SQL statement, or a `where` with a subquery or a volatile function. Rows, imports, restores and other conditions are still accepted.
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-Not measured.
+A preview of any SQL statement needs an attempt, also if it is never committed. The manual never described one without it, and the Java client is not affected.
 
 ## Tests
 
-`PendingWithoutAttemptTest.commitsTheRandomValueThatItsQueryReturned` is expected to fail. The test of a constant is its control.
+`PendingWithoutAttemptTest.refusesAStatement` and `refusesAConditionThatCanMatchOtherRowsAtTheCommit` failed without the fix. `appliesAConditionOnTheRowAlone` is their control.

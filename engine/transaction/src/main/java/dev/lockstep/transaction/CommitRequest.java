@@ -1,7 +1,10 @@
 package dev.lockstep.transaction;
 
 import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.LocalFile;
+import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,6 +56,28 @@ public record CommitRequest(
   public CommitRequest withWritesFingerprint(Fingerprint fingerprint) {
     return new CommitRequest(
         key, base, message, operations, reads, rights, clientAttemptId, uploads, fingerprint);
+  }
+
+  /**
+   * Throws {@code INVALID_REQUEST} if a query of this request's pending writes could show other
+   * rows than its commit writes, because no {@link PendingResults} would link the two.
+   */
+  public void checkPreview() {
+    if ((clientAttemptId == null || !(base instanceof BaseVersion.Numbered))
+        && operations.stream().anyMatch(CommitRequest::mayBeVolatile)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "\"pending\" has a SQL statement, or a condition with a subquery or a volatile function, so it needs an \"attempt\" and a numeric \"base_version\"; POST /v1/intents opens an attempt");
+    }
+  }
+
+  private static boolean mayBeVolatile(Operation operation) {
+    return switch (operation) {
+      case Operation.Sql _ -> true;
+      case Operation.Overwrite(_, String where, _) -> SqlFragment.parse(where).mayBeVolatile();
+      case Operation.Delete(_, String where) -> SqlFragment.parse(where).mayBeVolatile();
+      case Operation.Append _, Operation.Upsert _, Operation.Import _, Operation.Restore _ -> false;
+    };
   }
 
   /** Throws {@code UNAVAILABLE} if the local disk has damaged an upload. */

@@ -3,42 +3,53 @@ package dev.lockstep.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A query of {@code pending} without {@code attempt}, followed by the same commit request. */
+/** A query of {@code pending} without {@code attempt}, whose results no commit can reuse. */
 class PendingWithoutAttemptTest extends SingleNodeTest {
-  @Test
-  void commitsTheConstantThatItsQueryReturned() {
-    assertCommitsQueriedValue("7");
+  private long baseVersion;
+
+  @BeforeEach
+  void appendRows() {
+    baseVersion = client.append(events, "[{\"id\": 0}, {\"id\": 1}]").expectVersion();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-pending-without-attempt.md",
-      withExceptions = AssertionError.class)
-  void commitsTheRandomValueThatItsQueryReturned() {
-    assertCommitsQueriedValue("hash(uuid()) // 2");
+  void refusesAStatement() {
+    queryPending(
+            "{\"op\": \"sql\", \"sql\": \"INSERT INTO %s (id) SELECT hash(uuid()) // 2\"}"
+                .formatted(events))
+        .expectError(ErrorCode.INVALID_REQUEST, "attempt");
   }
 
-  /** A refusal of the query is correct too. */
-  private void assertCommitsQueriedValue(String expression) {
-    long base = client.append(events, "[{\"id\": 0}]").expectVersion();
-    String commit =
-        """
-        {"base_version": %d, "operations": [{"op": "sql", "sql": "INSERT INTO %s (id) SELECT %s"}]}
-        """
-            .formatted(base, events, expression);
-    String sql = "SELECT id FROM %s ORDER BY 1".formatted(events);
-    String query = "{\"sql\": \"%s\", \"pending\": %s}".formatted(sql, commit);
-
-    ApiResponse preview = client.send("POST", "/v1/query", query, "Idempotency-Key", dataset);
-    if (preview.getStatus() != 200) {
-      preview.expectError(ErrorCode.INVALID_REQUEST, "attempt");
-      return;
+  @Test
+  void refusesAConditionThatCanMatchOtherRowsAtTheCommit() {
+    for (String condition :
+        new String[] {
+          "random() < 0.5", "id < epoch(now())", "id < year(current_date)", "id = (SELECT 1)"
+        }) {
+      queryPending(formatDelete(condition)).expectError(ErrorCode.INVALID_REQUEST, "attempt");
     }
-    client.commit(dataset, commit).expectOk();
+  }
 
-    assertThat(client.query(sql).expectRows()).isEqualTo(preview.expectRows());
+  @Test
+  void appliesAConditionOnTheRowAlone() {
+    assertThat(queryPending(formatDelete("abs(id) = 0")).expectRows())
+        .isEqualTo(client.query("SELECT 1").expectRows());
+  }
+
+  private String formatDelete(String condition) {
+    return "{\"op\": \"delete\", \"table\": \"%s\", \"where\": \"%s\"}"
+        .formatted(events, condition);
+  }
+
+  private ApiResponse queryPending(String operation) {
+    String query =
+        """
+        {"sql": "SELECT id FROM %s", "pending": {"base_version": %d, "operations": [%s]}}
+        """
+            .formatted(events, baseVersion, operation);
+    return client.send("POST", "/v1/query", query, "Idempotency-Key", dataset);
   }
 }

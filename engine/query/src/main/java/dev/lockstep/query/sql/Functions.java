@@ -72,7 +72,7 @@ public final class Functions {
     return isVolatile(Ast.getFunctionName(node)) || node.hasNonNull("sample");
   }
 
-  static boolean isVolatile(String name) {
+  public static boolean isVolatile(String name) {
     return isRandom(name)
         || VOLATILE.contains(name)
         || SessionValue.findByFunction(name).isPresent();

@@ -1,6 +1,7 @@
 package dev.lockstep.query.sql;
 
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -53,7 +54,8 @@ final class TableRenamer {
     }
     IdentityHashMap<ObjectNode, String> keptAliases = new IdentityHashMap<>();
     for (Collection<ObjectNode> items : rowSources.asMap().values()) {
-      if (items.stream().map(item -> requireNonNull(allAliases.get(item))).distinct().count() == 1) {
+      if (items.stream().map(item -> requireNonNull(allAliases.get(item))).distinct().count()
+          == 1) {
         items.forEach(item -> keptAliases.put(item, Ast.getText(item, "alias")));
       }
     }

@@ -1,11 +1,13 @@
 package dev.lockstep.transaction.sql;
 
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.Functions;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -43,12 +45,24 @@ public record SqlFragment(List<Token> tokens) {
 
   /** Returns whether the fragment calls a function that has another value at each call. */
   public boolean hasRandomCall() {
+    return hasCall(Functions::isRandom);
+  }
+
+  /**
+   * Returns false only if the fragment's value depends on nothing but the columns that it names.
+   */
+  public boolean mayBeVolatile() {
+    return mayHaveSubquery()
+        || hasCall(Functions::isVolatile)
+        || tokens.stream().anyMatch(ConstantFolder::isSessionKeyword);
+  }
+
+  private boolean hasCall(Predicate<String> isFunction) {
     return IntStream.range(1, tokens.size())
         .anyMatch(
             i ->
                 tokens.get(i).matches("(")
-                    && Functions.isRandom(
-                        Identifiers.normalize(tokens.get(i - 1).getUnquotedText())));
+                    && isFunction.test(Identifiers.normalize(tokens.get(i - 1).getUnquotedText())));
   }
 
   /** Returns the operands of a top-level AND, or nothing if the fragment may not be one. */

@@ -22,6 +22,7 @@ final class CommitFields {
   private @Nullable String contentDigest;
   private boolean comparesOnlyOperations;
   private boolean isComparisonImplied;
+  private boolean isPending;
   private List<OperationFields> operations = List.of();
   private List<DeclaredRead> reads = List.of();
 
@@ -30,6 +31,13 @@ final class CommitFields {
   static CommitFields readCommit(JsonReader reader) throws IOException {
     CommitFields fields = new CommitFields();
     reader.readObject(name -> fields.readField(name, reader));
+    return fields;
+  }
+
+  /** Reads the request whose uncommitted writes a query reads. */
+  static CommitFields readPending(JsonReader reader) throws IOException {
+    CommitFields fields = readCommit(reader);
+    fields.isPending = true;
     return fields;
   }
 
@@ -51,6 +59,9 @@ final class CommitFields {
     CommitRequest request =
         new CommitRequest(
             key, base, message, boundOperations, reads, principal.getDatasetRights(), attempt);
+    if (isPending) {
+      request.checkPreview();
+    }
     if (contentDigest != null) {
       return request.withWritesFingerprint(RequestFingerprints.computeForDigest(contentDigest));
     }

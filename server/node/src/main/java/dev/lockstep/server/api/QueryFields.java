@@ -74,7 +74,7 @@ final class QueryFields {
       case "sql", "parameters" -> shorthand.readField(name, reader);
       case "dataset" -> dataset = reader.readString();
       case "timeout_ms" -> timeout = Duration.ofMillis(reader.readNonNegativeLong());
-      case "pending" -> pending = CommitFields.readCommit(reader);
+      case "pending" -> pending = CommitFields.readPending(reader);
       default -> selector.readField(name, reader);
     }
   }
