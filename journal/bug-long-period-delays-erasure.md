@@ -29,3 +29,4 @@ Under a period above one hour, small files are rewritten as often as under the d
 ## Tests
 
 `CompactionSchedulerTest.appliesDeleteInTimeAfterStartUnderLongPeriod`, which fails without the fix for a long and a shortened period.
+With real processes, the row is now rewritten after 12 s.

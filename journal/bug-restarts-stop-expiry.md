@@ -33,3 +33,4 @@ Time during which no collector runs still does not count, nor do up to five minu
 ## Tests
 
 `RetentionTest.expiresVersionAfterLongPeriodAlthoughNodeRestartsDaily`, which fails without the fix, and `countsTimeOnceWhenSeveralNodesRotate`.
+With real processes and clock jumps of two days, the version now expires after 56 days with or without restarts.
