@@ -22,6 +22,7 @@ import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
@@ -52,12 +53,11 @@ class DataPackUploadTest {
 
     @Override
     public void putIfAbsent(String key, byte[] content) {
-      boolean isData = key.startsWith(StagingPrefix.ROOT);
-      if (isData) {
+      if (key.startsWith(StagingPrefix.ROOT)) {
         Futures.await(dataPutGate);
       }
       super.putIfAbsent(key, content);
-      if (!isData) {
+      if (key.startsWith(PackId.ROOT)) {
         metadataPut.complete(key);
       }
     }
