@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the core under faults
-- Known issue: If a node is paused or cut off for more than 10 s during a transaction with large writes, a later read of those writes can fail with `DATA_CORRUPTED` (`XX001`) instead of a retryable error; nothing is applied, and the transaction can run again.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ Recovery discarded the attempt, so cleanup rightly deleted its staged files. The
 
 ## Fix
 
-After `DATA_CORRUPTED` under an attempt that the node has not closed, ask the sequencer whether it is still open, and report
-`UNAVAILABLE` otherwise. `TransactionBlock`, `CommitExecution` and queries with `pending` each need that.
+After `DATA_CORRUPTED` under an open attempt, `Committer.translateFailure` asks the sequencer whether the attempt still exists, and reports
+`UNAVAILABLE` otherwise. That covers the statements of a transaction, the operations of a commit request and the exact conflict check.
+A query with `pending` gets `ATTEMPT_DISCARDED`, as if it had started later.
 
 ## Failed attempts
 
@@ -27,8 +27,9 @@ None.
 
 ## Cost
 
-The fix would add one request to an error path.
+One request on an error path. While no sequencer answers, real corruption under an attempt is reported as `UNAVAILABLE`.
 
 ## Tests
 
-`DiscardedAttemptTest.transactionReportsRetryableErrorAfterCleanupOfItsFiles` is expected to fail.
+`DiscardedAttemptTest.transactionReportsRetryableErrorAfterCleanupOfItsFiles` failed without the fix. `commitRequestReportsRetryableErrorAfterCleanupOfItsFiles`
+covers requests, and `reportsLostFileOfOpenAttemptAsCorruption` a real loss. The conflict check and `pending` have no test.

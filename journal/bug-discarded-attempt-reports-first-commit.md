@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the core under faults
-- Known issue: If a node pauses during a commit and a retry commits through another node, both responses have `replayed: false`, although the commit is applied once, at the version that both report.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The sequencer answers the submission of a closed attempt with the key's outcome 
 
 ## Fix
 
-The same answer is right after a lost response or a roll-forward, and a later sequencer must tell these cases apart too. So the
-stored outcome needs the id of its attempt, or a hash of it.
+A stored outcome has a 32-bit hash of its attempt's id, so any later sequencer's answer tells a lost response or a roll-forward from
+another attempt's commit. `Committer.submit` marks the attempt as superseded if the hashes differ, and the response is then a replay.
 
 ## Failed attempts
 
@@ -27,8 +26,8 @@ None.
 
 ## Cost
 
-The fix would add a field to every stored outcome.
+Five bytes for each outcome, in an optional field. An outcome of an earlier release has none, and counts as the submitter's own.
 
 ## Tests
 
-`DiscardedAttemptTest.reportsReplayIfAnotherAttemptHasCommitted` is expected to fail.
+`DiscardedAttemptTest.reportsReplayIfAnotherAttemptHasCommitted` failed without the fix. The case was not repeated on separate processes.

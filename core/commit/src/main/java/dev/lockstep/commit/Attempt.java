@@ -20,6 +20,7 @@ public final class Attempt implements AutoCloseable {
   private final ClientConnection connection;
   private final Consumer<Attempt> abandonAction;
   private final AtomicBoolean isFinished = new AtomicBoolean();
+  private volatile boolean isSuperseded;
 
   Attempt(
       String key,
@@ -59,6 +60,15 @@ public final class Attempt implements AutoCloseable {
     if (markFinished()) {
       abandonAction.accept(this);
     }
+  }
+
+  /** Returns whether this attempt was discarded, and its submit returned another one's outcome. */
+  public boolean isSuperseded() {
+    return isSuperseded;
+  }
+
+  void markSuperseded() {
+    isSuperseded = true;
   }
 
   /** Returns false if the attempt was already submitted or closed. */

@@ -220,7 +220,7 @@ public final class Committer {
                   request -> sendAttemptRequest(attempt, request, SUBMIT_TIMEOUT),
                   nodeReader,
                   scheduler)
-              .submitChanges(attempt.toReference(), changeSet, dataPack, checker, recording);
+              .submitChanges(attempt.toReference(), changeSet, dataPack, translateFailures(attempt, checker), recording);
     } catch (RuntimeException e) {
       throw new LockstepException(
           ErrorCode.OUTCOME_UNKNOWN,
@@ -231,18 +231,55 @@ public final class Committer {
       renewer.removeAttempt(attempt);
     }
     if (response.hasFinished()) {
+      if (KeyOutcome.fromProto(response.getFinished()).isFromOtherAttempt(attempt.getId())) {
+        attempt.markSuperseded();
+      }
       return readOutcome(response, attempt.getKey(), attempt.getFingerprint());
     }
     if (response.hasAbsent()) {
-      throw new LockstepException(
-          ErrorCode.UNAVAILABLE,
-          "the attempt with key '%s' was discarded and nothing was applied; resend the request"
-              .formatted(attempt.getKey()));
+      throw createDiscardedError(attempt, null);
     }
     LockstepException error = createError(response);
     throw error.getCode() == ErrorCode.CONFLICT
         ? new UnrecordedConflictException(error.getMessage())
         : error;
+  }
+
+  /** The exact check reads the attempt's staged files. */
+  private ConflictChecker translateFailures(Attempt attempt, ConflictChecker checker) {
+    return (changeSet, validatedVersion, snapshot) -> {
+      try {
+        return checker.findConflict(changeSet, validatedVersion, snapshot);
+      } catch (LockstepException e) {
+        throw translateFailure(attempt, e);
+      }
+    };
+  }
+
+  /**
+   * Returns the error to report for {@code failure} of a read of the files of {@code attempt}, which
+   * the caller has not closed. Recovery discards the attempt of a node that is paused or cut off,
+   * and cleanup then deletes those files.
+   */
+  public LockstepException translateFailure(Attempt attempt, LockstepException failure) {
+    if (failure.getCode() != ErrorCode.DATA_CORRUPTED) {
+      return failure;
+    }
+    try {
+      return renewAttempt(attempt.getKey(), attempt.getId())
+          ? failure
+          : createDiscardedError(attempt, failure);
+    } catch (LockstepException e) {
+      e.addSuppressed(failure);
+      return e;
+    }
+  }
+
+  private static LockstepException createDiscardedError(Attempt attempt, @Nullable Throwable cause) {
+    return new LockstepException(
+        ErrorCode.UNAVAILABLE,
+        "the attempt with key '%s' was discarded and nothing was applied; resend the request"
+            .formatted(attempt.getKey()), cause);
   }
 
   /** Returns the state of {@code key}, linearizably. */

@@ -187,7 +187,7 @@ final class CommitExecution {
       Outcome outcome =
           dependencies.submit(attempt, workspace, request.message(), chooseRecording(workspace));
       schemaCache.removeTables(workspace.getRedefinedNames());
-      return Optional.of(toResult(outcome, false));
+      return Optional.of(toResult(outcome, attempt.isSuperseded()));
     } catch (UnrecordedConflictException e) {
       if (request.clientAttemptId() != null) {
         throw createRerunError(e);
@@ -242,9 +242,10 @@ final class CommitExecution {
       try {
         rowCounts.add(executor.execute(operation));
       } catch (LockstepException e) {
+        LockstepException error = dependencies.committer().translateFailure(attempt, e);
         throw request.operations().size() == 1
-            ? e
-            : addPosition("operations[" + rowCounts.size() + "]", e);
+            ? error
+            : addPosition("operations[" + rowCounts.size() + "]", error);
       }
       declareReads(executor, readIndexes.get((long) rowCounts.size()));
     }

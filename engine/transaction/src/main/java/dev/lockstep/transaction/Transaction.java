@@ -138,7 +138,18 @@ public final class Transaction implements AutoCloseable {
   public OptionalLong apply(Operation operation) {
     checkState(!ended, "transaction %s has ended", key);
     operationCount++;
-    return workspace.runAtomically(() -> executor.execute(operation));
+    try {
+      return workspace.runAtomically(() -> executor.execute(operation));
+    } catch (LockstepException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  /** Returns the error to report for {@code failure} of a read of this transaction's writes. */
+  public RuntimeException translateFailure(RuntimeException failure) {
+    return attempt != null && !ended && failure instanceof LockstepException error
+        ? dependencies.committer().translateFailure(attempt, error)
+        : failure;
   }
 
   /** Like {@link #apply(Operation)}, but fails once {@code cancellation} is set. */

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.storage.ObjectSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node continues after recovery has discarded its attempt, as after a pause. */
 class DiscardedAttemptTest extends WarehouseTestBase {
@@ -28,9 +28,6 @@ class DiscardedAttemptTest extends WarehouseTestBase {
           "CREATE TABLE fleet.ids AS SELECT count(DISTINCT id) AS n FROM fleet.events");
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-discarded-attempt-reports-first-commit.md",
-      withExceptions = AssertionError.class)
   void reportsReplayIfAnotherAttemptHasCommitted() {
     CommitRequest request =
         createRequest(Operation.Sql.of("INSERT INTO fleet.events VALUES (7, 7)"));
@@ -58,9 +55,6 @@ class DiscardedAttemptTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-discarded-attempt-reports-corruption.md",
-      withExceptions = AssertionError.class)
   void transactionReportsRetryableErrorAfterCleanupOfItsFiles() {
     try (Transaction transaction = warehouse.begin()) {
       transaction.apply(LARGE_INSERT);
@@ -70,6 +64,54 @@ class DiscardedAttemptTest extends WarehouseTestBase {
       assertThatThrownBy(() -> transaction.apply(READ_OF_INSERTED_ROWS))
           .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
     }
+  }
+
+  @Test
+  void commitRequestReportsRetryableErrorAfterCleanupOfItsFiles() {
+    AtomicBoolean hasPaused = new AtomicBoolean();
+    ObjectStore store =
+        new ForwardingObjectStore(warehouse.getStore()) {
+          @Override
+          public byte[] getRange(String key, long offset, int length) {
+            if (!hasPaused.get() && hasStagedFile() && !hasPaused.getAndSet(true)) {
+              discardOpenAttempt();
+              deleteOrphans();
+            }
+            return super.getRange(key, offset, length);
+          }
+        };
+    // The first read of this table's metadata follows the staging of the large insert.
+    CommitRequest request =
+        createRequest(LARGE_INSERT, Operation.Sql.of("UPDATE fleet.vehicles SET trips = 1"), READ_OF_INSERTED_ROWS);
+
+    try (SnapshotResolver resolver =
+        warehouse.startResolver(TestWarehouse.createNodeCache(store))) {
+      assertThatThrownBy(() -> warehouse.createManager(resolver, store).commit(request))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+          .hasMessageContaining("operations[2]");
+    }
+  }
+
+  @Test
+  void reportsLostFileOfOpenAttemptAsCorruption() {
+    try (Transaction transaction = warehouse.begin()) {
+      transaction.apply(LARGE_INSERT);
+      var _ = warehouse.getStore().deleteObjects(listStagedKeys());
+
+      assertThatThrownBy(() -> transaction.apply(READ_OF_INSERTED_ROWS))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+    }
+  }
+
+  private boolean hasStagedFile() {
+    return !listStagedKeys().isEmpty();
+  }
+
+  private List<String> listStagedKeys() {
+    Intent intent = Iterables.getOnlyElement(warehouse.getCommitService().listIntents());
+    return warehouse.getStore().listObjects(intent.stagingPrefix().getPrefix(), null).objects().stream()
+        .map(ObjectSummary::key)
+        .toList();
   }
 
   private static CommitRequest createRequest(Operation... operations) {

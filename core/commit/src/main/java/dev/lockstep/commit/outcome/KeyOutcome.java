@@ -1,5 +1,7 @@
 package dev.lockstep.commit.outcome;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.hash.Hashing;
 import com.google.common.base.Ascii;
 import dev.lockstep.commit.outcome.Outcome.Committed;
 import dev.lockstep.commit.outcome.Outcome.Refused;
@@ -7,14 +9,28 @@ import dev.lockstep.commit.proto.CommitProtos.ErrorRecord;
 import dev.lockstep.commit.proto.CommitProtos.OutcomeRecord;
 import dev.lockstep.common.ErrorCode;
 
-/** The outcome of one idempotency key, and the fingerprint of the request that caused it. */
-public record KeyOutcome(KeyHash keyHash, Fingerprint fingerprint, Outcome outcome) {
+/**
+ * The outcome of one idempotency key, and the fingerprint of the request that caused it.
+ *
+ * @param attemptHash {@link #hashAttemptId} of the attempt that caused it, or zero if unknown
+ */
+public record KeyOutcome(
+    KeyHash keyHash, Fingerprint fingerprint, Outcome outcome, int attemptHash) {
   private static final int MAX_MESSAGE_LENGTH = 1000;
 
   public KeyOutcome {
     if (outcome instanceof Refused(ErrorCode code, String message)) {
       outcome = new Refused(code, Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."));
     }
+  }
+
+  public static int hashAttemptId(String attemptId) {
+    return Hashing.murmur3_32_fixed().hashString(attemptId, UTF_8).asInt();
+  }
+
+  /** Returns whether an attempt other than {@code attemptId} is known to have caused this. */
+  public boolean isFromOtherAttempt(String attemptId) {
+    return attemptHash != 0 && attemptHash != hashAttemptId(attemptId);
   }
 
   public static KeyOutcome fromProto(OutcomeRecord proto) {
@@ -24,7 +40,8 @@ public record KeyOutcome(KeyHash keyHash, Fingerprint fingerprint, Outcome outco
         new Fingerprint(proto.getFingerprint()),
         proto.hasRefusal()
             ? new Refused(ErrorCode.valueOf(refusal.getCode()), refusal.getMessage())
-            : new Committed(proto.getCommittedVersion()));
+            : new Committed(proto.getCommittedVersion()),
+ proto.getAttemptHash());
   }
 
   public OutcomeRecord toProto() {
@@ -32,7 +49,7 @@ public record KeyOutcome(KeyHash keyHash, Fingerprint fingerprint, Outcome outco
         OutcomeRecord.newBuilder()
             .setKeyHashHigh(keyHash.high())
             .setKeyHashLow(keyHash.low())
-            .setFingerprint(fingerprint.value());
+            .setFingerprint(fingerprint.value()).setAttemptHash(attemptHash);
     return switch (outcome) {
       case Committed(long version) -> proto.setCommittedVersion(version).build();
       case Refused(ErrorCode code, String message) ->

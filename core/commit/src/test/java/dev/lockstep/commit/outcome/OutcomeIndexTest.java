@@ -171,6 +171,6 @@ class OutcomeIndexTest {
         new Fingerprint(keyIndex),
         keyIndex % 50 == 0
             ? new Outcome.Refused(ErrorCode.CONFLICT, "conflict " + keyIndex)
-            : new Outcome.Committed(keyIndex));
+            : new Outcome.Committed(keyIndex), /* attemptHash= */ keyIndex);
   }
 }

@@ -81,14 +81,7 @@ final class QueryApi {
     String attemptId = writes.clientAttemptId();
     if (attemptId != null) {
       principal.grants().checkWriteAny();
-      if (!services
-          .commits()
-          .getCommitter()
-          .renewAttempt(OutcomeJson.getKey(exchange), attemptId)) {
-        throw new LockstepException(
-            ErrorCode.ATTEMPT_DISCARDED,
-            "attempt=%s is not open under the request's Idempotency-Key".formatted(attemptId));
-      }
+      renewAttempt(exchange, attemptId);
     }
     VersionSelector base =
         writes.base() instanceof BaseVersion.Numbered(long version)
@@ -98,9 +91,25 @@ final class QueryApi {
       sendPage(exchange, caller, fields, new ReadSource.Selected(base));
       return;
     }
-    services
-        .resolver()
-        .runRead(base, snapshot -> sendPendingPage(exchange, caller, fields, writes, snapshot));
+    try {
+      services
+          .resolver()
+          .runRead(base, snapshot -> sendPendingPage(exchange, caller, fields, writes, snapshot));
+    } catch (LockstepException e) {
+      if (attemptId != null && e.getCode() == ErrorCode.DATA_CORRUPTED) {
+        // Cleanup deletes the files of an attempt that was discarded during the query.
+        renewAttempt(exchange, attemptId);
+      }
+      throw e;
+    }
+  }
+
+  private void renewAttempt(Exchange exchange, String attemptId) {
+    if (!services.commits().getCommitter().renewAttempt(OutcomeJson.getKey(exchange), attemptId)) {
+      throw new LockstepException(
+          ErrorCode.ATTEMPT_DISCARDED,
+          "attempt=%s is not open under the request's Idempotency-Key".formatted(attemptId));
+    }
   }
 
   private void sendPendingPage(

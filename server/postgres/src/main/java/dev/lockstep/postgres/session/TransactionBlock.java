@@ -350,6 +350,9 @@ final class TransactionBlock {
             .findBase()
             .map(base -> services.resolver().translateFailure(base.version(), failure))
             .orElse(failure);
+    if (transaction != null) {
+      translated = transaction.translateFailure(translated);
+    }
     return keyedWrites == null ? translated : keyedWrites.translateFailure(translated);
   }
 
