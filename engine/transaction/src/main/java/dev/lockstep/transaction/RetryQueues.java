@@ -26,7 +26,7 @@ final class RetryQueues {
     try {
       // bulkGet orders the locks, which rules out a deadlock.
       for (Lock lock : locks.bulkGet(tableIds)) {
-        if (Uninterruptibles.tryLockUninterruptibly(lock, deadline.getRemaining())) {
+        if (tryLock(lock, deadline)) {
           heldLocks.add(lock);
         }
       }
@@ -34,5 +34,15 @@ final class RetryQueues {
     } finally {
       heldLocks.forEach(Lock::unlock);
     }
+  }
+
+  /** A lock waits on the system's clock, and {@code deadline} may have another. */
+  private static boolean tryLock(Lock lock, Deadline deadline) {
+    while (!Uninterruptibles.tryLockUninterruptibly(lock, deadline.getRemaining())) {
+      if (deadline.hasPassed()) {
+        return false;
+      }
+    }
+    return true;
   }
 }

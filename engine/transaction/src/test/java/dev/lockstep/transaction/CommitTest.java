@@ -1,5 +1,12 @@
 package dev.lockstep.transaction;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.time.Instant;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.commit.runtime.Scheduler;
 import static dev.lockstep.transaction.TestWarehouse.createAppend;
 import static dev.lockstep.transaction.TestWarehouse.createDelete;
 import static dev.lockstep.transaction.TestWarehouse.createOverwrite;
@@ -7,12 +14,10 @@ import static dev.lockstep.transaction.TestWarehouse.createRequest;
 import static dev.lockstep.transaction.TestWarehouse.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.storage.CountingObjectStore;
@@ -33,9 +38,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTest extends WarehouseTestBase {
-  private static final int MAX_SEND_COUNT = 8;
-  private static final int RETRY_TIMEOUT_SECONDS = 30;
-
   @Test
   void appliesOperationsInOrder() {
     warehouse.commit(
@@ -218,40 +220,72 @@ class CommitTest extends WarehouseTestBase {
         ErrorCode.CONFLICT, () -> warehouse.commit(initialBase, createAppend(EVENTS, "{'id':2}")));
   }
 
+  /** No request may time out, on a clock that counts lost executions instead of machine speed. */
   @Test
-  void losesNoIncrementOfCounterThatManyNodesUpdate() {
+  void losesNoIncrementOfCounterThatManyNodesUpdate(@TempDir Path directory) {
+    TransactionConfig config = new TransactionConfig(directory, List.of(), new BackoffCountingScheduler());
     List<TransactionManager> nodes =
         Stream.generate(
-                () -> warehouse.createManager(warehouse.getResolver(), warehouse.getStore()))
+                () ->
+                    new TransactionManager(
+                        config,
+                        warehouse.getCommitService().getCommitter(),
+                        warehouse.getResolver(),
+                        warehouse.getEngine(),
+                        warehouse.getStore()))
             .limit(4)
             .toList();
 
     Futures.mapConcurrently(
         IntStream.range(0, 64).boxed().toList(),
         client ->
-            commitWithResends(
-                nodes.get(client % nodes.size()),
-                createSqlRequest(
-                    "client-" + client,
-                    "UPDATE fleet.vehicles SET trips = trips + 1 WHERE id = 1")),
+            nodes
+                .get(client % nodes.size())
+                .commit(
+                    createSqlRequest(
+                        "client-" + client,
+                        "UPDATE fleet.vehicles SET trips = trips + 1 WHERE id = 1")),
         Futures.VIRTUAL_THREADS);
 
     assertThat(readTable(VEHICLES)).startsWith("1|North|74");
   }
 
-  /** A request that has waited 30 s for its turn, as on a slow machine, must be sent again. */
-  private static CommitResult commitWithResends(TransactionManager node, CommitRequest request) {
-    for (int sendCount = 1; ; sendCount++) {
-      Stopwatch stopwatch = Stopwatch.createStarted();
-      try {
-        return node.commit(request);
-      } catch (LockstepException e) {
-        if (e.getCode() != ErrorCode.OVERLOADED
-            || stopwatch.elapsed().toSeconds() < RETRY_TIMEOUT_SECONDS
-            || sendCount == MAX_SEND_COUNT) {
-          throw e;
-        }
-      }
+  /**
+   * Advances by 100 ms for each backoff on any node, so the retry timeout allows 300 of them. Each
+   * of 64 commits may cost the first request in each of 4 queues one execution.
+   */
+  private static final class BackoffCountingScheduler implements Scheduler {
+    private final AtomicLong nanos = new AtomicLong();
+
+    @Override
+    public long getNanos() {
+      return nanos.get();
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+      nanos.addAndGet(Duration.ofMillis(100).toNanos());
+      SystemScheduler.INSTANCE.sleep(duration);
+    }
+
+    @Override
+    public Instant getWallTime() {
+      return SystemScheduler.INSTANCE.getWallTime();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return SystemScheduler.INSTANCE.getRandom();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      SystemScheduler.INSTANCE.execute(task);
+    }
+
+    @Override
+    public boolean waitFor(CompletableFuture<?> future, Duration timeout) {
+      return SystemScheduler.INSTANCE.waitFor(future, timeout);
     }
   }
 

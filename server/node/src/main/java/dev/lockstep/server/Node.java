@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.api.HttpApi;
 import dev.lockstep.server.http.HttpServer;
 import dev.lockstep.server.http.Route;
@@ -55,7 +56,7 @@ public final class Node implements AutoCloseable {
         .add(new RestoreWatch(services.commits().getHeadTracker(), backends.store(), this::close))
         .start();
     if (warmsUp) {
-      shutdown.add(WarmUp.start(config, services));
+      shutdown.add(WarmUp.start(config, services, MonotonicClock.SYSTEM));
       shutdown.add(HeapPrefault.start());
     }
   }

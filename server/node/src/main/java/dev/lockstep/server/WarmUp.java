@@ -31,14 +31,13 @@ import org.slf4j.LoggerFactory;
  */
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
   static final int MAX_SYNTHETIC_ROUNDS = 200;
   private static final int MAX_SYNTHETIC_TERMS = 32;
   private static final int MAX_REAL_COMMITS_PER_TERM = 50;
 
   /** Applies once the cluster answers queries. One core needs minutes for all rounds. */
-  private static final Duration MAX_SYNTHETIC_TIME = Duration.ofSeconds(25);
+  static final Duration MAX_SYNTHETIC_TIME = Duration.ofSeconds(25);
 
   /** More real statements or commits in one round show that the node has load of its own. */
   private static final int MAX_REAL_STATEMENTS_PER_ROUND = 10;
@@ -48,18 +47,21 @@ final class WarmUp implements AutoCloseable {
 
   private final NodeConfig config;
   private final NodeServices services;
-  private final long startNanos = CLOCK.getNanos();
+  private final MonotonicClock clock;
+  private final long startNanos;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(this::run);
   private long commitRequestCount;
 
-  WarmUp(NodeConfig config, NodeServices services) {
+  WarmUp(NodeConfig config, NodeServices services, MonotonicClock clock) {
+    this.clock = clock;
+    this.startNanos = clock.getNanos();
     this.config = config;
     this.services = services;
   }
 
-  static WarmUp start(NodeConfig config, NodeServices services) {
-    WarmUp warmUp = new WarmUp(config, services);
+  static WarmUp start(NodeConfig config, NodeServices services, MonotonicClock clock) {
+    WarmUp warmUp = new WarmUp(config, services, clock);
     warmUp.thread.start();
     return warmUp;
   }
@@ -74,7 +76,7 @@ final class WarmUp implements AutoCloseable {
 
       LOG.info(
           "warmed up: elapsed_ms={} synthetic_rounds={}",
-          CLOCK.getElapsedSince(startNanos).toMillis(),
+          clock.getElapsedSince(startNanos).toMillis(),
           roundCount);
     } catch (IOException | RuntimeException e) {
       LOG.warn("the warm-up failed, so the first requests will be slower", e);
@@ -88,7 +90,7 @@ final class WarmUp implements AutoCloseable {
    */
   private void runSyntheticTerms() {
     if (config.duties().contains(Duty.SEQUENCER) && !config.duties().contains(Duty.QUERY)) {
-      Deadline deadline = Deadline.createAfter(CLOCK, MAX_SYNTHETIC_TIME);
+      Deadline deadline = Deadline.createAfter(clock, MAX_SYNTHETIC_TIME);
       for (int count = 0;
           count < MAX_SYNTHETIC_TERMS && !deadline.hasPassed() && stopSignal.getCount() > 0;
           count++) {
@@ -125,7 +127,7 @@ final class WarmUp implements AutoCloseable {
       load.createTables();
       long statementCount = getRealStatementCount();
       while (roundCount < MAX_SYNTHETIC_ROUNDS
-          && !(CLOCK.hasElapsed(startNanos, MAX_SYNTHETIC_TIME)
+          && !(clock.hasElapsed(startNanos, MAX_SYNTHETIC_TIME)
               && services.membership().getView().hasRoutes())
           && stopSignal.getCount() > 0
           && !pollCommitLoad()

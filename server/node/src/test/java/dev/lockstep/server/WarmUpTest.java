@@ -1,5 +1,8 @@
 package dev.lockstep.server;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import dev.lockstep.common.MonotonicClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.cluster.membership.Duty;
@@ -34,17 +37,27 @@ class WarmUpTest {
       TestCluster.waitUntil(
           () -> listAnsweringNodes(active).contains("node-0") && membership.getView().hasRoutes());
 
-      // A real warm-up would end the standby after 25 s, however far this test is by then.
       cluster.holdNewNodesOnStandby();
       TestClient joining = cluster.startNode(Duty.QUERY);
-      NodeServices services = cluster.getNode(1).getServices();
       TestCluster.waitForMembers(2, active, joining);
-      assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
+      BlockingClock clock = new BlockingClock();
+      try (WarmUp _ =
+          WarmUp.start(
+              TestCluster.createConfig("node-1", directory, Set.of(Duty.QUERY), null),
+              cluster.getNode(1).getServices(),
+              clock)) {
+        try {
+          assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
+          assertThat(clock.blocked).succeedsWithin(Duration.ofMinutes(5));
 
-      assertThat(joining.get("/ready").getText()).contains("warming up");
-      joining.get("/ready?allow_standby=true").expectOk();
-      services.membership().endStandby();
-      joining.get("/ready").expectOk();
+          assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
+          assertThat(joining.get("/ready").getText()).contains("warming up");
+          joining.get("/ready?allow_standby=true").expectOk();
+        } finally {
+          clock.nextNanos.complete(WarmUp.MAX_SYNTHETIC_TIME.toNanos());
+        }
+        TestCluster.waitUntil(() -> joining.get("/ready").getStatus() == 200);
+      }
       TestCluster.waitUntil(() -> listAnsweringNodes(joining).contains("node-1"));
     }
   }
@@ -81,7 +94,7 @@ class WarmUpTest {
       WarmUp warmUp =
           new WarmUp(
               TestCluster.createConfig("node-0", directory, Set.of(Duty.QUERY), null),
-              cluster.getNode(0).getServices());
+              cluster.getNode(0).getServices(), MonotonicClock.SYSTEM);
       AtomicBoolean isWriting = new AtomicBoolean(true);
       for (int index = 0; index < 16; index++) {
         writers.execute(
@@ -147,6 +160,24 @@ class WarmUpTest {
       TestCluster.waitUntil(() -> engine.getMetrics().planCount() >= expectedPlanCount);
       second.query("SELECT sum(id) FROM b.rides WHERE id > 3").expectOk();
       assertThat(engine.getMetrics().planCount()).isEqualTo(expectedPlanCount);
+    }
+  }
+
+  /** Holds a warm-up after its first round, so that it does not end while a test checks it. */
+  private static final class BlockingClock implements MonotonicClock {
+    final CompletableFuture<Boolean> blocked = new CompletableFuture<>();
+    final CompletableFuture<Long> nextNanos = new CompletableFuture<>();
+
+    /** The start, and the check before the first round. */
+    private final AtomicInteger unblockedReadCount = new AtomicInteger(2);
+
+    @Override
+    public long getNanos() {
+      if (unblockedReadCount.getAndDecrement() > 0) {
+        return 0;
+      }
+      blocked.complete(true);
+      return nextNanos.join();
     }
   }
 
