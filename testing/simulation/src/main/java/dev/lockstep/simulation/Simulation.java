@@ -29,6 +29,8 @@ public final class Simulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(22);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MEAN_RESTORE_CHECK_GAP = Duration.ofSeconds(12);
+  private static final int READS_PER_SWAP = 6;
+  private static final Duration SWAP_READ_INTERVAL = Duration.ofMillis(12);
 
   private final World world;
   private final NodeAdapter adapter;
@@ -65,6 +67,9 @@ public final class Simulation {
           .witnesses()
           .setDiscoveryTime(
               world.faults().drawDuration(Duration.ofSeconds(2), Duration.ofMinutes(5)));
+      if (world.loop().getRandom().nextBoolean()) {
+        world.cluster().disableFeed();
+      }
     }
     if (world.loop().getRandom().nextBoolean()) {
       world.cluster().enableConnectionResets();
@@ -93,12 +98,31 @@ public final class Simulation {
     startLoad(Duration.ofMillis(250), reader::readLatestDatasets);
     startLoad(Duration.ofMillis(250), reader::readCachedVersion);
     startLoad(Duration.ofMillis(700), reader::createPin);
+    world.observer().setSwapListener(version -> controller.execute(() -> raceSwap(version)));
     RestoreCheck restore = new RestoreCheck(world.store(), world.observer(), world.history());
     startArrivals(MEAN_RESTORE_CHECK_GAP, () -> restore.checkRestore(adapter, controller));
     controller.sleep(FAULT_PHASE);
     isLoadRunning = false;
     world.faults().stopFaults();
     checkRecovery();
+  }
+
+  /** Sends the requests that random arrivals seldom send while a swap is half revealed. */
+  private void raceSwap(long version) {
+    for (int count = 0; count < READS_PER_SWAP && isLoadRunning; count++) {
+      controller.execute(() -> tryRequest(reader::readLatestDatasets));
+      controller.sleep(SWAP_READ_INTERVAL);
+    }
+    if (isLoadRunning && world.history().getFreshness().hasWitnessBelow(version)) {
+      tryRequest(
+          () ->
+              world
+                  .cluster()
+                  .sendRequest(
+                      controller,
+                      world.cluster().chooseNode(),
+                      node -> new Maintainer(node).scanOrphans()));
+    }
   }
 
   private void checkRecovery() {

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.check;
 
+import java.util.function.LongConsumer;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.catalog.Catalog;
@@ -48,6 +49,7 @@ public final class CatalogObserver {
   private @Nullable RootPointer root;
   private VersionSet retainedVersions = VersionSet.from(0);
   private Set<String> openAttemptIds = Set.of();
+  private LongConsumer swapListener = _ -> {};
 
   public CatalogObserver(CatalogServer catalog, GuardedStore store, History history) {
     this.catalog = catalog;
@@ -67,6 +69,11 @@ public final class CatalogObserver {
 
   Catalog getCatalog() {
     return catalog.getState();
+  }
+
+  /** Calls {@code listener}, which must not block, with the version of each root swap. */
+  public void setSwapListener(LongConsumer listener) {
+    swapListener = listener;
   }
 
   public long getEpoch() {
@@ -147,6 +154,7 @@ public final class CatalogObserver {
       checkVersion(versions.findSnapshot(version).orElseThrow(), previousAttemptIds);
     }
     history.recordDatasets(next.version(), Snapshot.open(reader, next).listDatasets());
+    swapListener.accept(next.version());
     store.setHead(next.version(), new HashSet<>(listObjects(next.head())));
   }
 

@@ -30,6 +30,10 @@ public final class FreshnessCheck {
     versionsByWitness.remove(witnessIndex);
   }
 
+  public boolean hasWitnessBelow(long minVersion) {
+    return versionsByWitness.values().stream().anyMatch(version -> version < minVersion);
+  }
+
   /** Returns whether a read of the latest version could now return one below {@code minVersion}. */
   boolean isMajorityBelow(long minVersion) {
     return versionsByWitness.values().stream().filter(version -> version < minVersion).count()

@@ -65,6 +65,7 @@ public final class Cluster {
   private final Set<Integer> isolatedNodes = new HashSet<>();
 
   private boolean resetsConnections;
+  private boolean hasFeed = true;
   private Consumer<Node> startListener = _ -> {};
 
   public Cluster(
@@ -116,6 +117,11 @@ public final class Cluster {
   /** Makes a crash that of a process, which its peers notice, instead of a silent machine. */
   public void enableConnectionResets() {
     resetsConnections = true;
+  }
+
+  /** Makes every node one that follows no dataset, so that no feed hides its stale reads. */
+  public void disableFeed() {
+    hasFeed = false;
   }
 
   public int chooseNode() {
@@ -212,7 +218,7 @@ public final class Cluster {
             .withWitnesses(transport)
             .withHooks(
                 SequencerHooks.DEFAULT.withListener(
-                    adapter.adaptFeed(new Feed(process), catalog, process)))
+                    adapter.adaptFeed(hasFeed ? new Feed(process) : SequencerHooks.DEFAULT.listener(), catalog, process)))
             .withScheduler(scheduler)
             .withOutcomePolicy(OUTCOMES);
     try {

@@ -77,19 +77,17 @@ public final class Reader {
             cluster.chooseNode(),
             node -> readDatasets(node, node.feed().readLatest(DATASET_NAMES)));
     Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
-    history.getFreshness().recordRevealed(version);
   }
 
   /** Asks for any version, which a node answers from the last pointer that the feed sent it. */
   public void readCachedVersion() {
-    long version =
+    var _ =
         cluster.sendRequest(
             process,
             cluster.chooseNode(),
             node ->
                 readDatasets(
                     node, node.commits().getHeadTracker().readAtLeast(Cluster.SCHEMA_VERSION)));
-    history.getFreshness().recordRevealed(version);
   }
 
   /**
@@ -99,6 +97,8 @@ public final class Reader {
     long version = pointer.version();
     Promise.DURABILITY.checkKept(
         version <= history.getLatestVersion(), "read the unpublished version=%s", version);
+    // The response to the client could have no delay.
+    history.getFreshness().recordRevealed(version);
     Snapshot snapshot = node.feed().addHints(Snapshot.open(publishedNodes, pointer));
     history.checkDatasets(
         version,
