@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import java.time.Duration;
 import dev.lockstep.cluster.feed.FilePusher;
 import dev.lockstep.cluster.feed.LookupColumnClient;
 import dev.lockstep.cluster.membership.Duty;
@@ -19,6 +20,9 @@ import java.util.OptionalInt;
 /** Derives this node's share of maintenance from the cluster view. */
 record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpcClient)
     implements MaintenanceDuties {
+  /** Longer than a busy node's pauses, because two compactors of a dataset waste their work. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
+
   @Override
   public boolean isCollector() {
     return isSelf(membership.getView().findCollector());
@@ -31,7 +35,16 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
 
   @Override
   public boolean ownsDataset(String dataset) {
-    return isSelf(membership.getView().findCompactor(dataset));
+    return isSelf(membership.getView().findCompactor(dataset, this::isAvailable));
+  }
+
+  /** A dead node stays in the view until its catalog session expires, while backlogs grow. */
+  private boolean isAvailable(Member member) {
+    if (member.equals(membership.getSelf())) {
+      return true;
+    }
+    rpcClient.keepConnected(member.rpcAddress());
+    return rpcClient.isResponsive(member.rpcAddress(), SILENCE_TIMEOUT);
   }
 
   @Override

@@ -54,8 +54,16 @@ public final class CompactionScheduler {
   private static final Duration MIN_PACK_AGE = Duration.ofMinutes(1);
   private static final Duration MAX_POINTER_AGE = Duration.ofSeconds(1);
 
-  /** The longest time for which a new or reassigned dataset has no compactor. */
+  /** The longest time for which a new dataset has no compactor. */
   private static final Duration MAX_LISTING_INTERVAL = Duration.ofSeconds(5);
+
+  /**
+   * A dataset's new compactor may have just started, with a cold JVM and empty caches. For this
+   * long, the previous one also runs rounds while a table has {@link #HANDOVER_BACKLOG} entries.
+   */
+  private static final Duration HANDOVER_PERIOD = Duration.ofSeconds(30);
+
+  static final int HANDOVER_BACKLOG = BacklogThrottle.MAX_BACKLOG / 4;
 
   /** Plain fields are confined to the dataset's one running task. */
   private static final class DatasetState {
@@ -66,6 +74,10 @@ public final class CompactionScheduler {
     long lastFullRoundNanos;
     long lastMajorCheckNanos;
     volatile long dueLargeFileCount;
+
+    // Confined to the thread that starts rounds.
+    boolean isOwned;
+    long ownedAtNanos;
 
     /** The dataset as of the last check that included its large files. */
     @Nullable Dataset checked;
@@ -96,6 +108,7 @@ public final class CompactionScheduler {
   private final PointerTimeline timeline;
   private final Map<String, DatasetState> states = new HashMap<>();
   private final Semaphore roundPermits = new Semaphore(MAX_CONCURRENT_ROUNDS, true);
+  private List<String> datasetNames = List.of();
   private long listedAtNanos;
   private long refreshedAtNanos;
   private long lastSequence;
@@ -120,22 +133,29 @@ public final class CompactionScheduler {
   public void startDueRounds() {
     Scheduler scheduler = context.scheduler();
     boolean isListingDue = scheduler.hasElapsed(listedAtNanos, getListingInterval());
+    updateOwnership();
     if (states.isEmpty() && !isListingDue) {
+      publishMetrics();
       return;
     }
     RootPointer pointer = getRecentPointer();
     timeline.record(pointer);
     Snapshot snapshot = Snapshot.open(context.nodes(), pointer);
     if (isListingDue) {
-      addOwnedDatasets(snapshot);
+      datasetNames =
+          snapshot.listDatasets().stream()
+              .map(dataset -> Identifiers.normalize(dataset.name()))
+              .toList();
       listedAtNanos = scheduler.getNanos();
+      updateOwnership();
     }
     for (String name : List.copyOf(states.keySet())) {
-      Optional<Dataset> dataset =
-          duties.ownsDataset(name) ? snapshot.findDataset(name) : Optional.empty();
+      Optional<Dataset> dataset = snapshot.findDataset(name);
       DatasetState state = requireNonNull(states.get(name));
       if (dataset.isEmpty()) {
         states.remove(name);
+      } else if (!state.isOwned && !(isListingDue && hasHandoverBacklog(snapshot, dataset.get()))) {
+        continue;
       } else if (state.running.compareAndSet(false, true)) {
         startCheck(dataset.get(), state);
       } else if (isListingDue) {
@@ -143,10 +163,21 @@ public final class CompactionScheduler {
         state.updateBacklog(snapshot.listTables(dataset.get()));
       }
     }
-    metrics.backlog.set(states.values().stream().mapToLong(state -> state.backlog).sum());
+    publishMetrics();
+  }
+
+  private static boolean hasHandoverBacklog(Snapshot snapshot, Dataset dataset) {
+    return snapshot.listTables(dataset).stream()
+        .anyMatch(table -> table.getBacklog() >= HANDOVER_BACKLOG);
+  }
+
+  private void publishMetrics() {
+    List<DatasetState> ownedStates =
+        states.values().stream().filter(state -> state.isOwned).toList();
+    metrics.backlog.set(ownedStates.stream().mapToLong(state -> state.backlog).sum());
     // This node cannot resolve the failures of a table that was dropped or has another compactor.
     metrics.failingTableCount.set(
-        states.values().stream()
+        ownedStates.stream()
             .flatMap(state -> state.tableIds.stream())
             .filter(compactor.listFailingTableIds()::contains)
             .count());
@@ -169,13 +200,18 @@ public final class CompactionScheduler {
     return pointer;
   }
 
-  private void addOwnedDatasets(Snapshot snapshot) {
-    for (Dataset dataset : snapshot.listDatasets()) {
-      String name = Identifiers.normalize(dataset.name());
+  /** Does no I/O, so that every call can notice the failure of another compactor. */
+  private void updateOwnership() {
+    Scheduler scheduler = context.scheduler();
+    states.values().forEach(state -> state.isOwned = false);
+    for (String name : datasetNames) {
       if (duties.ownsDataset(name)) {
-        states.computeIfAbsent(name, _ -> createState());
+        DatasetState state = states.computeIfAbsent(name, _ -> createState());
+        state.isOwned = true;
+        state.ownedAtNanos = scheduler.getNanos();
       }
     }
+    states.values().removeIf(state -> scheduler.hasElapsed(state.ownedAtNanos, HANDOVER_PERIOD));
   }
 
   private DatasetState createState() {

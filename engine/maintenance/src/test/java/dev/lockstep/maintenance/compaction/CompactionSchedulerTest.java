@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import com.google.common.base.Stopwatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -96,21 +97,7 @@ class CompactionSchedulerTest {
       warehouse.objects.deleteObjects(
           warehouse.objects.streamObjects("data/").map(ObjectSummary::key).toList());
       AtomicBoolean isOwner = new AtomicBoolean(true);
-      MaintenanceDuties duties =
-          new MaintenanceDuties() {
-            @Override
-            public boolean isCollector() {
-              return false;
-            }
-
-            @Override
-            public boolean ownsDataset(String dataset) {
-              return isOwner.get();
-            }
-          };
-      CompactionScheduler compactions =
-          new CompactionScheduler(
-              warehouse.context, warehouse.compactor, duties, warehouse.metrics);
+      CompactionScheduler compactions = createScheduler(warehouse, isOwner);
       waitForGauge(warehouse, compactions, warehouse.metrics.failingTableCount, 1);
 
       isOwner.set(false);
@@ -223,6 +210,73 @@ class CompactionSchedulerTest {
 
       assertThat(wasConcurrent).isCompletedWithValue(true);
     }
+  }
+
+  @Test
+  void takesOverDatasetWithoutWaitingForNextListing(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      TableName table = warehouse.createTable("events", false);
+      appendRows(warehouse, table, 200);
+      AtomicBoolean isOwner = new AtomicBoolean(false);
+      CompactionScheduler compactions = createScheduler(warehouse, isOwner);
+      compactions.startDueRounds();
+
+      isOwner.set(true);
+      compactions.startDueRounds();
+
+      waitForEmptyBacklog(warehouse, table);
+      compactions.close();
+    }
+  }
+
+  @Test
+  void compactsLongBacklogThatNewCompactorHasNotReachedYet(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      TableName table = warehouse.createTable("events", false);
+      AtomicBoolean isOwner = new AtomicBoolean(true);
+      CompactionScheduler compactions = createScheduler(warehouse, isOwner);
+      compactions.startDueRounds();
+      isOwner.set(false);
+      appendRows(warehouse, table, CompactionScheduler.HANDOVER_BACKLOG);
+
+      warehouse.scheduler.advance(Duration.ofSeconds(5));
+      compactions.startDueRounds();
+
+      waitForEmptyBacklog(warehouse, table);
+      compactions.close();
+    }
+  }
+
+  private static void appendRows(MaintainedWarehouse warehouse, TableName table, int commitCount) {
+    for (long id = 0; id < commitCount; id++) {
+      warehouse.writeRows(table, List.of(MaintainedWarehouse.createRow(id, 1L, "")));
+    }
+  }
+
+  /** Starts no further round. */
+  private static void waitForEmptyBacklog(MaintainedWarehouse warehouse, TableName table) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (warehouse.getTable(table).getBacklog() > 0) {
+      assertThat(stopwatch.elapsed()).isLessThan(Duration.ofMinutes(1));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  private static CompactionScheduler createScheduler(
+      MaintainedWarehouse warehouse, AtomicBoolean isOwner) {
+    MaintenanceDuties duties =
+        new MaintenanceDuties() {
+          @Override
+          public boolean isCollector() {
+            return false;
+          }
+
+          @Override
+          public boolean ownsDataset(String dataset) {
+            return isOwner.get();
+          }
+        };
+    return new CompactionScheduler(warehouse.context, warehouse.compactor, duties, warehouse.metrics);
   }
 
   /** Returns the nodes that a listing of a table reads, and its summary does not. */

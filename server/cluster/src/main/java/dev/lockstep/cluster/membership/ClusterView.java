@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.membership;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
@@ -166,20 +167,26 @@ public final class ClusterView {
 
   /** Returns the node that compacts {@code dataset}; if possible an owner, which has its files. */
   public Optional<Member> findCompactor(String dataset) {
-    return findMaintainer(getActiveOwners(dataset).stream(), Ascii.toLowerCase(dataset));
+    return findCompactor(dataset, _ -> true);
+  }
+
+  /** Like {@link #findCompactor(String)}, among the members that pass {@code isAvailable}. */
+  public Optional<Member> findCompactor(String dataset, Predicate<Member> isAvailable) {
+    return findMaintainer(getActiveOwners(dataset).stream(), Ascii.toLowerCase(dataset), isAvailable);
   }
 
   /** Returns the node that runs cleanup; if possible the sequencer, which has the metadata. */
   public Optional<Member> findCollector() {
     return findMaintainer(
-        members.stream().filter(member -> member.rpcAddress().equals(coordinatorAddress)), "");
+        members.stream().filter(member -> member.rpcAddress().equals(coordinatorAddress)), "", _ -> true);
   }
 
-  private Optional<Member> findMaintainer(Stream<Member> preferredMembers, String key) {
+  private Optional<Member> findMaintainer(Stream<Member> preferredMembers, String key, Predicate<Member> isAvailable) {
     return preferredMembers
         .filter(ClusterView::isMaintainer)
+        .filter(isAvailable)
         .findFirst()
-        .or(() -> maintainers.rankMembers(key, 1).stream().findFirst());
+        .or(() -> maintainers.rankMembers(key, RANKING_LENGTH).stream().filter(isAvailable).findFirst());
   }
 
   private static boolean isMaintainer(Member member) {
