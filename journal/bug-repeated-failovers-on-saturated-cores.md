@@ -2,44 +2,52 @@
 
 - Ids: overload-5
 - Rank: 1
-- Status: open
-- Finder: an independent tester (a model), testing overload; this is what remains after [the retry storm](bug-retry-storm.md) and [the slow restart](bug-slow-restart-throttles-commits.md)
-- Known issue: If sequencers fail every half minute on nodes whose cores are saturated, commits with a numeric base can be refused or wait for more than 30 s, and for minutes if their base is minutes old; nothing is lost, but they resume only as the nodes catch up.
+- Status: fixed
+- Finder: an independent tester (a model), testing overload; this is what remained after [the retry storm](bug-retry-storm.md) and [the slow restart](bug-slow-restart-throttles-commits.md)
 
 ## Symptom
 
-Three nodes, the store and the catalog shared four cores of a busy machine, which often could not hold 100 commits a second even before the
-first fault. With three or four sequencer kills, 25 s apart, the slowest commit took 19, 29, 37, 43 and 45 s in five runs. With ten kills, and 100
-writers that returned with a base of 2 minutes, it took 165 s; 35 s after the last kill, throughput was rising but the backlog had not cleared.
-Either trigger alone is milder: the idle period without kills gave 5 s, and the first five kills, at half the rate, built no backlog.
-
-Since the slow restart was fixed, three kills gave 16, 16, 27 and 65 s in four runs, with a heap of 1 GiB and a load average of 80 to 125 on 32 cores.
-One run before that fix gave 24 s, but ended with all writes still refused. These runs are too few and too noisy to show a lower maximum.
+Three nodes with a heap of 1 GiB, the store and the catalog shared four cores that nothing else used. 200 writers each upserted one key into ten
+tables every 2 s, and the sequencer was killed ten times, 25 s apart. If half of the writers returned with a base of 20 s, the slowest
+commit took 37 s. With a base of 2 minutes it took 165 s, and those writers had not recovered at the end. JIT compilers took about half of the cores.
 
 ## Cause
 
-- Each kill also removes a compactor. At 100 commits a second, 20 s without compaction reach the limit of 2,048 files, and all writes get a prompt
-  `OVERLOADED` until a cold node has caught up. The refusals' messages confirm this.
-  A dead compactor keeps its datasets until its session expires after 10 s, and its substitute lists them within 5 s more. The restarted node takes them back at once,
-  with a cold JVM and empty caches, however long the backlog is. In the run of 65 s, the substitute was the next node to be killed, and nothing was compacted for 60 s.
-- A new sequencer has none of the history that old bases need, and the load that it starts dies with it. Meanwhile its backlog refuses other
-  commits, whose bases age too. This is inferred from the refusals; no thread dump was taken in that run.
+- Each kill can remove a compactor. It kept its datasets until its session expired after 10 s, and its substitute listed them within 5 s more.
+  The restarted node took them back at once, with a cold JVM. At 100 commits a second, 20 s without compaction reach the limit of 2,048 files.
+- A new sequencer had none of the history that old bases need: 60,000 changes in thousands of packs. It fetched each pack many times, because
+  only four tables loaded at once, and entries were read long after their manifests. After 10 s all nodes repeated the load, and each kill restarted it.
 
 ## Fix
 
-Standbys would have to keep the write log, or packs would need a summary of their writes that is cheap to read. Compaction would have to move
-to another node at once and stay there until the backlog is short, and the throttle refuse a write before it is staged.
+- Each pack holds a [write summary](../docs/commit-protocol.md#write-summaries): hashes of the keys and values written since the last full summary, with
+  links to earlier ones. The screen loads changes only up to the newest summary that may conflict, which is usually none.
+  A summary never proves a conflict, and a missing one only costs the old load.
+- That load splits all tables at the same versions, reads a pack at its first miss, and is limited by its span instead of by four tables.
+- A node takes a dataset as soon as the compactors before it are unreachable, and checks that twice a second. For 30 s after it has lost a
+  dataset, it still compacts it while a table has 512 entries.
+
+[Large writes have no summary](bug-old-base-without-summary.md).
 
 ## Failed attempts
 
-Reading history by pack and waiting 10 s for it lowered the slowest commit after three kills from 47 and 87 s to the figures above, but not reliably below 30 s.
+Reading history by pack and waiting 10 s for it lowered the slowest commit after three kills from 47 and 87 s, but not reliably below 30 s.
 
-Ending the warm-up of restarted nodes, and reading the backlogs of tables concurrently, removed two causes. One of four runs still exceeds 30 s.
+Ending the warm-up of restarted nodes, and reading the backlogs of tables concurrently, removed two causes. One of four runs still exceeded 30 s.
+
+The cheaper load alone, without summaries, still left writers with a base of 2 minutes waiting for more than 30 s.
+
+Handing the write log to the standbys was not tried: at 1 GiB it holds a minute, and in this scenario every node restarts within about 75 s.
 
 ## Cost
 
-Not measured.
+A head has one more child, which earlier releases ignore. A pack grows by up to 8 KiB and its own hashes, on average by half of that.
+Two nodes can compact one dataset for a while, and one of them then wastes its work. The peak commit rate was not measured.
 
 ## Tests
 
-`OldBaseTest.commitsWithin30SecondsAlthoughEachSequencerStartsCold` is expected to fail. It shows the second cause.
+`OldBaseTest.commitsWithin30SecondsAlthoughEachSequencerStartsCold` failed without the fix. `WriteSummaryTest` counts requests, and compares
+2,000 random commits across terms with a model. `ClusterDutiesTest` and the two handover tests of `CompactionSchedulerTest` cover compaction.
+
+In the scenario above, in one run each, the slowest of 25,125 commits took 9.7 s with a base of 20 s, and the slowest of 21,015 took 10.8 s with one of
+2 minutes. No write had a conflict. Only the first run had refusals for a table's backlog, in one interval of 5 s.

@@ -45,9 +45,7 @@ measured, and nothing ran on separate machines, where N13 was first seen. The re
 `OldBaseTest` (all three methods) and `ResentSubmitTest` failed without the fix. `StaleBaseTest.sharedHistoryReturnsEachSpanLikeWholeChain`
 and `WriteLogTest` cover the new parts. The simulation's writers now sometimes wait up to 5 s after reading their base.
 
-`OldBaseTest.refusesNewCommitsWhileManyWaitForHistory` once ran for 10 minutes. With 60 seeds it needs at most 67,305 events. It does run for
-minutes if its slow reads last 12 s instead of 3 s: the sequencer's screen then times out, and the simulation's `PartitionChecker` walks the
-history once for each of the 200 writers. A real node's `ExactConflictChecker` shares that load. Whether that was the original cause is not known.
+`OldBaseTest.refusesNewCommitsWhileManyWaitForHistory` once ran for 10 minutes. [The simulation had deadlocked](bug-simulation-blocks-on-semaphore.md).
 
 On four cores of a shared machine, the reproduction of overload-1 holds with a slowest commit of 0.4 s, and that of overload-7 with no
 key pending after its response. With a heap of 1 GiB, 100 writers that were idle for 2 minutes commit without a refusal.

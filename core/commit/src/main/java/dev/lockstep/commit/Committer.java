@@ -220,7 +220,12 @@ public final class Committer {
                   request -> sendAttemptRequest(attempt, request, SUBMIT_TIMEOUT),
                   nodeReader,
                   scheduler)
-              .submitChanges(attempt.toReference(), changeSet, dataPack, translateFailures(attempt, checker), recording);
+              .submitChanges(
+                  attempt.toReference(),
+                  changeSet,
+                  dataPack,
+                  translateFailures(attempt, checker),
+                  recording);
     } catch (RuntimeException e) {
       throw new LockstepException(
           ErrorCode.OUTCOME_UNKNOWN,
@@ -257,9 +262,9 @@ public final class Committer {
   }
 
   /**
-   * Returns the error to report for {@code failure} of a read of the files of {@code attempt}, which
-   * the caller has not closed. Recovery discards the attempt of a node that is paused or cut off,
-   * and cleanup then deletes those files.
+   * Returns the error to report for {@code failure} of a read of the files of {@code attempt},
+   * which the caller has not closed. Recovery discards the attempt of a node that is paused or cut
+   * off, and cleanup then deletes those files.
    */
   public LockstepException translateFailure(Attempt attempt, LockstepException failure) {
     if (failure.getCode() != ErrorCode.DATA_CORRUPTED) {
@@ -275,11 +280,13 @@ public final class Committer {
     }
   }
 
-  private static LockstepException createDiscardedError(Attempt attempt, @Nullable Throwable cause) {
+  private static LockstepException createDiscardedError(
+      Attempt attempt, @Nullable Throwable cause) {
     return new LockstepException(
         ErrorCode.UNAVAILABLE,
         "the attempt with key '%s' was discarded and nothing was applied; resend the request"
-            .formatted(attempt.getKey()), cause);
+            .formatted(attempt.getKey()),
+        cause);
   }
 
   /** Returns the state of {@code key}, linearizably. */

@@ -1,12 +1,5 @@
 package dev.lockstep.transaction;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
-import java.time.Instant;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.lockstep.commit.runtime.SystemScheduler;
-import dev.lockstep.commit.runtime.Scheduler;
 import static dev.lockstep.transaction.TestWarehouse.createAppend;
 import static dev.lockstep.transaction.TestWarehouse.createDelete;
 import static dev.lockstep.transaction.TestWarehouse.createOverwrite;
@@ -16,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.LocalFile;
@@ -26,8 +21,13 @@ import dev.lockstep.transaction.workspace.DatasetRights;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -223,7 +223,8 @@ class CommitTest extends WarehouseTestBase {
   /** No request may time out, on a clock that counts lost executions instead of machine speed. */
   @Test
   void losesNoIncrementOfCounterThatManyNodesUpdate(@TempDir Path directory) {
-    TransactionConfig config = new TransactionConfig(directory, List.of(), new BackoffCountingScheduler());
+    TransactionConfig config =
+        new TransactionConfig(directory, List.of(), new BackoffCountingScheduler());
     List<TransactionManager> nodes =
         Stream.generate(
                 () ->

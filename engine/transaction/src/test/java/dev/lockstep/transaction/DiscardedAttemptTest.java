@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.storage.ObjectSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +82,10 @@ class DiscardedAttemptTest extends WarehouseTestBase {
         };
     // The first read of this table's metadata follows the staging of the large insert.
     CommitRequest request =
-        createRequest(LARGE_INSERT, Operation.Sql.of("UPDATE fleet.vehicles SET trips = 1"), READ_OF_INSERTED_ROWS);
+        createRequest(
+            LARGE_INSERT,
+            Operation.Sql.of("UPDATE fleet.vehicles SET trips = 1"),
+            READ_OF_INSERTED_ROWS);
 
     try (SnapshotResolver resolver =
         warehouse.startResolver(TestWarehouse.createNodeCache(store))) {
@@ -109,7 +112,11 @@ class DiscardedAttemptTest extends WarehouseTestBase {
 
   private List<String> listStagedKeys() {
     Intent intent = Iterables.getOnlyElement(warehouse.getCommitService().listIntents());
-    return warehouse.getStore().listObjects(intent.stagingPrefix().getPrefix(), null).objects().stream()
+    return warehouse
+        .getStore()
+        .listObjects(intent.stagingPrefix().getPrefix(), null)
+        .objects()
+        .stream()
         .map(ObjectSummary::key)
         .toList();
   }

@@ -1,6 +1,5 @@
 package dev.lockstep.server;
 
-import java.time.Duration;
 import dev.lockstep.cluster.feed.FilePusher;
 import dev.lockstep.cluster.feed.LookupColumnClient;
 import dev.lockstep.cluster.membership.Duty;
@@ -12,6 +11,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceDuties;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -32,7 +32,8 @@ class ClusterDutiesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void takesOverDatasetOfUnreachableCompactorThatIsStillInView(boolean hasQueryDuty) {
-    Set<Duty> duties = hasQueryDuty ? Set.of(Duty.MAINTENANCE, Duty.QUERY) : Set.of(Duty.MAINTENANCE);
+    Set<Duty> duties =
+        hasQueryDuty ? Set.of(Duty.MAINTENANCE, Duty.QUERY) : Set.of(Duty.MAINTENANCE);
     try (Membership self = createMembership("self", ownServer, duties);
         Membership other = createMembership("other", otherServer, duties)) {
       self.start(() -> true);
@@ -41,7 +42,8 @@ class ClusterDutiesTest {
       String dataset =
           IntStream.range(0, 100)
               .mapToObj(index -> "d" + index)
-              .filter(name -> self.getView().findCompactor(name).orElseThrow().equals(other.getSelf()))
+              .filter(
+                  name -> self.getView().findCompactor(name).orElseThrow().equals(other.getSelf()))
               .findFirst()
               .orElseThrow();
       Pusher pusher = new Pusher(client, ownServer, self.getSelf().rpcAddress());
@@ -61,7 +63,9 @@ class ClusterDutiesTest {
   }
 
   private Membership createMembership(String name, RpcServer server, Set<Duty> duties) {
-    Member member = new Member(name, "127.0.0.1:" + server.getPort(), URI.create("http://127.0.0.1"), duties, 1);
+    Member member =
+        new Member(
+            name, "127.0.0.1:" + server.getPort(), URI.create("http://127.0.0.1"), duties, 1);
     return new Membership(member, catalog.openSession(), server, client, MonotonicClock.SYSTEM);
   }
 }

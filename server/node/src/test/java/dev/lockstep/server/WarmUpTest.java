@@ -1,20 +1,20 @@
 package dev.lockstep.server;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import dev.lockstep.common.MonotonicClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,7 +94,8 @@ class WarmUpTest {
       WarmUp warmUp =
           new WarmUp(
               TestCluster.createConfig("node-0", directory, Set.of(Duty.QUERY), null),
-              cluster.getNode(0).getServices(), MonotonicClock.SYSTEM);
+              cluster.getNode(0).getServices(),
+              MonotonicClock.SYSTEM);
       AtomicBoolean isWriting = new AtomicBoolean(true);
       for (int index = 0; index < 16; index++) {
         writers.execute(

@@ -6,6 +6,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.intent.Intent;
@@ -392,6 +393,32 @@ class FailoverTest {
 
           assertThat(state).isInstanceOf(KeyState.Absent.class);
           assertThat(world.observer().getOpenAttemptIds()).isEmpty();
+        });
+  }
+
+  @Test
+  void answersNoRequestAboutOverdueIntentDuringCatalogOutage() {
+    world.runScript(
+        () -> {
+          Attempt attempt = openClientAttempt();
+          isCatalogDown = true;
+          world.controller().sleep(Duration.ofSeconds(30));
+          List<Consumer<Committer>> requests =
+              List.of(
+                  committer -> committer.findOutcome("client"),
+                  committer -> committer.openClientAttempt("client"),
+                  committer -> committer.renewAttempt("client", attempt.getId()),
+                  committer -> committer.abandonAttempt("client", attempt.getId()));
+
+          for (int nodeIndex = 0; nodeIndex < Cluster.NODE_COUNT; nodeIndex++) {
+            for (Consumer<Committer> request : requests) {
+              assertThat(
+                      world.<Boolean>runOnNode(
+                          nodeIndex,
+                          node -> Requests.tryRequest(() -> request.accept(node.getCommitter()))))
+                  .isFalse();
+            }
+          }
         });
   }
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.pack.RangeReader;
 import dev.lockstep.simulation.cluster.Cluster;
 import dev.lockstep.simulation.cluster.Node;
 import dev.lockstep.simulation.cluster.NodeAdapter;
@@ -23,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Timeout;
 
 /** Many writers whose base precedes the sequencer's term, in simulated time. */
 class OldBaseTest {
@@ -71,7 +73,7 @@ class OldBaseTest {
     world.runScript(
         () -> {
           commitChangesAndRestartNodes();
-          readDelay = Duration.ofMillis(200);
+          readDelay = Duration.ofMillis(800);
           List<CompletableFuture<Outcome>> outcomes = startWriters(WRITER_COUNT);
           controller.sleep(Duration.ofSeconds(3));
 
@@ -106,9 +108,6 @@ class OldBaseTest {
 
   /** Slow reads stand for nodes whose cores are saturated. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-repeated-failovers-on-saturated-cores.md",
-      withExceptions = AssertionError.class)
   void commitsWithin30SecondsAlthoughEachSequencerStartsCold() {
     world.runScript(
         () -> {
@@ -121,6 +120,30 @@ class OldBaseTest {
           controller.sleep(Duration.ofSeconds(21));
 
           assertThat(outcome).isCompleted();
+        });
+  }
+
+  /** A task that waits for a permit other than through its scheduler stops the whole simulation. */
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void readsMoreRangesAtOnceThanNodeHasPermits() {
+    world.runScript(
+        () -> {
+          RangeReader slowReader =
+              (_, _, length) -> {
+                controller.sleep(Duration.ofSeconds(1));
+                return new byte[length];
+              };
+          List<RangeReader.ByteRange> ranges =
+              IntStream.range(0, 600)
+                  .mapToObj(offset -> new RangeReader.ByteRange("key", offset, 1))
+                  .toList();
+          long startNanos = controller.getNanos();
+
+          assertThat(new ConcurrentRangeReader(slowReader, controller).readRanges(ranges))
+              .hasSize(600);
+
+          assertThat(controller.getElapsedSince(startNanos).toSeconds()).isEqualTo(3);
         });
   }
 

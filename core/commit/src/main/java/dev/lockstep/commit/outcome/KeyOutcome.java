@@ -1,8 +1,9 @@
 package dev.lockstep.commit.outcome;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.hash.Hashing;
+
 import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
 import dev.lockstep.commit.outcome.Outcome.Committed;
 import dev.lockstep.commit.outcome.Outcome.Refused;
 import dev.lockstep.commit.proto.CommitProtos.ErrorRecord;
@@ -41,7 +42,7 @@ public record KeyOutcome(
         proto.hasRefusal()
             ? new Refused(ErrorCode.valueOf(refusal.getCode()), refusal.getMessage())
             : new Committed(proto.getCommittedVersion()),
- proto.getAttemptHash());
+        proto.getAttemptHash());
   }
 
   public OutcomeRecord toProto() {
@@ -49,7 +50,8 @@ public record KeyOutcome(
         OutcomeRecord.newBuilder()
             .setKeyHashHigh(keyHash.high())
             .setKeyHashLow(keyHash.low())
-            .setFingerprint(fingerprint.value()).setAttemptHash(attemptHash);
+            .setFingerprint(fingerprint.value())
+            .setAttemptHash(attemptHash);
     return switch (outcome) {
       case Committed(long version) -> proto.setCommittedVersion(version).build();
       case Refused(ErrorCode code, String message) ->

@@ -40,7 +40,11 @@ public final class ChangeHistory {
   /** In versions, which bound the number of changes. */
   private static final int MAX_SHORT_SPAN = 4096;
 
-  private static final int MAX_CONCURRENT_LONG_LOADS = 4;
+  /**
+   * Bounds the sum of the spans of concurrent long loads, by the size of the cache: about a fifth
+   * of the heap if each version is a small change. Tables that load together share their requests.
+   */
+  private static final int CACHE_BYTES_PER_LOADING_VERSION = 160;
 
   /** The end of the range that checks need advances with every commit. */
   private static final int READ_AHEAD_VERSION_COUNT = 512;
@@ -88,7 +92,7 @@ public final class ChangeHistory {
   /** {@code result} is empty if {@code span} has too many changes. */
   private record Load(Span span, CompletableFuture<Optional<Segment>> result) {}
 
-  private final NodeReader reader;
+  private final HistoryReader reader;
   private final Scheduler scheduler;
   private final ConcurrencyLimiter longLoads;
   private final Cache<Key, Segment> segments;
@@ -98,7 +102,10 @@ public final class ChangeHistory {
       NodeCache nodeCache, ObjectStore store, long maxHeapBytes, Scheduler scheduler) {
     this.reader = new HistoryReader(nodeCache, store, maxHeapBytes / 3, scheduler);
     this.scheduler = scheduler;
-    this.longLoads = new ConcurrencyLimiter(MAX_CONCURRENT_LONG_LOADS, scheduler);
+    this.longLoads =
+        new ConcurrencyLimiter(
+            Math.clamp(maxHeapBytes / CACHE_BYTES_PER_LOADING_VERSION, 1, Integer.MAX_VALUE),
+            scheduler);
     this.segments =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -175,22 +182,16 @@ public final class ChangeHistory {
 
   /** Reads the manifests for one caller. Each method returns empty for too many changes. */
   private final class TableLoader {
-    private final ChangeLoader loader;
+    private final RootPointer published;
     private final Table table;
     private final Deadline deadline;
+    private final Runnable cancellationCheck;
 
     TableLoader(RootPointer published, Table table, Deadline deadline, Runnable cancellationCheck) {
-      NodeReader checkedReader =
-          refs -> {
-            cancellationCheck.run();
-            return reader.readNodes(refs);
-          };
-      this.loader =
-          new ChangeLoader(
-              () -> new VersionIndex(checkedReader, Head.read(checkedReader, published)),
-              scheduler);
-      this.table = new Table(checkedReader, table.getName(), table.getManifestRef());
+      this.published = published;
+      this.table = table;
       this.deadline = deadline;
+      this.cancellationCheck = cancellationCheck;
     }
 
     Optional<Segment> extendSegment(@Nullable Segment known, Span span) {
@@ -211,14 +212,27 @@ public final class ChangeHistory {
     private Optional<Segment> loadSegment(Span span) {
       return span.isLong()
           ? longLoads
-              .tryCall(deadline, () -> readSegment(span))
+              .tryCall(
+                  Math.clamp(span.end - span.start, 1, MAX_CHANGE_COUNT),
+                  deadline,
+                  () -> readSegment(span))
               .orElseThrow(() -> createTimeoutError(table))
           : readSegment(span);
     }
 
     private Optional<Segment> readSegment(Span span) {
+      NodeReader nodes = reader.createReader(ChangeLoader.estimateChangeCount(table, span.start));
+      NodeReader checkedNodes =
+          refs -> {
+            cancellationCheck.run();
+            return nodes.readNodes(refs);
+          };
+      ChangeLoader loader =
+          new ChangeLoader(
+              () -> new VersionIndex(checkedNodes, Head.read(checkedNodes, published)), scheduler);
+      Table latest = new Table(checkedNodes, table.getName(), table.getManifestRef());
       return loader
-          .loadChanges(loader.rewindTable(table, span.end), span.start, MAX_CHANGE_COUNT)
+          .loadChanges(loader.rewindTable(latest, span.end), span.start, MAX_CHANGE_COUNT)
           .map(
               changes -> {
                 List<RecordedChange> recorded =

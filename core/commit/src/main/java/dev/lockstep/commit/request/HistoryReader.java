@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +28,22 @@ import org.jspecify.annotations.Nullable;
  * so after a few misses in a pack, one request reads it for all of them. With a request for each
  * node, reloading commits took longer than making them. Thread-safe.
  */
-final class HistoryReader implements NodeReader {
+final class HistoryReader {
   /** Transferring this many bytes costs about as much as {@link #MAX_MISS_COUNT} requests. */
   private static final int MAX_SUFFIX_BYTES = 512 << 10;
 
   private static final int MAX_MISS_COUNT = 2;
+
+  /** From this many changes on, requests cost more than bytes, so the first miss reads the pack. */
+  private static final int MIN_BULK_CHANGE_COUNT = 64;
+
   private static final int HEAP_BYTES_PER_PACK = 500;
   private static final Duration MAX_AGE = Duration.ofMinutes(1);
 
   /** What has been read of one pack. */
   private static final class PackState {
     final AtomicInteger missCount = new AtomicInteger();
+    final AtomicBoolean isRequested = new AtomicBoolean();
     final CompletableFuture<ObjectSuffix> suffix = new CompletableFuture<>();
     volatile int suffixBytes;
   }
@@ -67,18 +73,24 @@ final class HistoryReader implements NodeReader {
             .build();
   }
 
-  @Override
-  public List<Node> readNodes(List<NodeRef> refs) {
-    return NodeFetcher.fillMissing(refs, nodeCache::findCached, this::fetchNodes);
+  /** Returns a reader for about {@code changeCount} changes of one table. */
+  NodeReader createReader(long changeCount) {
+    int maxMissCount = changeCount < MIN_BULK_CHANGE_COUNT ? MAX_MISS_COUNT : 0;
+    return refs ->
+        NodeFetcher.fillMissing(
+            refs, nodeCache::findCached, missing -> fetchNodes(missing, maxMissCount));
   }
 
-  private List<Node> fetchNodes(List<NodeRef> refs) {
+  private List<Node> fetchNodes(List<NodeRef> refs, int maxMissCount) {
     Map<PackId, CompletableFuture<ObjectSuffix>> suffixesByPack = new HashMap<>();
     refs.stream()
         .map(NodeRef::pack)
         .filter(pack -> !pack.checkpoint())
         .distinct()
-        .forEach(pack -> recordMiss(pack).ifPresent(suffix -> suffixesByPack.put(pack, suffix)));
+        .forEach(
+            pack ->
+                recordMiss(pack, maxMissCount)
+                    .ifPresent(suffix -> suffixesByPack.put(pack, suffix)));
     return NodeFetcher.fillMissing(
         refs,
         ref -> {
@@ -89,13 +101,12 @@ final class HistoryReader implements NodeReader {
   }
 
   /** Returns the suffix of a pack that has had enough misses. */
-  private Optional<CompletableFuture<ObjectSuffix>> recordMiss(PackId id) {
+  private Optional<CompletableFuture<ObjectSuffix>> recordMiss(PackId id, int maxMissCount) {
     PackState pack = packs.asMap().computeIfAbsent(id, _ -> new PackState());
-    int earlierMissCount = pack.missCount.getAndIncrement();
-    if (earlierMissCount == MAX_MISS_COUNT) {
+    if (pack.missCount.getAndIncrement() >= maxMissCount && !pack.isRequested.getAndSet(true)) {
       var _ = pack.suffix.completeAsync(() -> fetchSuffix(id, pack), scheduler);
     }
-    return earlierMissCount < MAX_MISS_COUNT ? Optional.empty() : Optional.of(pack.suffix);
+    return pack.isRequested.get() ? Optional.of(pack.suffix) : Optional.empty();
   }
 
   private ObjectSuffix fetchSuffix(PackId id, PackState pack) {

@@ -5,22 +5,21 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.Semaphore;
 
 /** Reads ranges concurrently, with one request for all threads that need the same range. */
 public final class ConcurrentRangeReader implements RangeReader {
-  /** A simulated warehouse stays far below it, so the semaphore never blocks a simulated task. */
   private static final int MAX_CONCURRENT_READS = 256;
 
   private final RangeReader delegate;
   private final Scheduler scheduler;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_READS);
+  private final ConcurrencyLimiter limiter;
   private final ConcurrentMap<ByteRange, CompletableFuture<byte[]>> activeReads =
       new ConcurrentHashMap<>();
 
   public ConcurrentRangeReader(RangeReader delegate, Scheduler scheduler) {
     this.delegate = delegate;
     this.scheduler = scheduler;
+    this.limiter = new ConcurrencyLimiter(MAX_CONCURRENT_READS, scheduler);
   }
 
   @Override
@@ -39,11 +38,10 @@ public final class ConcurrentRangeReader implements RangeReader {
   }
 
   private byte[] read(ByteRange range) {
-    permits.acquireUninterruptibly();
     try {
-      return delegate.readRange(range.objectKey(), range.offset(), range.length());
+      return limiter.call(
+          () -> delegate.readRange(range.objectKey(), range.offset(), range.length()));
     } finally {
-      permits.release();
       // compute waits for the computeIfAbsent that started this read; remove could run before it.
       activeReads.compute(range, (_, _) -> null);
     }

@@ -47,6 +47,7 @@ final class BatchBuilder {
   private final Publisher publisher;
 
   private final WriteLog writeLog;
+  private final WriteSummaryWriter summaryWriter;
   private final CallerRunsPool pool;
 
   /** The earlier refusals of the commits in {@code batch}. */
@@ -64,8 +65,10 @@ final class BatchBuilder {
       OutcomeWriter outcomeWriter,
       Reservations reservations,
       WriteLog writeLog,
+      WriteSummaryWriter summaryWriter,
       Publisher publisher) {
     this.writeLog = writeLog;
+    this.summaryWriter = summaryWriter;
     this.context = context;
     this.epoch = epoch;
     this.outcomeWriter = outcomeWriter;
@@ -223,6 +226,8 @@ final class BatchBuilder {
     OutcomeUpdate update =
         outcomeWriter.writeOutcomes(editor.getSharedWriter(), editor.getOutcomes(), outcomes);
     editor.setOutcomes(update.getRef());
+    editor.setWriteSummary(
+        summaryWriter.writeSummary(editor.getSharedWriter(), editor.getVersion()));
     editor.setPublishedVersion(publisher.getPublishedPointer().version());
     SealedPack pack = editor.seal();
     CompletableFuture<RootPointer> publication = batch.getPublication();
@@ -268,6 +273,7 @@ final class BatchBuilder {
   private CompletableFuture<SequencerResponse> recordCommit(
       OpenIntent intent, Proposal.Commit commit, long version) {
     writeLog.addCommit(version, commit.writes());
+    summaryWriter.addWrites(commit.summarizedWrites());
     latestPublication = batch.getPublication();
     renewedRefusals.addAll(intent.getEarlierRefusals());
     return recordOutcome(intent, new Outcome.Committed(version));

@@ -46,6 +46,7 @@ final class CommitHandler {
   private final SerialSection serialSection;
   private final Publisher publisher;
   private final Reservations reservations;
+  private final WriteSummaryWriter summaryWriter;
 
   CommitHandler(
       SequencerContext context,
@@ -54,7 +55,9 @@ final class CommitHandler {
       SerialSection serialSection,
       Publisher publisher,
       Reservations reservations,
-      WriteLog writeLog) {
+      WriteLog writeLog,
+      WriteSummaryWriter summaryWriter) {
+    this.summaryWriter = summaryWriter;
     this.nodeCache = context.nodeCache();
     this.fence = fence;
     this.throttle = context.hooks().throttle();
@@ -217,6 +220,7 @@ final class CommitHandler {
                 changeSet,
                 probes,
                 WriteLog.createWrites(changeSet, probes),
+                summaryWriter.summarizeWrites(changeSet, probes),
                 request.getValidatedVersion(),
                 screenedVersion,
                 request.getRecordsSchemaConflict(),

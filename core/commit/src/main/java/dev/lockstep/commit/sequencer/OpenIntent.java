@@ -180,7 +180,11 @@ final class OpenIntent {
   }
 
   synchronized KeyOutcome createOutcome(Outcome outcome) {
-    return new KeyOutcome(KeyHash.of(intent.key()), requireNonNull(intent.fingerprint()), outcome, KeyOutcome.hashAttemptId(intent.getAttemptId()));
+    return new KeyOutcome(
+        KeyHash.of(intent.key()),
+        requireNonNull(intent.fingerprint()),
+        outcome,
+        KeyOutcome.hashAttemptId(intent.getAttemptId()));
   }
 
   /** Keeps the intent from being claimed. Returns false unless it was open. */

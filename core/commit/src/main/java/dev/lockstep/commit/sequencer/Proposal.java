@@ -1,6 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.proto.CommitProtos.TableWrites;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.pack.NodeReader;
@@ -23,6 +24,7 @@ sealed interface Proposal {
       ChangeSet changeSet,
       @Nullable List<WriteLog.Probe> probes,
       List<WriteLog.Write> writes,
+      List<TableWrites> summarizedWrites,
       long validatedVersion,
       long screenedVersion,
       boolean recordsSchemaConflict,

@@ -1,6 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.request.ChangeHistory;
+import dev.lockstep.commit.request.ChangeLoader;
 import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -64,6 +65,7 @@ final class PublishedScreen {
 
   private final NodeReader reader;
   private final ChangeHistory history;
+  private final WriteSummaryReader summaries;
   private final Scheduler scheduler;
   private final TermFence fence;
   private final WriteLog writeLog;
@@ -76,6 +78,7 @@ final class PublishedScreen {
     this.reader = context.nodeCache();
     this.history = context.changeHistory();
     this.scheduler = context.scheduler();
+    this.summaries = new WriteSummaryReader(reader, scheduler);
     this.fence = fence;
     this.writeLog = writeLog;
     this.backlog = new Backlog(scheduler);
@@ -189,6 +192,7 @@ final class PublishedScreen {
 
     private List<Comparison> listComparisons(List<WriteLog.Probe> probes) {
       Snapshot snapshot = null;
+      WriteSummaryReader.Chain chain = null;
       List<CompletableFuture<Comparison>> comparisons = new ArrayList<>();
       for (WriteLog.Probe probe : probes) {
         WriteLog.Lookup logged = writeLog.findChanges(probe, checkedVersion, published.version());
@@ -196,17 +200,21 @@ final class PublishedScreen {
           comparisons.add(
               CompletableFuture.completedFuture(new Comparison(probe, logged.changes())));
         } else {
-          if (snapshot == null) {
+          if (snapshot == null || chain == null) {
             enterBacklog();
             snapshot = openSnapshot();
+            chain = readSummaries(snapshot, probes);
           }
           Optional<Table> table = probe.read().findTable(snapshot);
+          WriteSummaryReader.Chain knownChain = chain;
           comparisons.add(
               scheduler.startTask(
                   () ->
                       new Comparison(
                           probe,
-                          table.flatMap(found -> loadChanges(probe, found, logged)).orElse(null))));
+                          table
+                              .flatMap(found -> loadChanges(probe, found, logged, knownChain))
+                              .orElse(null))));
         }
       }
       List<Comparison> results = new ArrayList<>();
@@ -220,10 +228,27 @@ final class PublishedScreen {
       return results;
     }
 
-    /** Prepends the changes before the start of the log, or returns empty if that is too costly. */
+    /** Reads no more summaries than the changes that they would save. */
+    private WriteSummaryReader.Chain readSummaries(Snapshot snapshot, List<WriteLog.Probe> probes) {
+      long changeCount =
+          probes.stream()
+              .flatMap(probe -> probe.read().findTable(snapshot).stream())
+              .mapToLong(table -> ChangeLoader.estimateChangeCount(table, checkedVersion))
+              .sum();
+      return summaries.readChain(
+          published, checkedVersion, changeCount, deadline, fence::checkActive);
+    }
+
+    /**
+     * Prepends the changes before the start of the log that {@code chain} does not rule out, or
+     * returns empty if that is too costly.
+     */
     private Optional<List<RecordedChange>> loadChanges(
-        WriteLog.Probe probe, Table table, WriteLog.Lookup logged) {
-      long endVersion = Math.min(logged.startVersion(), table.getContentVersion());
+        WriteLog.Probe probe, Table table, WriteLog.Lookup logged, WriteSummaryReader.Chain chain) {
+      long endVersion =
+          chain.findLastCandidateVersion(
+              WriteSummary.Query.create(changeSet, probe, table),
+              Math.min(logged.startVersion(), table.getContentVersion()));
       if (endVersion - checkedVersion > MAX_LOADED_VERSION_COUNT) {
         return Optional.empty();
       }
@@ -252,7 +277,7 @@ final class PublishedScreen {
       }
       enterBacklog();
       Optional<Map<TableRead, List<TableChange>>> result =
-          limiter.tryCall(deadline, () -> compareChanges(comparisons, MAX_COST));
+          limiter.tryCall(1, deadline, () -> compareChanges(comparisons, MAX_COST));
       return result.isPresent() ? result.get() : compareChanges(comparisons, MAX_UNQUEUED_COST);
     }
 

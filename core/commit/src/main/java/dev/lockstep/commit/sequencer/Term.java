@@ -87,10 +87,18 @@ final class Term {
     Reservations reservations = new Reservations(scheduler);
     WriteLog writeLog =
         new WriteLog(adoption.root().version(), MemoryBudget.SEQUENCER_CACHE_BYTES, scheduler);
+    WriteSummaryWriter summaryWriter =
+        new WriteSummaryWriter(store.callWithRetries(() -> Head.read(nodeCache, adoption.root())));
     Publisher publisher = new Publisher(context, fence, root, adoption.root(), intents, outcomes);
     BatchBuilder builder =
         new BatchBuilder(
-            context, fence.getEpoch(), adoption.outcomeWriter(), reservations, writeLog, publisher);
+            context,
+            fence.getEpoch(),
+            adoption.outcomeWriter(),
+            reservations,
+            writeLog,
+            summaryWriter,
+            publisher);
     fence.startDedicatedTask("publication", publisher::runPublications);
     // From here on, the object store alone shows that the packs that were not adopted are void.
     CompletableFuture<RootPointer> firstPublication = builder.sealFirstPack(adoption.intents());
@@ -109,7 +117,8 @@ final class Term {
 
     SerialSection serial = new SerialSection(fence, builder, publisher, reservations, scheduler);
     CommitHandler commitHandler =
-        new CommitHandler(context, fence, intents, serial, publisher, reservations, writeLog);
+        new CommitHandler(
+            context, fence, intents, serial, publisher, reservations, writeLog, summaryWriter);
     Term term = new Term(fence, intents, serial, commitHandler, publisher, scheduler);
     IntentRecovery recovery =
         new IntentRecovery(

@@ -171,6 +171,7 @@ class OutcomeIndexTest {
         new Fingerprint(keyIndex),
         keyIndex % 50 == 0
             ? new Outcome.Refused(ErrorCode.CONFLICT, "conflict " + keyIndex)
-            : new Outcome.Committed(keyIndex), /* attemptHash= */ keyIndex);
+            : new Outcome.Committed(keyIndex),
+        /* attemptHash= */ keyIndex);
   }
 }

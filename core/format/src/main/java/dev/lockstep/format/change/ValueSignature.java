@@ -20,23 +20,7 @@ public record ValueSignature(int columnId, long bits0, long bits1, long bits2, l
   /** Returns a signature of the rows of {@code table} that {@code changeSet} depends on, if any. */
   public static Optional<ValueSignature> findForReads(ChangeSet changeSet, Table table) {
     List<Integer> primaryKey = table.getSchema().primaryKey();
-    List<Filter> filters = new ArrayList<>();
-    for (TableRead read : changeSet.readSet().reads()) {
-      if (read.target().tableId() == table.getId()) {
-        read.predicates().forEach(predicate -> filters.add(predicate.filter()));
-        if (read.readsWrittenKeys() && primaryKey.isEmpty()) {
-          // An import conflicts by URI, whatever its rows are.
-          return Optional.empty();
-        }
-        if (read.readsWrittenKeys()) {
-          changeSet.listWrites(table.getId()).stream()
-              .flatMap(write -> write.contents().stream())
-              .flatMap(content -> content.findFile().stream())
-              .forEach(file -> filters.add(file.bounds().toFilter(primaryKey)));
-        }
-      }
-    }
-    Filter rows = Filter.or(filters);
+    Filter rows = createReadFilter(changeSet, table);
     // An upsert also removes the previous row of its key, whose other columns are unknown.
     for (int columnId : primaryKey.isEmpty() ? rows.getColumnIds() : primaryKey) {
       ValueSignature signature = computeForFilter(rows, columnId);
@@ -47,14 +31,40 @@ public record ValueSignature(int columnId, long bits0, long bits1, long bits2, l
     return Optional.empty();
   }
 
+  /** Returns a filter for the rows of {@code table} that {@code changeSet} depends on. */
+  static Filter createReadFilter(ChangeSet changeSet, Table table) {
+    List<Integer> primaryKey = table.getSchema().primaryKey();
+    List<Filter> filters = new ArrayList<>();
+    for (TableRead read : changeSet.readSet().reads()) {
+      if (read.target().tableId() == table.getId()) {
+        read.predicates().forEach(predicate -> filters.add(predicate.filter()));
+        if (read.readsWrittenKeys() && primaryKey.isEmpty()) {
+          // An import conflicts by URI, whatever its rows are.
+          return Filter.all();
+        }
+        if (read.readsWrittenKeys()) {
+          changeSet.listWrites(table.getId()).stream()
+              .flatMap(write -> write.contents().stream())
+              .flatMap(content -> content.findFile().stream())
+              .forEach(file -> filters.add(file.bounds().toFilter(primaryKey)));
+        }
+      }
+    }
+    return Filter.or(filters);
+  }
+
+  /** Returns a filter for the rows that {@code content} adds or deletes. */
+  static Filter createWriteFilter(EntryContent content, int columnId) {
+    return content instanceof EntryContent.PredicateDelete(RowPredicate predicate)
+        ? predicate.filter()
+        : content.getBounds().selectColumn(columnId).toFilter(List.of(columnId));
+  }
+
   /** Returns the signature of the rows that {@code change} added or deleted. */
   public static ValueSignature computeForChange(TableChange change, int columnId) {
     ValueSignature signature = createEmpty(columnId);
     for (FileEntry entry : change.entries()) {
-      Filter rows =
-          entry.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)
-              ? predicate.filter()
-              : entry.content().getBounds().selectColumn(columnId).toFilter(List.of(columnId));
+      Filter rows = createWriteFilter(entry.content(), columnId);
       signature = signature.union(computeForFilter(rows, columnId));
     }
     return signature;

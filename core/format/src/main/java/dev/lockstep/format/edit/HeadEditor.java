@@ -59,6 +59,7 @@ public final class HeadEditor {
   private final List<ChangeSet> changeSets = new ArrayList<>();
   private final List<EmbeddedFile> files = new ArrayList<>();
   private BatchState state;
+  private @Nullable NodeRef writeSummary;
   private OptionalLong publishedVersion = OptionalLong.empty();
 
   private HeadEditor(
@@ -267,6 +268,11 @@ public final class HeadEditor {
     state = state.withOutcomes(outcomes);
   }
 
+  /** {@code summary} must end at {@link #getVersion}, so a later pack does not inherit it. */
+  public void setWriteSummary(NodeRef summary) {
+    writeSummary = summary;
+  }
+
   /** Records in the pack that a catalog restore must not discard {@code version}. */
   public void setPublishedVersion(long version) {
     publishedVersion = OptionalLong.of(version);
@@ -292,7 +298,8 @@ public final class HeadEditor {
             versionIndex,
             ledger.writeTree(writer),
             state.droppedTables(),
-            state.outcomes());
+            state.outcomes(),
+            writeSummary);
     if (basePointer != null) {
       writer.supersede(basePointer.head());
     }

@@ -64,8 +64,12 @@ public final class KeyHashes {
     return Arrays.stream(sortedHashes);
   }
 
+  public boolean contains(int hash) {
+    return Arrays.binarySearch(sortedHashes, hash) >= 0;
+  }
+
   public boolean intersects(KeyHashes other) {
-    return stream().anyMatch(hash -> Arrays.binarySearch(other.sortedHashes, hash) >= 0);
+    return stream().anyMatch(other::contains);
   }
 
   public ByteString toBytes() {

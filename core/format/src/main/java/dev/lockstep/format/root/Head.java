@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param droppedTables tables whose files have yet to be released in the ledger
  * @param outcomes the idempotency outcomes, whose layout the commit protocol defines
+ * @param writeSummary the commit protocol's summary of the latest writes, always in the head's pack
  */
 public record Head(
     long version,
@@ -25,13 +26,14 @@ public record Head(
     NodeRef versionIndex,
     NodeRef ledger,
     @Nullable NodeRef droppedTables,
-    @Nullable NodeRef outcomes) {
+    @Nullable NodeRef outcomes,
+    @Nullable NodeRef writeSummary) {
   public static final NodeCodec<Head> CODEC =
       new NodeCodec<>() {
         @Override
         public ByteString encode(Head head, List<NodeRef> children) {
           children.addAll(List.of(head.root, head.versionIndex, head.ledger));
-          Stream.of(head.droppedTables, head.outcomes)
+          Stream.of(head.droppedTables, head.outcomes, head.writeSummary)
               .filter(Objects::nonNull)
               .forEach(children::add);
           return RootProtos.Head.newBuilder()
@@ -53,7 +55,8 @@ public record Head(
               children.next(),
               children.next(),
               proto.getHasDroppedTables() ? children.next() : null,
-              proto.getHasOutcomes() ? children.next() : null);
+              proto.getHasOutcomes() ? children.next() : null,
+              children.hasNext() ? children.next() : null);
         }
       };
 

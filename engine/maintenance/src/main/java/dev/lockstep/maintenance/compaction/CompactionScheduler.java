@@ -154,13 +154,13 @@ public final class CompactionScheduler {
       DatasetState state = requireNonNull(states.get(name));
       if (dataset.isEmpty()) {
         states.remove(name);
-      } else if (!state.isOwned && !(isListingDue && hasHandoverBacklog(snapshot, dataset.get()))) {
-        continue;
-      } else if (state.running.compareAndSet(false, true)) {
-        startCheck(dataset.get(), state);
-      } else if (isListingDue) {
-        // A round that is slow or blocked must not hide the backlog that grows meanwhile.
-        state.updateBacklog(snapshot.listTables(dataset.get()));
+      } else if (state.isOwned || (isListingDue && hasHandoverBacklog(snapshot, dataset.get()))) {
+        if (state.running.compareAndSet(false, true)) {
+          startCheck(dataset.get(), state);
+        } else if (isListingDue) {
+          // A round that is slow or blocked must not hide the backlog that grows meanwhile.
+          state.updateBacklog(snapshot.listTables(dataset.get()));
+        }
       }
     }
     publishMetrics();

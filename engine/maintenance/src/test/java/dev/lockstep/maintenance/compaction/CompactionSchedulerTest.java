@@ -1,8 +1,8 @@
 package dev.lockstep.maintenance.compaction;
 
-import com.google.common.base.Stopwatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -276,7 +276,8 @@ class CompactionSchedulerTest {
             return isOwner.get();
           }
         };
-    return new CompactionScheduler(warehouse.context, warehouse.compactor, duties, warehouse.metrics);
+    return new CompactionScheduler(
+        warehouse.context, warehouse.compactor, duties, warehouse.metrics);
   }
 
   /** Returns the nodes that a listing of a table reads, and its summary does not. */

@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.membership;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -172,21 +172,29 @@ public final class ClusterView {
 
   /** Like {@link #findCompactor(String)}, among the members that pass {@code isAvailable}. */
   public Optional<Member> findCompactor(String dataset, Predicate<Member> isAvailable) {
-    return findMaintainer(getActiveOwners(dataset).stream(), Ascii.toLowerCase(dataset), isAvailable);
+    return findMaintainer(
+        getActiveOwners(dataset).stream(), Ascii.toLowerCase(dataset), isAvailable);
   }
 
   /** Returns the node that runs cleanup; if possible the sequencer, which has the metadata. */
   public Optional<Member> findCollector() {
     return findMaintainer(
-        members.stream().filter(member -> member.rpcAddress().equals(coordinatorAddress)), "", _ -> true);
+        members.stream().filter(member -> member.rpcAddress().equals(coordinatorAddress)),
+        "",
+        _ -> true);
   }
 
-  private Optional<Member> findMaintainer(Stream<Member> preferredMembers, String key, Predicate<Member> isAvailable) {
+  private Optional<Member> findMaintainer(
+      Stream<Member> preferredMembers, String key, Predicate<Member> isAvailable) {
     return preferredMembers
         .filter(ClusterView::isMaintainer)
         .filter(isAvailable)
         .findFirst()
-        .or(() -> maintainers.rankMembers(key, RANKING_LENGTH).stream().filter(isAvailable).findFirst());
+        .or(
+            () ->
+                maintainers.rankMembers(key, RANKING_LENGTH).stream()
+                    .filter(isAvailable)
+                    .findFirst());
   }
 
   private static boolean isMaintainer(Member member) {

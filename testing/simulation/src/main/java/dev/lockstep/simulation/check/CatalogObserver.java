@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.check;
 
-import java.util.function.LongConsumer;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.catalog.Catalog;
@@ -32,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs after every event, and checks each change of the root pointer, intents and retention. */

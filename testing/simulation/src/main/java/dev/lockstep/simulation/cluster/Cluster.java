@@ -218,7 +218,10 @@ public final class Cluster {
             .withWitnesses(transport)
             .withHooks(
                 SequencerHooks.DEFAULT.withListener(
-                    adapter.adaptFeed(hasFeed ? new Feed(process) : SequencerHooks.DEFAULT.listener(), catalog, process)))
+                    adapter.adaptFeed(
+                        hasFeed ? new Feed(process) : SequencerHooks.DEFAULT.listener(),
+                        catalog,
+                        process)))
             .withScheduler(scheduler)
             .withOutcomePolicy(OUTCOMES);
     try {
