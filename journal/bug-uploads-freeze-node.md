@@ -17,7 +17,7 @@ thread, and a row group of heap each.
 ## Fix
 
 `ThrottledSource`: a load above 4 MiB needs a permit. There is one per 256 MiB of heap, at least two, and fewer than carrier threads. A load
-waits up to 60 s, and then gets `OVERLOADED`.
+waits up to 60 s, and then gets `OVERLOADED`. [`LoadQueue`](bug-memory-outside-budget.md) has since replaced the permits.
 
 ## Failed attempts
 

@@ -1,5 +1,6 @@
 package dev.lockstep.common;
 
+import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -24,15 +25,28 @@ public final class MemoryBudget {
   static final long MAX_FREE_BYTES = 64 << 10;
 
   private final long heapBytes;
+  private final LoadQueue loadQueue;
 
   // Guarded by this.
   private final Map<Thread, Long> largeBytesByOwner = new HashMap<>();
   private long largeBytes;
+
+  /** The part of {@link #largeBytes} that sessions keep between their requests. */
+  private long sessionBytes;
+
+  private long largeLoadBytes;
+  private long awaitedLoadBytes;
   private long usedBytes;
   private LongConsumer cacheListener = _ -> {};
 
   public MemoryBudget(long heapBytes) {
+    // A load does not yield, so fewer run at once than there are carrier threads (cores + 2).
+    this(heapBytes, Runtime.getRuntime().availableProcessors() + 1, MonotonicClock.SYSTEM);
+  }
+
+  MemoryBudget(long heapBytes, int maxLargeLoadCount, MonotonicClock clock) {
     this.heapBytes = heapBytes;
+    this.loadQueue = new LoadQueue(this, heapBytes, maxLargeLoadCount, clock);
   }
 
   public static MemoryBudget createForHeap() {
@@ -42,6 +56,10 @@ public final class MemoryBudget {
   /** Returns the bytes that requests can lease before the segment cache shrinks. */
   public long getRequestBytes() {
     return heapBytes / 6;
+  }
+
+  public LoadQueue getLoadQueue() {
+    return loadQueue;
   }
 
   public synchronized long getUsedBytes() {
@@ -57,55 +75,132 @@ public final class MemoryBudget {
 
   /** Opens a lease for the request that runs on this thread. */
   public Lease openLease() {
-    return new Lease(heapBytes / 5 * 2);
+    return new Lease(Kind.REQUEST, heapBytes / 5 * 2);
   }
 
   /** Like {@link #openLease}, for memory that other limits bound when its request runs alone. */
   public Lease openUnlimitedLease() {
-    return new Lease(Long.MAX_VALUE);
+    return new Lease(Kind.REQUEST, Long.MAX_VALUE);
   }
 
-  /**
-   * Accounts for the new size of a lease if it fits. Large and small leases have a quarter of the
-   * heap each, so that large requests never cause the refusal of an ordinary one. The only large
-   * request may exceed its quarter.
-   */
-  private synchronized boolean tryResizeLease(Thread owner, long oldBytes, long newBytes) {
-    long largeIncrease = countIfLarge(newBytes) - countIfLarge(oldBytes);
-    long newLargeBytes = largeBytes + largeIncrease;
-    long newUsedBytes = usedBytes + newBytes - oldBytes;
-    boolean fits =
-        countIfLarge(newBytes) > 0
-            ? newLargeBytes <= heapBytes / 4
-                || largeBytesByOwner.getOrDefault(owner, 0L) == largeBytes
-            : newBytes <= MAX_FREE_BYTES || newUsedBytes - newLargeBytes <= heapBytes / 4;
-    if (!fits && newBytes > oldBytes) {
+  /** Opens a lease for memory that a session keeps while it is idle. */
+  public Lease openSessionLease() {
+    return new Lease(Kind.SESSION, heapBytes / 8);
+  }
+
+  /** Opens a lease for a buffer whose owner can use the disk or the store instead. */
+  public Lease openBufferLease() {
+    return new Lease(Kind.BUFFER, Long.MAX_VALUE);
+  }
+
+  /** Accounts for the new size of a lease if it fits. */
+  private synchronized boolean tryResizeLease(
+      Kind kind, Thread owner, long oldBytes, long newBytes) {
+    long largeIncrease = kind == Kind.BUFFER ? 0 : countIfLarge(newBytes) - countIfLarge(oldBytes);
+    if (newBytes > oldBytes && !canGrow(kind, owner, newBytes, newBytes - oldBytes, largeIncrease)) {
       return false;
     }
-    if (largeIncrease != 0) {
+    if (kind == Kind.SESSION) {
+      sessionBytes += largeIncrease;
+    } else if (largeIncrease != 0) {
       largeBytesByOwner.merge(owner, largeIncrease, Long::sum);
       largeBytesByOwner.remove(owner, 0L);
     }
+    largeBytes += largeIncrease;
+    addUsedBytes(newBytes - oldBytes);
+    return true;
+  }
+
+  /**
+   * Large and small leases have a quarter of the heap each, so that large requests never cause the
+   * refusal of an ordinary one. The only large request may exceed its quarter.
+   */
+  private boolean canGrow(Kind kind, Thread owner, long newBytes, long increase, long largeIncrease) {
+    if (largeIncrease == 0) {
+      return newBytes <= MAX_FREE_BYTES
+          || getSmallBytes() + increase <= heapBytes / (kind == Kind.BUFFER ? 8 : 4);
+    }
+    if (kind == Kind.SESSION) {
+      return sessionBytes + largeIncrease <= heapBytes / 8;
+    }
+    // An awaited load counts, or a stream of large requests would starve it.
+    long loadBytes = Math.max(largeLoadBytes, awaitedLoadBytes);
+    long newLargeBytes = largeBytes + largeIncrease;
+    return (loadBytes == 0 || newLargeBytes + loadBytes <= heapBytes / 2)
+        && (newLargeBytes <= heapBytes / 4
+            || largeBytesByOwner.getOrDefault(owner, 0L) + sessionBytes == largeBytes);
+  }
+
+  /** Small loads leave a part of the small leases' quarter to requests, which cannot wait. */
+  synchronized boolean tryReserveSmallLoad(long byteCount) {
+    boolean fits = getSmallBytes() + byteCount <= heapBytes / 16 * 3;
+    if (fits) {
+      addUsedBytes(byteCount);
+    }
+    return fits;
+  }
+
+  /**
+   * Large loads use what small leases leave of their quarter. The only large load may exceed it.
+   *
+   * @param isBlocked accepts the owners of leases that cannot end before this load
+   */
+  synchronized boolean tryResizeLargeLoad(
+      boolean wasLarge, long oldBytes, long newBytes, Predicate<Thread> isBlocked) {
+    long otherLoadBytes = largeLoadBytes - (wasLarge ? oldBytes : 0);
+    boolean fitsHalf = largeBytes + otherLoadBytes + newBytes <= heapBytes / 2;
+    boolean fits =
+        otherLoadBytes == 0
+            ? fitsHalf || largeBytesByOwner.keySet().stream().allMatch(isBlocked)
+            : fitsHalf && usedBytes - largeBytes + newBytes - oldBytes <= heapBytes / 4;
+    if (fits) {
+      largeLoadBytes = otherLoadBytes + newBytes;
+      addUsedBytes(newBytes - oldBytes);
+    }
+    return fits;
+  }
+
+  synchronized void releaseLoad(boolean isLarge, long byteCount) {
+    largeLoadBytes -= isLarge ? byteCount : 0;
+    addUsedBytes(-byteCount);
+  }
+
+  synchronized void setAwaitedLoadBytes(long byteCount) {
+    awaitedLoadBytes = byteCount;
+  }
+
+  private long getSmallBytes() {
+    return usedBytes - largeBytes - largeLoadBytes;
+  }
+
+  private void addUsedBytes(long byteCount) {
+    long newUsedBytes = usedBytes + byteCount;
     if (Math.max(usedBytes, newUsedBytes) > getRequestBytes()) {
       cacheListener.accept(Math.max(0, newUsedBytes - getRequestBytes()));
     }
-    largeBytes = newLargeBytes;
     usedBytes = newUsedBytes;
-    return true;
   }
 
   private long countIfLarge(long leaseBytes) {
     return leaseBytes > heapBytes / 128 ? leaseBytes : 0;
   }
 
+  private enum Kind {
+    REQUEST,
+    SESSION,
+    BUFFER
+  }
+
   /** A share of one request. Closing it returns all of its bytes. Thread-safe. */
   public final class Lease implements AutoCloseable {
     private final Thread owner = Thread.currentThread();
+    private final Kind kind;
     private final long maxBytes;
     private long reservedBytes;
     private boolean isClosed;
 
-    private Lease(long maxBytes) {
+    private Lease(Kind kind, long maxBytes) {
+      this.kind = kind;
       this.maxBytes = maxBytes;
     }
 
@@ -122,10 +217,15 @@ public final class MemoryBudget {
 
     /** Like {@link #reserveBytes}, for memory that stays in use after a refusal. */
     public synchronized void retainBytes(long byteCount) {
-      long newBytes = reservedBytes + byteCount;
-      if (newBytes > maxBytes || !tryResize(newBytes)) {
-        throw createRefusal(newBytes);
+      if (!tryRetainBytes(byteCount)) {
+        throw createRefusal(reservedBytes + byteCount);
       }
+    }
+
+    /** Like {@link #retainBytes}, but returns whether the bytes were added. */
+    public synchronized boolean tryRetainBytes(long byteCount) {
+      long newBytes = reservedBytes + byteCount;
+      return newBytes <= maxBytes && tryResize(newBytes);
     }
 
     /** Returns bytes of {@link #retainBytes}. */
@@ -141,7 +241,9 @@ public final class MemoryBudget {
                   .formatted(heapBytes / 4))
           : new LockstepException(
               ErrorCode.LIMIT_EXCEEDED,
-              "the request needs more than %d bytes of heap; send rows as multipart file parts, or request results as Arrow"
+              (kind == Kind.SESSION
+                      ? "the session's statements and portals need more than %d bytes of heap; deallocate some"
+                      : "the request needs more than %d bytes of heap; send rows as multipart file parts, or request results as Arrow")
                   .formatted(maxBytes));
     }
 
@@ -156,7 +258,7 @@ public final class MemoryBudget {
     }
 
     private boolean tryResize(long newBytes) {
-      boolean fits = tryResizeLease(owner, reservedBytes, newBytes);
+      boolean fits = tryResizeLease(kind, owner, reservedBytes, newBytes);
       reservedBytes = fits ? newBytes : reservedBytes;
       return fits;
     }

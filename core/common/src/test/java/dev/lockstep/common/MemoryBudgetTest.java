@@ -57,6 +57,24 @@ class MemoryBudgetTest {
     assertThat(borrowedBytes).hasValue(0);
   }
 
+  @Test
+  void admitsTheOnlyLargeRequestBesideIdleSessions() {
+    MemoryBudget.Lease session = budget.openSessionLease();
+    session.retainBytes(100 * MIB);
+
+    assertThat(budget.openSessionLease().tryRetainBytes(100 * MIB)).isFalse();
+    assertThat(session.tryRetainBytes(100 * MIB)).isFalse();
+    assertThat(openLeaseOfNewRequest().tryReserveBytes(480 * MIB)).isTrue();
+  }
+
+  @Test
+  void leavesHalfOfTheSmallShareToRequestsWhenBuffersGrow() {
+    assertThat(budget.openBufferLease().tryRetainBytes(150 * MIB)).isTrue();
+
+    assertThat(budget.openBufferLease().tryRetainBytes(MIB)).isFalse();
+    assertThat(budget.openLease().tryReserveBytes(9 * MIB)).isTrue();
+  }
+
   private MemoryBudget.Lease openLeaseOfNewRequest() {
     return CompletableFuture.supplyAsync(budget::openLease, Futures.VIRTUAL_THREADS).join();
   }

@@ -79,6 +79,12 @@ public final class ColumnBuffer {
     return (long) getRowCount() * DataFile.BYTES_PER_VALUE + bytes.getSize();
   }
 
+  /** Estimates the most heap that this buffer and its encoding take. */
+  public long estimateEncodingBytes() {
+    return Long.BYTES * (maxRowCount + 2L * valueCount)
+        + (long) ParquetEncoder.VALUE_COPY_COUNT * bytes.getSize();
+  }
+
   public int getNullCount() {
     return nullCount;
   }

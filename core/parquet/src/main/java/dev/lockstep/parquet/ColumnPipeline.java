@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.schema.Column;
 import java.io.IOException;
@@ -15,17 +16,32 @@ import java.util.concurrent.CompletableFuture;
  * Cuts the values of a {@link ColumnReader} into row groups, and encodes their chunks on the common
  * pool while it reads the next ones. Not thread-safe. See journal/bulk-transfer.md.
  */
-public final class ColumnPipeline {
+public final class ColumnPipeline implements AutoCloseable {
   private static final int MAX_PENDING_ROW_GROUPS = 3;
 
   /** Bounds the fixed-width values of a row group, and separately its binary values. */
   private static final int MAX_ROW_GROUP_BYTES = RowGroupLimits.TARGET_BYTES;
 
+  /** No further row group is read while those that are pending take this much heap. */
+  private static final long MAX_PENDING_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  private record PendingRowGroup(
+      List<CompletableFuture<EncodedChunk.Buffered>> chunks, long heapBytes) {}
+
+  private final LoadMemory memory = LoadMemory.getCurrent();
+
+  /** The heap of {@link #buffers} without their binary values. */
+  private final long slotBytes;
+
+  /** The heap of the binary values of full {@link #buffers}, whose arrays double. */
+  private final long maxBinaryBytes;
+
   private final List<Column> columns;
   private final ColumnReader reader;
   private final int maxPendingCount;
   private final List<ColumnBuffer> buffers = new ArrayList<>();
-  private final Queue<List<CompletableFuture<EncodedChunk.Buffered>>> pending = new ArrayDeque<>();
+  private final Queue<PendingRowGroup> pending = new ArrayDeque<>();
+  private long pendingBytes;
   private boolean exhausted;
 
   /** Those of {@code columns} that {@code reader} lacks are NULL. */
@@ -43,13 +59,27 @@ public final class ColumnPipeline {
             MAX_ROW_GROUP_BYTES / Long.BYTES / columns.size());
     long binaryCount = reader.getColumns().stream().filter(ParquetTypes::isBinary).count();
     int maxBytes = (int) (MAX_ROW_GROUP_BYTES / Math.max(1, binaryCount));
+    this.slotBytes = (long) Long.BYTES * maxRowCount * columns.size();
+    this.maxBinaryBytes = binaryCount == 0 ? 0 : 2L * MAX_ROW_GROUP_BYTES;
+    memory.reserveBytes(LoadMemory.Purpose.ROW_GROUPS, slotBytes + maxBinaryBytes);
+    memory.markLarge();
     reader
         .getColumns()
         .forEach(column -> buffers.add(new ColumnBuffer(column, maxRowCount, maxBytes)));
   }
 
+  /** Waits for the pending row groups, whose memory is in use until they are encoded. */
+  @Override
+  public void close() {
+    for (PendingRowGroup rowGroup : pending) {
+      rowGroup.chunks().forEach(chunk -> chunk.exceptionally(_ -> null).join());
+    }
+  }
+
   public boolean hasRowGroup() throws IOException {
-    while (!exhausted && pending.size() < maxPendingCount) {
+    while (!exhausted && pending.size() < maxPendingCount && pendingBytes < MAX_PENDING_BYTES) {
+      memory.checkActive();
+      memory.reserveBytes(LoadMemory.Purpose.ROW_GROUPS, pendingBytes + slotBytes + maxBinaryBytes);
       reader.fillBuffers(buffers);
       int rowCount = buffers.stream().mapToInt(ColumnBuffer::getRowCount).min().orElseThrow();
       exhausted = rowCount == 0;
@@ -62,10 +92,15 @@ public final class ColumnPipeline {
 
   /** Adds the row group that {@link #hasRowGroup} has found to {@code file}. */
   public void writeRowGroup(ParquetEncoder file) {
-    file.writeChunks(pending.remove().stream().map(chunk -> Futures.await(chunk)).toList());
+    PendingRowGroup rowGroup = pending.remove();
+    pendingBytes -= rowGroup.heapBytes();
+    file.writeChunks(rowGroup.chunks().stream().map(chunk -> Futures.await(chunk)).toList());
   }
 
   private void startEncoding(int rowCount) {
+    long heapBytes = buffers.stream().mapToLong(ColumnBuffer::estimateEncodingBytes).sum();
+    pendingBytes += heapBytes;
+    memory.reserveBytes(LoadMemory.Purpose.ROW_GROUPS, pendingBytes + slotBytes);
     Map<Column, ColumnBuffer> filledBuffers = new HashMap<>();
     buffers.replaceAll(
         buffer -> {
@@ -81,7 +116,7 @@ public final class ColumnPipeline {
       }
       chunks.add(CompletableFuture.supplyAsync(() -> EncodedChunk.Buffered.encodeColumn(values)));
     }
-    pending.add(chunks);
+    pending.add(new PendingRowGroup(chunks, heapBytes));
   }
 
   private static ColumnBuffer createNulls(Column column, int rowCount) {

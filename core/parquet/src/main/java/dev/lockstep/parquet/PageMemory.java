@@ -1,5 +1,7 @@
 package dev.lockstep.parquet;
 
+import java.util.concurrent.ForkJoinPool;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.nio.channels.FileChannel;
@@ -11,6 +13,9 @@ import org.apache.parquet.format.RowGroup;
 public final class PageMemory {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+  /** The previous page, and the next one before and after its decompression. */
+  private static final int PAGE_COPY_COUNT = 3;
+
   private PageMemory() {}
 
   /** Throws {@code LIMIT_EXCEEDED} unless one {@link ColumnCopier} for each column fits. */
@@ -18,6 +23,30 @@ public final class PageMemory {
     for (RowGroup rowGroup : footer.getRowGroups()) {
       checkRowGroup(ByteSource.ofFile(file), rowGroup, footer.getColumns(), _ -> 0);
     }
+  }
+
+  /**
+   * Reserves the pages of a reader that holds one column for each thread. Returns whether they fit
+   * for a parallel stream; otherwise the reader must use one thread.
+   */
+  public static boolean reserveForColumnThreads(FileChannel file, ParquetFooter footer) {
+    ByteSource source = ByteSource.ofFile(file);
+    List<RowGroup> rowGroups = footer.getRowGroups();
+    long maxChunkBytes = 0;
+    for (RowGroup rowGroup : rowGroups) {
+      for (ParquetColumn column : footer.getColumns()) {
+        long chunkBytes = new PageReader(source, rowGroup, column).measurePageBytes(Long.BYTES);
+        maxChunkBytes = Math.max(maxChunkBytes, chunkBytes);
+      }
+    }
+    long threadBytes = PAGE_COPY_COUNT * maxChunkBytes;
+    long parallelBytes =
+        threadBytes
+            * Math.min(footer.getColumns().size(), ForkJoinPool.getCommonPoolParallelism() + 1);
+    boolean isParallel = parallelBytes <= MAX_BYTES / 2;
+    LoadMemory.getCurrent()
+        .reserveBytes(LoadMemory.Purpose.INPUT, isParallel ? parallelBytes : threadBytes);
+    return isParallel;
   }
 
   static void checkRowGroup(
@@ -38,5 +67,10 @@ public final class PageMemory {
           "the pages of the %d columns of a Parquet row group need %d MiB at once, and the limit is %d MiB; write smaller row groups"
               .formatted(columns.size(), byteCount >> 20, MAX_BYTES >> 20));
     }
+    // Only the columns that are changing their page hold copies.
+    LoadMemory.getCurrent()
+        .reserveBytes(
+            LoadMemory.Purpose.INPUT,
+            Math.min(PAGE_COPY_COUNT * byteCount, byteCount + MAX_BYTES / 4));
   }
 }

@@ -34,6 +34,9 @@ public final class ParquetEncoder {
   /** DuckDB's own row group size, which is its unit of parallelism. */
   public static final int MAX_ROW_GROUP_ROW_COUNT = 122_880;
 
+  /** Encoding holds a long value in a column buffer, a page and the output, which all double. */
+  public static final int VALUE_COPY_COUNT = 6;
+
   static final byte[] MAGIC = {'P', 'A', 'R', '1'};
 
   /** parquet-java ignores string statistics unless it can parse the writer's name and version. */
@@ -47,6 +50,9 @@ public final class ParquetEncoder {
   private static final long TYPICAL_CHUNK_METADATA_BYTES = 100;
   private static final long TYPICAL_VALUE_BYTES = 4;
   private static final long MAX_RESERVED_BYTES = 16 << 20;
+
+  /** The metadata of a chunk stays on the heap until the file is finished. */
+  private static final int MAX_CHUNK_COUNT = 32_768;
 
   private final List<Column> columns;
   private final EncodingProfile profile;
@@ -176,6 +182,11 @@ public final class ParquetEncoder {
     output.writeInt(output.getSize() - footerOffset);
     output.write(MAGIC);
     return output.toByteArray();
+  }
+
+  /** Returns whether the file should end here, however small it is. */
+  public boolean isFooterFull() {
+    return rowGroups.size() * columns.size() >= MAX_CHUNK_COUNT;
   }
 
   public long getSize() {

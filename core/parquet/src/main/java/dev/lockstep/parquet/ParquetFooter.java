@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import dev.lockstep.common.LoadMemory;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.data.ParquetTail;
@@ -29,6 +30,7 @@ import org.apache.parquet.format.SchemaElement;
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
 public final class ParquetFooter {
   private static final int MAX_FOOTER_BYTES = 64 << 20;
+  private static final long HEAP_BYTES_PER_FOOTER_BYTE = 8;
 
   private final FileMetaData metadata;
   private final List<ParquetColumn> columns = new ArrayList<>();
@@ -85,7 +87,10 @@ public final class ParquetFooter {
   public static ParquetFooter read(FileChannel file) throws IOException {
     long fileSize = file.size();
     byte[] suffix = readSuffix(file, (int) Math.min(fileSize, ParquetTail.FOOTER_SUFFIX_BYTES));
-    return parse(readSuffix(file, getTailLength(suffix, fileSize)), fileSize);
+    int tailLength = getTailLength(suffix, fileSize);
+    LoadMemory.getCurrent()
+        .reserveBytes(LoadMemory.Purpose.FOOTER, HEAP_BYTES_PER_FOOTER_BYTE * tailLength);
+    return parse(readSuffix(file, tailLength), fileSize);
   }
 
   /** Reads the footer of a file that is in memory. */

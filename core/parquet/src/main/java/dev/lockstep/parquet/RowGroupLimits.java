@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.LocalFile;
@@ -130,12 +131,14 @@ public final class RowGroupLimits {
                   : UnaryOperator.identity(),
               MIN_STREAMED_PAGE_BYTES));
     }
-    ColumnPipeline rowGroups =
-        new ColumnPipeline(
-            optionalColumns, new CopyingReader(optionalColumns, copiers), /* maxPendingCount= */ 1);
+    // The dictionaries of getMaxDictionaryBytes, and a part of a page for each column.
+    LoadMemory.getCurrent().reserveBytes(LoadMemory.Purpose.INPUT, MAX_BYTES / 2);
     ParquetEncoder encoder = new ParquetEncoder(optionalColumns);
     CRC32C checksum = new CRC32C();
-    try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(copyPath), checksum)) {
+    try (ColumnPipeline rowGroups =
+        new ColumnPipeline(
+            optionalColumns, new CopyingReader(optionalColumns, copiers), /* maxPendingCount= */ 1);
+        OutputStream output = new CheckedOutputStream(Files.newOutputStream(copyPath), checksum)) {
       while (rowGroups.hasRowGroup()) {
         rowGroups.writeRowGroup(encoder);
         encoder.drainTo(output);

@@ -1,5 +1,6 @@
 package dev.lockstep.staging;
 
+import dev.lockstep.common.LoadMemory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -74,7 +75,11 @@ record AdoptedFile(
             footer,
             keyColumns.stream().map(column -> requireNonNull(columns.get(column))).toList());
     List<@Nullable Object[]> keys = new ArrayList<>();
+    LoadMemory memory = LoadMemory.getCurrent();
+    long keyBytes = 0;
     for (@Nullable Object[] key = decoder.readRow(); key != null; key = decoder.readRow()) {
+      keyBytes += RowReader.measureRow(key);
+      memory.reserveBytes(LoadMemory.Purpose.ROW_GROUPS, keyBytes);
       keys.add(key);
     }
     return new PrimaryKey(keyColumns, keyColumns).hashKeys(keys);

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over the rows of a {@link RowSource}. Not thread-safe. */
 public interface RowReader extends AutoCloseable {
+  long BOXED_VALUE_BYTES = 32;
+
   /**
    * Returns the next row, or null at the end. The row is a new array with one element for each
    * column of the schema: null, or an instance of {@link TypeKind#getJavaClass} that is in the
@@ -23,7 +25,7 @@ public interface RowReader extends AutoCloseable {
 
   /** Estimates the heap of {@code row}: its texts and blobs, and 32 bytes for each boxed value. */
   static long measureRow(@Nullable Object[] row) {
-    long heapBytes = 32L * row.length;
+    long heapBytes = BOXED_VALUE_BYTES * row.length;
     for (Object value : row) {
       if (value instanceof String text) {
         heapBytes += text.length();

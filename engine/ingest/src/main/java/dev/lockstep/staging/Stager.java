@@ -1,5 +1,7 @@
 package dev.lockstep.staging;
 
+import java.util.function.LongPredicate;
+import dev.lockstep.common.LoadMemory;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
@@ -63,19 +65,29 @@ public final class Stager {
   /** More values would often exceed the size of a packed file without compression. */
   private static final int MAX_FAST_VALUE_COUNT = ParquetTail.MAX_WHOLE_FILE_BYTES / 5;
 
+  /** A packed file is held by itself, in the pack and in the sealed pack. */
+  private static final int PACKED_COPY_COUNT = 3;
+
   private final ObjectStore store;
   private final StagingPrefix prefix;
   private final Path scratchDirectory;
   private final RandomGenerator random;
   private final DataPack pack;
   private final int maxPackBytes;
+  private final LongPredicate packReservation;
   private final Map<FileLocation, byte[]> packedFiles = new LinkedHashMap<>();
   private boolean finished;
 
   /** Creates the stager that writes the attempt's data pack. */
   public Stager(
       ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random) {
-    this(store, prefix, scratchDirectory, random, prefix.getDataPackKey(), MAX_PACK_BYTES);
+    this(store, prefix, scratchDirectory, random, _ -> true);
+  }
+
+  /** A file is packed only if {@code packReservation} grants the bytes of heap that this takes. */
+  public Stager(
+      ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random, LongPredicate packReservation) {
+    this(store, prefix, scratchDirectory, random, prefix.getDataPackKey(), MAX_PACK_BYTES, packReservation);
   }
 
   private Stager(
@@ -84,13 +96,14 @@ public final class Stager {
       Path scratchDirectory,
       RandomGenerator random,
       String packKey,
-      int maxPackBytes) {
+      int maxPackBytes, LongPredicate packReservation) {
     this.store = store;
     this.prefix = prefix;
     this.scratchDirectory = scratchDirectory;
     this.random = random;
     this.pack = new DataPack(packKey);
     this.maxPackBytes = maxPackBytes;
+    this.packReservation = packReservation;
   }
 
   /**
@@ -100,7 +113,7 @@ public final class Stager {
   public static Stager createPartial(
       ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random) {
     return new Stager(
-        store, prefix, scratchDirectory, random, prefix.generatePackKey(random), MAX_PACK_BYTES);
+        store, prefix, scratchDirectory, random, prefix.generatePackKey(random), MAX_PACK_BYTES, _ -> true);
   }
 
   /**
@@ -109,7 +122,7 @@ public final class Stager {
    */
   public Stager withoutPacking() {
     return new Stager(
-        store, prefix, scratchDirectory, random, pack.getObjectKey(), /* maxPackBytes= */ 0);
+        store, prefix, scratchDirectory, random, pack.getObjectKey(), /* maxPackBytes= */ 0, packReservation);
   }
 
   /**
@@ -123,7 +136,9 @@ public final class Stager {
     try (ColumnReader reader =
         schema.hasPrimaryKey() ? null : source.openColumnReader(schema).orElse(null)) {
       if (reader != null) {
-        return stageColumns(schema, new ColumnPipeline(schema.columns(), reader));
+        try (ColumnPipeline rowGroups = new ColumnPipeline(schema.columns(), reader)) {
+          return stageColumns(schema, rowGroups);
+        }
       }
       Optional<ColumnBatch> batch = source.readBatch(schema);
       if (batch.isPresent()) {
@@ -138,6 +153,10 @@ public final class Stager {
   }
 
   private StagedFile stageBuffers(TableSchema schema, List<ColumnBuffer> buffers) {
+    LoadMemory.getCurrent()
+        .reserveBytes(
+            LoadMemory.Purpose.ROW_GROUPS,
+            buffers.stream().mapToLong(ColumnBuffer::estimateEncodingBytes).sum());
     PrimaryKey primaryKey = new PrimaryKey(schema);
     Optional<KeyHashes> keyHashes = primaryKey.hashColumns(buffers);
     int rowCount = buffers.getFirst().getRowCount();
@@ -159,7 +178,7 @@ public final class Stager {
           Futures.await(uploads.get(uploads.size() - MAX_CONCURRENT_UPLOADS));
         }
         ParquetEncoder encoder = new ParquetEncoder(schema.columns());
-        LocalFile file = writeScratchFile(rowGroups, encoder);
+        LocalFile file = writeScratchFile(encoder, () -> rowGroups.writeRowGroup(encoder), rowGroups::hasRowGroup);
         uploads.add(uploader.submit(() -> describeFile(schema, encoder, moveFile(file))));
       }
     }
@@ -168,15 +187,19 @@ public final class Stager {
         .toList();
   }
 
-  private LocalFile writeScratchFile(ColumnPipeline rowGroups, ParquetEncoder encoder)
+  private interface RowGroupCheck {
+    boolean hasRowGroup() throws IOException;
+  }
+
+  private LocalFile writeScratchFile(ParquetEncoder encoder, Runnable rowGroupWriter, RowGroupCheck rowGroups)
       throws IOException {
     Path file = createScratchFile();
     CRC32C checksum = new CRC32C();
     try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(file), checksum)) {
       do {
-        rowGroups.writeRowGroup(encoder);
+        rowGroupWriter.run();
         encoder.drainTo(output);
-      } while (encoder.getSize() < TARGET_FILE_BYTES && rowGroups.hasRowGroup());
+      } while (encoder.getSize() < TARGET_FILE_BYTES && !encoder.isFooterFull() && rowGroups.hasRowGroup());
       output.write(encoder.finish());
       return new LocalFile(file, (int) checksum.getValue());
     } catch (IOException | RuntimeException e) {
@@ -208,27 +231,34 @@ public final class Stager {
     List<StagedFile> files = new ArrayList<>();
     try (RowReader reader = source.openReader(schema)) {
       RowGroupReader rowGroups = new RowGroupReader(schema, reader);
-      List<@Nullable Object[]> rows = rowGroups.readRowGroup();
-      while (!rows.isEmpty()) {
-        Optional<KeyHashes> keyHashes = new PrimaryKey(schema).hashKeys(rows);
-        List<@Nullable Object[]> firstRows = rows;
+      while (rowGroups.hasRowGroup()) {
         // Keys are deduplicated per row group, so a file of a keyed table holds only one.
-        if (schema.hasPrimaryKey() || rowGroups.isExhausted()) {
-          DataFile file =
-              stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(firstRows));
-          files.add(new StagedFile(file, keyHashes));
-          rows = rowGroups.readRowGroup();
-          continue;
-        }
-        ParquetEncoder encoder = new ParquetEncoder(schema.columns());
-        do {
-          encoder.writeRowGroup(rows);
-          rows = rowGroups.readRowGroup();
-        } while (!rows.isEmpty() && encoder.getSize() < TARGET_FILE_BYTES);
-        files.add(new StagedFile(finishFile(schema, encoder), keyHashes));
+        files.add(
+            schema.hasPrimaryKey() || rowGroups.isExhausted()
+                ? stageRowGroup(schema, rowGroups.takeRowGroup())
+                : stageRowGroups(schema, rowGroups));
       }
     }
     return files;
+  }
+
+  private StagedFile stageRowGroup(TableSchema schema, List<@Nullable Object[]> rows) {
+    Optional<KeyHashes> keyHashes = new PrimaryKey(schema).hashKeys(rows);
+    return new StagedFile(
+        stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(rows)), keyHashes);
+  }
+
+  /** Stages the next row groups as one file, of which only one row group is on the heap. */
+  private StagedFile stageRowGroups(TableSchema schema, RowGroupReader rowGroups) {
+    ParquetEncoder encoder = new ParquetEncoder(schema.columns());
+    try {
+      LocalFile file =
+          writeScratchFile(
+              encoder, () -> encoder.writeRowGroup(rowGroups.takeRowGroup()), rowGroups::hasRowGroup);
+      return new StagedFile(describeFile(schema, encoder, moveFile(file)), Optional.empty());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write to scratchDirectory=" + scratchDirectory, e);
+    }
   }
 
   /**
@@ -333,7 +363,8 @@ public final class Stager {
   private synchronized Optional<FileLocation> tryPackFile(byte[] content) {
     checkState(!finished, "pack %s is already finished", pack.getObjectKey());
     if (content.length > ParquetTail.MAX_WHOLE_FILE_BYTES
-        || pack.getSize() + content.length > maxPackBytes) {
+        || pack.getSize() + content.length > maxPackBytes
+ || !packReservation.test((long) PACKED_COPY_COUNT * content.length)) {
       return Optional.empty();
     }
     FileLocation location = pack.addFile(content);

@@ -52,19 +52,19 @@ final class BulkParquetLoader {
         if (!uploads.isEmpty()) {
           Futures.await(uploads.getLast());
         }
-        uploads.add(uploader.submit(() -> moveToStore(workspace.getStager(), schema, output)));
+        Stager stager = workspace.getStager();
+        uploads.add(
+            uploader.submit(
+                () -> {
+                  StagedFile staged = workspace.runLoad(() -> stager.adoptFile(schema, output));
+                  Files.delete(output.path());
+                  return staged;
+                }));
       }
       return uploads.stream().map(upload -> Futures.await(upload)).toList();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot convert " + input.path(), e);
     }
-  }
-
-  private static StagedFile moveToStore(Stager stager, TableSchema schema, LocalFile file)
-      throws IOException {
-    StagedFile staged = stager.adoptFile(schema, file);
-    Files.delete(file.path());
-    return staged;
   }
 
   /** Returns one file's worth of rows from row {@code start} on, with the last row of each key. */

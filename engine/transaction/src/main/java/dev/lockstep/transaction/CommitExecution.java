@@ -1,5 +1,7 @@
 package dev.lockstep.transaction;
 
+import java.util.function.Supplier;
+import dev.lockstep.common.MemoryBudget;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.lockstep.commit.Attempt;
@@ -77,12 +79,17 @@ final class CommitExecution {
     this.request = request;
     this.connection = connection;
     this.cancellation = cancellation;
-    this.fingerprint = RequestFingerprints.compute(request);
+    this.fingerprint = runLoad(() -> RequestFingerprints.compute(request));
     this.baseVersion =
         request.base() instanceof BaseVersion.Numbered(long version)
             ? OptionalLong.of(version)
             : OptionalLong.empty();
     this.cachedTables = findCachedTables();
+  }
+
+  /** The fingerprint of an Arrow file needs its batches. */
+  private <T> T runLoad(Supplier<T> load) {
+    return dependencies.engine().getMemoryBudget().getLoadQueue().runLoad(cancellation::checkActive, load);
   }
 
   CommitResult run() {
@@ -120,11 +127,12 @@ final class CommitExecution {
       case OpenResult.Finished(Outcome outcome) -> Optional.of(toResult(outcome, true));
       case OpenResult.Opened(Attempt attempt) -> {
         try (attempt;
+ MemoryBudget.Lease packMemory = dependencies.engine().getMemoryBudget().openBufferLease();
             var _ =
                 baseVersion.isPresent()
                     ? dependencies.resolver().holdHistory(baseVersion.getAsLong())
                     : null) {
-          yield executeAndSubmit(attempt);
+          yield executeAndSubmit(attempt, packMemory);
         } catch (LockstepException e) {
           throw translateFailure(e);
         } finally {
@@ -158,7 +166,7 @@ final class CommitExecution {
     }
   }
 
-  private Optional<CommitResult> executeAndSubmit(Attempt attempt) {
+  private Optional<CommitResult> executeAndSubmit(Attempt attempt, MemoryBudget.Lease packMemory) {
     // Validation follows the opening of the attempt, so that a retry replays instead of failing.
     RequestValidator.checkRequest(request);
     baseVersion.ifPresent(dependencies.resolver()::pinHistory);
@@ -166,7 +174,7 @@ final class CommitExecution {
     long startNanos = scheduler.getNanos();
     Workspace workspace;
     try {
-      workspace = executeOperations(attempt);
+      workspace = executeOperations(attempt, packMemory);
     } catch (LockstepException e) {
       request.verifyUploads();
       if (request.clientAttemptId() != null && e.getCode() == ErrorCode.CONFLICT) {
@@ -178,7 +186,7 @@ final class CommitExecution {
         throw e;
       }
       cachedTables = Map.of();
-      workspace = executeOperations(attempt);
+      workspace = executeOperations(attempt, packMemory);
     }
     request.verifyUploads();
     cancellation.checkActive();
@@ -219,14 +227,14 @@ final class CommitExecution {
         : ConflictRecording.NONE;
   }
 
-  private Workspace executeOperations(Attempt attempt) {
+  private Workspace executeOperations(Attempt attempt, MemoryBudget.Lease packMemory) {
     Workspace workspace =
         new Workspace(
             dependencies.engine(),
             request.rights(),
             baseVersion,
             this::getSnapshot,
-            () -> dependencies.createStager(attempt),
+            () -> dependencies.createStager(attempt.getStagingPrefix(), packMemory),
             cachedTables);
     workspace.setCancellation(cancellation);
     OperationExecutor executor =

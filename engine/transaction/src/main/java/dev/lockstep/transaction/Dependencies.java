@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
@@ -30,12 +31,10 @@ record Dependencies(
     SnapshotResolver resolver,
     QueryEngine engine,
     ObjectStore store) {
-  Stager createStager(Attempt attempt) {
-    return createStager(attempt.getStagingPrefix());
-  }
-
-  Stager createStager(StagingPrefix prefix) {
-    return new Stager(store, prefix, config.scratchDirectory(), config.scheduler().getRandom());
+  /** The stager's pack is on the heap until the caller closes {@code packMemory}. */
+  Stager createStager(StagingPrefix prefix, MemoryBudget.Lease packMemory) {
+    return new Stager(
+        store, prefix, config.scratchDirectory(), config.scheduler().getRandom(), packMemory::tryRetainBytes);
   }
 
   /** Completes {@code attempt} with its data pack, and submits it. */

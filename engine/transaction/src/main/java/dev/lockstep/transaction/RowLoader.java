@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.staging.Stager;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -69,7 +70,7 @@ final class RowLoader {
   private List<StagedFile> stageRows(BoundTable table, RowSource source) {
     // Without keys to deduplicate, the stager's columnar path is faster than DuckDB.
     Optional<LocalParquet> parquet =
-        table.schema().hasPrimaryKey() ? source.findLocalParquet(table.schema()) : Optional.empty();
+        table.schema().hasPrimaryKey() ? workspace.runLoad(() -> source.findLocalParquet(table.schema())) : Optional.empty();
     if (parquet.isPresent() && BulkParquetLoader.canLoad(parquet.get())) {
       try {
         return BulkParquetLoader.stageFile(workspace, table, parquet.get());
@@ -82,8 +83,9 @@ final class RowLoader {
         LOG.info("loading table={} row by row after code={}", table.name(), e.getCode());
       }
     }
-    try (ThrottledSource throttled = new ThrottledSource(source, workspace.getCancellation())) {
-      return workspace.getStager().stageRows(table.schema(), throttled);
+    Stager stager = workspace.getStager();
+    try {
+      return workspace.runLoad(() -> stager.stageRows(table.schema(), source));
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }

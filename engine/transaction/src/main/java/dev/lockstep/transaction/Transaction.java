@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.common.MemoryBudget;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.commit.Attempt;
@@ -43,6 +44,7 @@ public final class Transaction implements AutoCloseable {
   private final boolean canCommit;
   private String key;
   private boolean hasCallerKey;
+  private final MemoryBudget.Lease packMemory;
   private final Workspace workspace;
   private final OperationExecutor executor;
   private @Nullable Attempt attempt;
@@ -60,6 +62,7 @@ public final class Transaction implements AutoCloseable {
     this.key =
         "transaction-"
             + StagingPrefix.generate(dependencies.config().scheduler().getRandom()).attemptId();
+    this.packMemory = dependencies.engine().getMemoryBudget().openBufferLease();
     this.workspace =
         new Workspace(
             dependencies.engine(),
@@ -68,9 +71,9 @@ public final class Transaction implements AutoCloseable {
             () -> snapshot,
             () ->
                 clientAttemptId == null
-                    ? dependencies.createStager(getAttempt())
+                    ? dependencies.createStager(getAttempt().getStagingPrefix(), packMemory)
                     : dependencies
-                        .createStager(new StagingPrefix(clientAttemptId))
+                        .createStager(new StagingPrefix(clientAttemptId), packMemory)
                         .withoutPacking(),
             Map.of());
     this.executor =
@@ -241,6 +244,7 @@ public final class Transaction implements AutoCloseable {
   @Override
   public void close() {
     ended = true;
+    packMemory.close();
     if (attempt != null) {
       attempt.close();
     }

@@ -1,5 +1,8 @@
 package dev.lockstep.transaction;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.lockstep.query.QueryCancelledException;
+import dev.lockstep.query.Cancellation;
 import static dev.lockstep.transaction.TestWarehouse.createAppend;
 import static dev.lockstep.transaction.TestWarehouse.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -136,6 +139,22 @@ class HistoryTest extends WarehouseTestBase {
 
     assertThat(comparator.compareRows(VEHICLES_NAME, 10, _ -> {}).removedRows())
         .containsExactly(List.of(5L, "East", 5_000_000_000L));
+  }
+
+  @Test
+  void stopsADiffAtACancellation() {
+    long version = warehouse.execute("INSERT INTO fleet.vehicles VALUES (5, 'East', 5)");
+    Cancellation cancellation = new Cancellation();
+    VersionComparator comparator =
+        new VersionComparator(
+            warehouse.getEngine(),
+            warehouse.getSnapshot(initialVersion),
+            warehouse.getSnapshot(version),
+            AccessPolicy.ALLOW_ALL,
+            cancellation);
+
+    assertThatThrownBy(() -> comparator.compareRows(VEHICLES_NAME, 10, _ -> cancellation.cancel()))
+        .isInstanceOf(QueryCancelledException.class);
   }
 
   @Test

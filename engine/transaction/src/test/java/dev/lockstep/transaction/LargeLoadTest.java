@@ -1,5 +1,14 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.input.MemoryRows;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Collections;
+import java.util.concurrent.TimeUnit;
+import dev.lockstep.common.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,7 +33,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads of {@link #ROW_COUNT} rows of 1 MiB. */
 class LargeLoadTest extends WarehouseTestBase {
@@ -37,17 +45,15 @@ class LargeLoadTest extends WarehouseTestBase {
   }
 
   @Test
-  void boundsTheLargeLoadsThatStageAtOnceAndLetsSmallOnesPass() {
-    int loadCount = ThrottledSource.PERMIT_COUNT + 1;
-    Semaphore starts = new Semaphore(0);
+  void boundsTheLargeLoadsThatStageAtOnceAndLetsSmallOnesPass() throws InterruptedException {
+    MemoryBudget budget = warehouse.getEngine().getMemoryBudget();
+    int loadCount = 12;
     Semaphore lastRows = new Semaphore(0);
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     List<CompletableFuture<CommitResult>> loads = new ArrayList<>();
     IntConsumer listener =
         rowIndex -> {
-          if (rowIndex == 0) {
-            starts.release();
-          } else if (rowIndex == ROW_COUNT - 1) {
+          if (rowIndex == ROW_COUNT - 1) {
             lastRows.release();
             resumption.join();
           }
@@ -59,11 +65,17 @@ class LargeLoadTest extends WarehouseTestBase {
     }
 
     try {
-      starts.acquireUninterruptibly(loadCount);
-      lastRows.acquireUninterruptibly(ThrottledSource.PERMIT_COUNT);
+      while (lastRows.availablePermits() + budget.getLoadQueue().getWaiterCount() < loadCount
+          && loads.stream().noneMatch(CompletableFuture::isDone)) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+      }
+      int runningCount = lastRows.availablePermits();
       warehouse.commit(BaseVersion.LATEST, TestWarehouse.createAppend(EVENTS, "{'id':2}"));
-      assertThat(Uninterruptibles.tryAcquireUninterruptibly(lastRows, Duration.ofSeconds(1)))
-          .isFalse();
+
+      assertThat(runningCount).isBetween(1, Runtime.getRuntime().availableProcessors() + 1);
+      assertThat(runningCount).isLessThan(loadCount);
+      assertThat(budget.getUsedBytes()).isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 4);
+      assertThat(lastRows.tryAcquire(runningCount + 1, 1, TimeUnit.SECONDS)).isFalse();
     } finally {
       resumption.complete(null);
       loads.forEach(CompletableFuture::join);
@@ -91,9 +103,6 @@ class LargeLoadTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-memory-outside-budget.md",
-      withExceptions = AssertionError.class)
   void reservesTheRowsThatItHolds() {
     AtomicLong usedBytes = new AtomicLong();
 
@@ -102,6 +111,24 @@ class LargeLoadTest extends WarehouseTestBase {
         _ -> usedBytes.set(warehouse.getEngine().getMemoryBudget().getUsedBytes()));
 
     assertThat(usedBytes).hasValueGreaterThan(TEXT.length());
+    assertThat(warehouse.getEngine().getMemoryBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void endsAFileOfAWideSparseTableBeforeItsFooterFillsTheHeap() {
+    warehouse.execute(
+        IntStream.range(0, 2_000)
+            .mapToObj(index -> "c" + index + " INTEGER")
+            .collect(Collectors.joining(", ", "CREATE TABLE fleet.sparse (", ")")));
+    TableName name = TableName.parse("fleet.sparse");
+    RowSource rows = MemoryRows.of(Collections.nCopies(12_000, Map.of("c0", 1)));
+
+    warehouse.commit(BaseVersion.LATEST, new Operation.Append(name, RowInput.of(rows)));
+
+    try (var lease = warehouse.getResolver().openSnapshot(new VersionSelector.Latest())) {
+      assertThat(lease.getSnapshot().getTable(name).listEntries(Filter.all())).hasSize(2);
+    }
+    assertThat(warehouse.query("SELECT sum(c0) FROM fleet.sparse")).containsExactly("12000");
   }
 
   /** {@code listener} gets the index of each row before the row is returned. */

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates over one Arrow record batch, and decodes its values to plain Java values. */
 public final class ArrowCursor {
-  private static final int MAX_VALUE_BYTES = 64 << 20;
+  static final int MAX_VALUE_BYTES = 64 << 20;
 
   /** Decodes a value of one vector. Choosing it once spares each value a switch on the type. */
   @FunctionalInterface

@@ -1,5 +1,6 @@
 package dev.lockstep.input.csv;
 
+import dev.lockstep.common.LoadMemory;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,11 +32,22 @@ final class CsvRecords implements Closeable {
 
   private static final int PREFIX_CHARS = 1 << 10;
 
+  /** The parser's buffer doubles, and each field is copied from it. */
+  private static final int HEAP_BYTES_PER_CHAR = 6;
+
+  private static final int HEAP_BYTES_PER_FIELD = 56;
+
+  /** The fields of a shorter record are not counted. */
+  private static final int MIN_RESERVED_CHARS = 32 << 10;
+
+  private final LoadMemory memory = LoadMemory.getCurrent();
+  private final char delimiter;
   private final boolean hasByteOrderMark;
   private final String prefix;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private long recordChars;
+  private long recordHeapBytes;
   private long lineNumber = 1;
 
   /** With {@code trimsFields}, spaces around a field or its quotes are not part of it. */
@@ -52,6 +64,7 @@ final class CsvRecords implements Closeable {
       boolean trimsFields,
       @Nullable String nullText)
       throws IOException {
+    this.delimiter = delimiter;
     BufferedReader text =
         new BufferedReader(
             new InputStreamReader(file.openStream(), options.encoding().newDecoder()));
@@ -87,6 +100,7 @@ final class CsvRecords implements Closeable {
   /** Returns the fields of the next record, or null at the end. */
   @Nullable String @Nullable [] readRecord() throws IOException {
     recordChars = 0;
+    recordHeapBytes = 0;
     lineNumber = parser.getCurrentLineNumber() + 1;
     try {
       return records.hasNext() ? records.next().values() : null;
@@ -143,6 +157,13 @@ final class CsvRecords implements Closeable {
       }
       int readCount = super.read(buffer, offset, length);
       recordChars += readCount;
+      if (readCount > 0 && recordChars > MIN_RESERVED_CHARS) {
+        recordHeapBytes += (long) HEAP_BYTES_PER_CHAR * readCount;
+        for (int index = offset; index < offset + readCount; index++) {
+          recordHeapBytes += buffer[index] == delimiter ? HEAP_BYTES_PER_FIELD : 0;
+        }
+        memory.reserveBytes(LoadMemory.Purpose.INPUT, recordHeapBytes);
+      }
       return readCount;
     }
   }

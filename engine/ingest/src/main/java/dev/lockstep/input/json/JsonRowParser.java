@@ -31,6 +31,11 @@ public final class JsonRowParser {
     this.parser = parser;
   }
 
+  /** Returns the number of values that {@link #parseRow} has read of its current row. */
+  int getValueCount() {
+    return values.size();
+  }
+
   /** Parses the object that starts at the current token. */
   public NamedRow parseRow() throws IOException {
     values.clear();

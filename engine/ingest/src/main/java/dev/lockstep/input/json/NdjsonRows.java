@@ -1,5 +1,8 @@
 package dev.lockstep.input.json;
 
+import java.io.InputStream;
+import java.io.FilterInputStream;
+import dev.lockstep.common.LoadMemory;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -33,6 +36,13 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
   }
 
   private final class ObjectReader extends NamedRowReader {
+    /** The parser's buffer has two bytes for each character, and each text is copied twice. */
+    private static final int HEAP_BYTES_PER_BYTE = 4;
+
+    private static final int HEAP_BYTES_PER_FIELD = 160;
+
+    private final LoadMemory memory = LoadMemory.getCurrent();
+    private long rowBytes;
     private @Nullable JsonParser parser;
     private @Nullable JsonRowParser rowParser;
 
@@ -45,9 +55,10 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
     protected @Nullable NamedRow readNamedRow() throws IOException {
       boolean isFirstToken = parser == null;
       if (parser == null || rowParser == null) {
-        parser = register(FACTORY.createParser(register(file.openStream())));
+        parser = register(FACTORY.createParser(register(new ReservingStream(file.openStream()))));
         rowParser = new JsonRowParser(parser);
       }
+      rowBytes = 0;
       JsonToken token = parser.nextToken();
       // A failed export leaves an empty file, with which an overwrite would empty the table.
       if (token == null && isFirstToken) {
@@ -65,6 +76,24 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
     public String describePosition() {
       return "%s, line %d"
           .formatted(file.displayName(), parser == null ? 1 : parser.currentLocation().getLineNr());
+    }
+
+    /** Reserves the heap of a row while the parser reads it, because rows have no size limit. */
+    private final class ReservingStream extends FilterInputStream {
+      ReservingStream(InputStream input) {
+        super(input);
+      }
+
+      @Override
+      public int read(byte[] buffer, int offset, int length) throws IOException {
+        long fieldCount = rowParser == null ? 0 : rowParser.getValueCount();
+        memory.reserveBytes(
+            LoadMemory.Purpose.INPUT,
+            HEAP_BYTES_PER_BYTE * rowBytes + HEAP_BYTES_PER_FIELD * fieldCount);
+        int readCount = super.read(buffer, offset, length);
+        rowBytes += readCount;
+        return readCount;
+      }
     }
   }
 }

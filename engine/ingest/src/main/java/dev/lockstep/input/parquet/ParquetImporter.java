@@ -1,5 +1,8 @@
 package dev.lockstep.input.parquet;
 
+import dev.lockstep.format.table.FileLocation;
+import java.util.function.Supplier;
+import java.util.function.Function;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ParquetTail;
@@ -28,9 +31,17 @@ import java.util.Optional;
 public final class ParquetImporter {
   private final ObjectStore store;
   private final Stager stager;
+  private final Function<Supplier<List<DataFile>>, List<DataFile>> loadRunner;
 
   /** {@code stager} receives the files that need a conversion. */
   public ParquetImporter(ObjectStore store, Stager stager) {
+    this(store, stager, Supplier::get);
+  }
+
+  /** {@code loadRunner} runs the decoding of each downloaded file, and may repeat it. */
+  public ParquetImporter(
+      ObjectStore store, Stager stager, Function<Supplier<List<DataFile>>, List<DataFile>> loadRunner) {
+    this.loadRunner = loadRunner;
     this.store = store;
     // Compaction merges packed files, which would lose their source URIs.
     this.stager = stager.withoutPacking();
@@ -56,7 +67,7 @@ public final class ParquetImporter {
         store.downloadRange(
             key, 0, store.findSize(key).orElseThrow(() -> new ObjectNotFoundException(key)), copy);
         String displayName = PartitionPaths.markLoadedDirectory(uri, directoryLength);
-        return importCopy(new InputFile(copy, displayName), key, schema);
+        return loadRunner.apply(() -> importCopy(new InputFile(copy, displayName), key, schema));
       } finally {
         Files.deleteIfExists(copy);
       }
@@ -68,8 +79,7 @@ public final class ParquetImporter {
     }
   }
 
-  private List<DataFile> importCopy(InputFile copy, String key, TableSchema schema)
-      throws IOException {
+  private List<DataFile> importCopy(InputFile copy, String key, TableSchema schema) {
     ParquetRows rows = new ParquetRows(copy, InputOptions.DEFAULT);
     Optional<LocalParquet> inspected = rows.inspectFile(schema, /* minRowCount= */ 1);
     if (inspected.isEmpty()) {
@@ -80,12 +90,20 @@ public final class ParquetImporter {
     LocalParquet file = inspected.get();
     return List.of(
         new DataFile(
-            ParquetTail.describeImport(copy.getPath(), key),
+            describeImport(copy.getPath(), key),
             file.rowCount(),
             schema.id(),
             List.copyOf(file.columnNames().keySet()),
             List.copyOf(file.columnNames().values()),
             file.bounds()));
+  }
+
+  private static FileLocation describeImport(Path copy, String key) {
+    try {
+      return ParquetTail.describeImport(copy, key);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot import " + key, e);
+    }
   }
 
   /** Refuses a {@code uri} or a {@code schema} that no import can have. */

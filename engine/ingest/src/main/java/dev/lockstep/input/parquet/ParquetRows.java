@@ -1,5 +1,6 @@
 package dev.lockstep.input.parquet;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
@@ -84,8 +85,9 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
       }
       ValueConverter converter = new ValueConverter(schema, options);
       Map<Integer, ColumnBounds> bounds = new ConcurrentHashMap<>();
+      IntStream indexes = mapping.columns().keySet().stream().mapToInt(Integer::intValue);
       ColumnTasks.runAll(
-          mapping.columns().keySet().parallelStream().mapToInt(Integer::intValue),
+          PageMemory.reserveForColumnThreads(channel, footer) ? indexes.parallel() : indexes,
           index -> {
             Column column = requireNonNull(mapping.columns().get(index));
             new ColumnInspector(

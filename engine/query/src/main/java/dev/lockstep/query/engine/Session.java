@@ -171,13 +171,22 @@ final class Session implements InternalSession {
                     .collect(joining(", ")));
     Path file = createTemporaryPath();
     Execution.CopyResult result = execution.copyToFile(copy, pipe, file);
+    LocalFile written = new LocalFile(file, result.checksum());
+    Path copyPath = createTemporaryPath();
+    return new ParquetOutput(
+        components
+            .database()
+            .getMemoryBudget()
+            .getLoadQueue()
+            .runLoad(execution::checkActive, () -> splitRowGroups(written, columns, copyPath)),
+        result.rowCount());
+  }
+
+  private static LocalFile splitRowGroups(LocalFile file, List<Column> columns, Path copyPath) {
     try {
-      return new ParquetOutput(
-          RowGroupLimits.splitLargeRowGroups(
-              new LocalFile(file, result.checksum()), columns, createTemporaryPath()),
-          result.rowCount());
+      return RowGroupLimits.splitLargeRowGroups(file, columns, copyPath);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot split the row groups of " + file, e);
+      throw new UncheckedIOException("cannot split the row groups of " + file.path(), e);
     }
   }
 

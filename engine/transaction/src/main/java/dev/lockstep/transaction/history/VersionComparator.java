@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.history;
 
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Dataset;
@@ -32,8 +33,12 @@ import org.jspecify.annotations.Nullable;
  * difference. Rows are compared on the columns of {@code after}. Blocking.
  */
 public record VersionComparator(
-    QueryEngine engine, Snapshot before, Snapshot after, AccessPolicy policy) {
+    QueryEngine engine, Snapshot before, Snapshot after, AccessPolicy policy, Cancellation cancellation) {
   public static final int MAX_ROW_LIMIT = 100_000;
+
+  public VersionComparator(QueryEngine engine, Snapshot before, Snapshot after, AccessPolicy policy) {
+    this(engine, before, after, policy, new Cancellation());
+  }
 
   /** Returns the readable tables and views that differ, or only {@code name}, in name order. */
   public List<RelationDiff> compareRelations(@Nullable TableName name) {
@@ -203,6 +208,6 @@ public record VersionComparator(
   }
 
   private InternalSession openSession() {
-    return engine.openReadSession(QueryContext.of(after, policy));
+    return engine.openReadSession(QueryContext.of(after, policy).withCancellation(cancellation));
   }
 }

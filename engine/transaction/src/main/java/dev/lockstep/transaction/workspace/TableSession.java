@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.workspace;
 
+import dev.lockstep.format.data.LocalFile;
+import dev.lockstep.staging.Stager;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
@@ -264,10 +266,9 @@ public final class TableSession implements AutoCloseable {
 
   private StagedFile stageFile(String sql, List<Column> columns) {
     try {
-      return workspace
-          .getStager()
-          .adoptFile(
-              table.schema(), session.copyToParquet(sql, columns, ROW_GROUP_ROW_COUNT).file());
+      Stager stager = workspace.getStager();
+      LocalFile file = session.copyToParquet(sql, columns, ROW_GROUP_ROW_COUNT).file();
+      return workspace.runLoad(() -> stager.adoptFile(table.schema(), file));
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.workspace;
 
+import dev.lockstep.common.LoadQueue;
 import com.google.common.base.Suppliers;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -113,6 +114,11 @@ public final class Workspace {
 
   public ReadTracker getReads() {
     return reads;
+  }
+
+  /** Runs {@code load} when its memory is free. See {@link LoadQueue#runLoad}. */
+  public <T> T runLoad(Supplier<T> load) {
+    return engine.getMemoryBudget().getLoadQueue().runLoad(cancellation::checkActive, load);
   }
 
   public Stager getStager() {

@@ -1,5 +1,7 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.server.query.Caller;
+import dev.lockstep.query.Cancellation;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -89,9 +91,21 @@ final class HistoryApi {
   }
 
   private void sendDiff(Exchange exchange, Snapshot before, Snapshot after) throws IOException {
+    Caller caller =
+        new Caller(exchange.getPrincipal(), exchange.monitorConnection(), new Cancellation());
+    String description = "DIFF FROM VERSION %d TO %d".formatted(before.getVersion(), after.getVersion());
+    Runnable deregistration = services.statements().registerQuery(caller, description, null);
+    try {
+      exchange.sendJson(computeDiff(exchange, before, after, caller.cancellation()));
+    } finally {
+      deregistration.run();
+    }
+  }
+
+  private ObjectNode computeDiff(Exchange exchange, Snapshot before, Snapshot after, Cancellation cancellation) {
     VersionComparator comparator =
         new VersionComparator(
-            services.engine(), before, after, exchange.getPrincipal().grants()::canRead);
+            services.engine(), before, after, exchange.getPrincipal().grants()::canRead, cancellation);
     Optional<TableName> table = findTable(exchange);
     ObjectNode body =
         Json.createObject()
@@ -115,7 +129,7 @@ final class HistoryApi {
               });
       body.set("rows", formatRows(rows));
     }
-    exchange.sendJson(body);
+    return body;
   }
 
   private static ObjectNode formatDiff(RelationDiff diff) {

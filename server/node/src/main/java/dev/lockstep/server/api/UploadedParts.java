@@ -41,7 +41,11 @@ final class UploadedParts implements AutoCloseable {
   private static final int MAX_MEMORY_PART_BYTES = 1 << 20;
   private static final int MAX_MEMORY_BYTES = 4 << 20;
 
+  /** Below the size that the budget never refuses. */
+  private static final int MIN_SPOOL_BUFFER_BYTES = 32 << 10;
+
   private final Path directory;
+  private final MemoryBudget budget;
   private final MemoryBudget.Lease memory;
   private final List<Path> spooledPaths = new ArrayList<>();
   private final Map<String, Function<InputOptions, RowSource>> uploadsByName =
@@ -50,7 +54,8 @@ final class UploadedParts implements AutoCloseable {
   private final Set<String> openedNames = new HashSet<>();
   private int memoryBytes;
 
-  UploadedParts(Path directory, MemoryBudget.Lease memory) {
+  UploadedParts(Path directory, MemoryBudget budget, MemoryBudget.Lease memory) {
+    this.budget = budget;
     this.memory = memory;
     this.directory = directory;
   }
@@ -62,28 +67,33 @@ final class UploadedParts implements AutoCloseable {
     }
     InputFormat format = InputFormat.fromContentType(part.contentType());
     String displayName = requireNonNullElse(part.fileName(), part.name());
-    int maxLength =
-        format == InputFormat.PARQUET
-            ? 0
-            : Math.min(MAX_MEMORY_PART_BYTES, MAX_MEMORY_BYTES - memoryBytes);
-    byte[] prefix = content.readNBytes(maxLength);
-    if (prefix.length < maxLength) {
-      memory.reserveBytes(prefix.length);
-      memoryBytes += prefix.length;
-      uploadsByName.put(
-          part.name(), options -> InputFiles.open(prefix, format, displayName, options));
-    } else {
-      Path file = spoolContent(prefix, content);
-      uploadsByName.put(
-          part.name(), options -> InputFiles.open(file, format, displayName, options));
+    // A slow client can keep the buffers for long, and without them the part goes to the disk.
+    try (MemoryBudget.Lease buffers = budget.openBufferLease()) {
+      boolean hasBuffers = buffers.tryRetainBytes(MAX_MEMORY_PART_BYTES + SPOOL_BUFFER_BYTES);
+      int maxLength =
+          format == InputFormat.PARQUET || !hasBuffers
+              ? 0
+              : Math.min(MAX_MEMORY_PART_BYTES, MAX_MEMORY_BYTES - memoryBytes);
+      byte[] prefix = content.readNBytes(maxLength);
+      if (prefix.length < maxLength) {
+        memory.reserveBytes(prefix.length);
+        memoryBytes += prefix.length;
+        uploadsByName.put(
+            part.name(), options -> InputFiles.open(prefix, format, displayName, options));
+      } else {
+        Path file =
+            spoolContent(prefix, content, hasBuffers ? SPOOL_BUFFER_BYTES : MIN_SPOOL_BUFFER_BYTES);
+        uploadsByName.put(
+            part.name(), options -> InputFiles.open(file, format, displayName, options));
+      }
     }
   }
 
-  private Path spoolContent(byte[] prefix, InputStream content) {
+  private Path spoolContent(byte[] prefix, InputStream content, int bufferBytes) {
     Path file = directory.resolve(UUID.randomUUID().toString());
     spooledPaths.add(file);
     CRC32C checksum = new CRC32C();
-    byte[] buffer = new byte[SPOOL_BUFFER_BYTES];
+    byte[] buffer = new byte[bufferBytes];
     try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(file), checksum)) {
       output.write(prefix);
       for (int length; (length = fillBuffer(content, buffer)) > 0; ) {

@@ -70,6 +70,7 @@ final class BinaryRecords {
         throw new InvalidInputException(
             "the row exceeds MAX_RECORD_BYTES=" + CopyRecords.MAX_RECORD_BYTES);
       }
+      CopyRecords.reserveRecord(recordLength);
       byte[] field = new byte[length];
       input.readFully(field);
       fields.add(field);

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.copy;
 
+import dev.lockstep.common.LoadMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.parquet.InvalidInputException;
@@ -159,7 +160,15 @@ final class CopyRecords {
     if (fieldLength == field.length) {
       field = Arrays.copyOf(field, 2 * fieldLength);
     }
+    if (recordLength % BUFFER_BYTES == 0) {
+      reserveRecord(recordLength);
+    }
     field[fieldLength++] = (byte) value;
+  }
+
+  /** A field is held as bytes and as a value, and its buffer doubles. */
+  static void reserveRecord(long recordLength) {
+    LoadMemory.getCurrent().reserveBytes(LoadMemory.Purpose.INPUT, 3 * recordLength);
   }
 
   private int readByte() throws IOException {

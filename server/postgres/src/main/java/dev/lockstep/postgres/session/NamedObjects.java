@@ -24,7 +24,7 @@ final class NamedObjects {
   private final MemoryBudget.Lease memory;
 
   NamedObjects(MemoryBudget budget) {
-    memory = budget.openLease();
+    memory = budget.openSessionLease();
   }
 
   /** Adds a statement. Only the unnamed one is replaced implicitly. */

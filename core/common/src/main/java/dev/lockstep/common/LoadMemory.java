@@ -1,0 +1,66 @@
+package dev.lockstep.common;
+
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap of one run of a load. Readers and encoders declare what they are about to hold. If that
+ * is not free, the run ends with an exception, and {@link LoadQueue} starts another one later. So
+ * no load waits while it holds memory. Only the thread of the run may use it.
+ */
+public final class LoadMemory {
+  /** Each purpose keeps the largest size that was declared for it. */
+  public enum Purpose {
+    FOOTER,
+    /** Pages, batches or records, as the input format has them. */
+    INPUT,
+    /** Converted values and their encoded forms. */
+    ROW_GROUPS
+  }
+
+  private static final ScopedValue<LoadMemory> CURRENT = ScopedValue.newInstance();
+
+  /** Null outside a node's load, where nothing is reserved. */
+  private final LoadQueue.@Nullable Grant grant;
+
+  private final Runnable checkpoint;
+  private final long[] bytesByPurpose = new long[Purpose.values().length];
+
+  LoadMemory(LoadQueue.@Nullable Grant grant, Runnable checkpoint) {
+    this.grant = grant;
+    this.checkpoint = checkpoint;
+  }
+
+  /** Returns the memory of the load that runs on this thread, or one without a limit. */
+  public static LoadMemory getCurrent() {
+    return CURRENT.isBound() ? CURRENT.get() : new LoadMemory(null, () -> {});
+  }
+
+  <T> T runAsCurrent(Supplier<T> load) {
+    return ScopedValue.where(CURRENT, this).call(load::get);
+  }
+
+  /**
+   * Raises the reservation for {@code purpose} to {@code byteCount}. Callers must let a {@link
+   * LockstepException} propagate.
+   */
+  public void reserveBytes(Purpose purpose, long byteCount) {
+    if (grant != null && byteCount > bytesByPurpose[purpose.ordinal()]) {
+      bytesByPurpose[purpose.ordinal()] = byteCount;
+      grant.ensureBytes(Arrays.stream(bytesByPurpose).sum());
+    }
+  }
+
+  /** Declares that the load occupies a thread for long, however little memory it needs. */
+  public void markLarge() {
+    if (grant != null) {
+      grant.ensureLarge();
+    }
+  }
+
+  /** Throws if the load was cancelled. */
+  public void checkActive() {
+    checkpoint.run();
+  }
+}
