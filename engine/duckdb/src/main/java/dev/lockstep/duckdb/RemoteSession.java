@@ -1,5 +1,6 @@
 package dev.lockstep.duckdb;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.ErrorCode;
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * A DuckDB connection that outlives its process. One thread uses it; any thread may disconnect it.
  *
  * <p>When a shared process fails, the responsible statement is unknown. So each of its statements
- * is repeated in the isolated process, where only the responsible one fails again.
+ * is repeated in the isolated process, where only the responsible one fails again. One that has
+ * returned rows is repeated in a new shared process, because its reader may be slow, and continues
+ * if the same rows come again.
  */
 final class RemoteSession {
   private static final int MAX_ATTEMPTS = 5;
@@ -44,6 +47,10 @@ final class RemoteSession {
   /** The requests that recreate the temporary objects on a new connection. */
   private final List<Message> stateRequests = new ArrayList<>();
 
+  private @Nullable Message currentRequest;
+  private ResultPrefix prefix = new ResultPrefix();
+  private int resumptionCount;
+  private boolean hasResumedAfterFailure;
   private boolean stateObserved;
   private int suspicionCount;
   private int stopCount;
@@ -64,6 +71,12 @@ final class RemoteSession {
 
   /** Returns the result of {@code request}, or its first part. */
   Message sendRequest(Message request) {
+    currentRequest = request;
+    prefix = new ResultPrefix();
+    return prefix.addPart(startRequest(request));
+  }
+
+  private Message startRequest(Message request) {
     if (!stateObserved && !isIsolated() && isQuarantined()) {
       disconnect();
     }
@@ -106,6 +119,27 @@ final class RemoteSession {
 
   /** Returns the next part of the current result. */
   Message receivePart() {
+    boolean isResuming = false;
+    ExitCause cause = ExitCause.STOPPED;
+    while (true) {
+      try {
+        if (!isResuming) {
+          return prefix.addPart(readPart());
+        }
+        Optional<Message> next =
+            prefix.skipPrefix(startRequest(requireNonNull(currentRequest)), this::readPart);
+        if (next.isPresent()) {
+          return prefix.addPart(next.get());
+        }
+        throw abortAfterExit(cause, /* responsible= */ false);
+      } catch (LostConnectionException _) {
+        cause = prepareResumption();
+        isResuming = true;
+      }
+    }
+  }
+
+  private Message readPart() {
     Lease current = getLease();
     execution.checkActive();
     try {
@@ -114,9 +148,25 @@ final class RemoteSession {
       handleSharedMemoryError(e, false);
       throw e;
     } catch (IOException e) {
-      handleLostConnection(false);
-      throw new UncheckedIOException(e);
+      throw new LostConnectionException(e);
     }
+  }
+
+  /** Returns why the process of a started result ended, if the request may be repeated. */
+  private ExitCause prepareResumption() {
+    ExitCause cause = awaitExitCause();
+    boolean responsible = isResponsible(cause);
+    disconnect();
+    // The statement may be the cause of a failure, so it gets only one more shared process.
+    boolean isFailure = cause != ExitCause.STOPPED;
+    if (responsible
+        || stateObserved
+        || ++resumptionCount >= MAX_ATTEMPTS
+        || (isFailure && hasResumedAfterFailure)) {
+      throw abortAfterExit(cause, responsible);
+    }
+    hasResumedAfterFailure |= isFailure;
+    return cause;
   }
 
   /** Notes that the caller has seen rows. Recreated temporary tables might contradict them. */
@@ -203,29 +253,42 @@ final class RemoteSession {
 
   /** Returns only if the request is {@code repeatable} and not known to be the cause. */
   private void handleLostConnection(boolean repeatable) {
+    ExitCause cause = awaitExitCause();
+    boolean responsible = isResponsible(cause);
+    disconnect();
+    // After several stops a statement leaves the shared process too, or it might never finish.
+    suspicionCount += cause == ExitCause.STOPPED && ++stopCount == 1 ? 0 : 1;
+    if (!repeatable || responsible) {
+      throw abortAfterExit(cause, responsible);
+    }
+  }
+
+  private ExitCause awaitExitCause() {
     if (Thread.currentThread().isInterrupted()) {
       execution.abort(
           new LockstepException(ErrorCode.UNAVAILABLE, "the statement was interrupted"));
     }
     execution.checkActive();
-    ExitCause cause = execution.await(requireNonNull(process).reportLostConnection());
-    // One SIGKILL may come from anyone. A second one is taken for the kernel's lack of memory.
-    boolean responsible =
-        isIsolated()
-            && cause != ExitCause.STOPPED
-            && (cause != ExitCause.KILLED || ++isolatedKillCount > 1);
-    disconnect();
-    // After several stops a statement leaves the shared process too, or it might never finish.
-    suspicionCount += cause == ExitCause.STOPPED && ++stopCount == 1 ? 0 : 1;
-    if (repeatable && !responsible) {
-      return;
-    }
+    return execution.await(requireNonNull(process).reportLostConnection());
+  }
+
+  /** One SIGKILL may come from anyone. A second one is taken for the kernel's lack of memory. */
+  private boolean isResponsible(ExitCause cause) {
+    return isIsolated()
+        && cause != ExitCause.STOPPED
+        && (cause != ExitCause.KILLED || ++isolatedKillCount > 1);
+  }
+
+  /** Ends the execution, and throws its first cause. */
+  private RuntimeException abortAfterExit(ExitCause cause, boolean responsible) {
     if (cause != ExitCause.STOPPED) {
       quarantineShape(responsible && cause == ExitCause.CRASH);
     }
-    execution.abort(
-        ErrorTranslator.translateExit(responsible ? cause : ExitCause.STOPPED, settings));
+    RuntimeException error =
+        ErrorTranslator.translateExit(responsible ? cause : ExitCause.STOPPED, settings);
+    execution.abort(error);
     execution.checkActive();
+    return error;
   }
 
   /** Returns only if the request is {@code repeatable}. Its repetition or its retry runs alone. */
@@ -273,6 +336,12 @@ final class RemoteSession {
     if (isolated) {
       isolated = false;
       processes.getIsolationPermit().release();
+    }
+  }
+
+  private static final class LostConnectionException extends UncheckedIOException {
+    LostConnectionException(IOException cause) {
+      super(cause);
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.lockstep.duckdb;
 
+import java.util.Arrays;
+import java.io.IOException;
+import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What one statement's use of a DuckDB process does to the statements of other clients. */
 final class NeighborIsolationTest {
   private static final String STREAM = "FROM range(2000000)";
+  private static final String RANDOM_STREAM = "SELECT random() FROM range(2000000)";
 
   private final ProcessGroup processes = Supervisor.getInstance().getGroup(Workload.QUERIES);
   private Database database;
@@ -88,7 +92,7 @@ final class NeighborIsolationTest {
   void isolatesAShapeWhoseCancellationEndedTheProcess() {
     expireUnstoppableStatement();
     Execution stream = openExecution("stream");
-    stream.startQuery(STREAM);
+    stream.startQuery(RANDOM_STREAM);
 
     expireUnstoppableStatement();
 
@@ -99,13 +103,65 @@ final class NeighborIsolationTest {
   @ExpectedToFail(
       value = "journal/bug-duckdb-restart-breaks-streams.md",
       withExceptions = LockstepException.class)
-  void keepsAStreamWhileAnotherStatementEndsTheProcess() {
+  void keepsAnUnrepeatableStreamWhileAnotherStatementEndsTheProcess() {
     Execution stream = openExecution("stream");
-    stream.startQuery(STREAM);
+    stream.startQuery(RANDOM_STREAM);
 
     expireUnstoppableStatement();
 
     assertThat(countRemainingRows(stream)).isPositive();
+  }
+
+  @Test
+  void keepsAStreamWhileAnotherStatementEndsTheProcess() {
+    Execution stream = openExecution("stream");
+    RowBatch firstBatch = stream.startQuery(STREAM);
+
+    expireUnstoppableStatement();
+
+    assertThat(firstBatch.rows().size() + countRemainingRows(stream)).isEqualTo(2_000_000);
+  }
+
+  @Test
+  void continuesRowsWithoutAGapAfterACrash() {
+    Execution stream = openExecution("stream");
+    long expectedValue = 0;
+
+    for (RowBatch batch = stream.startQuery(STREAM); ; batch = stream.readBatch()) {
+      long firstValue = expectedValue;
+      for (var row : batch.rows()) {
+        assertThat(row.getFirst()).isEqualTo(expectedValue++);
+      }
+      if (firstValue <= 500_000 && expectedValue > 500_000) {
+        killProcesses();
+      }
+      if (batch.last()) {
+        break;
+      }
+    }
+
+    assertThat(expectedValue).isEqualTo(2_000_000);
+  }
+
+  @Test
+  void continuesAnArrowStreamAfterACrash() throws IOException {
+    String sql = "SELECT range, md5(range::TEXT), nullif(range % 3, 0) FROM range(1000000)";
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    openExecution("export").startArrowQuery(sql).writeTo(expected);
+    ByteArrayOutputStream actual =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            if (size() <= 5_000_000 && size() + length > 5_000_000) {
+              killProcesses();
+            }
+            super.write(bytes, offset, length);
+          }
+        };
+
+    openExecution("export").startArrowQuery(sql).writeTo(actual);
+
+    assertThat(Arrays.mismatch(actual.toByteArray(), expected.toByteArray())).isEqualTo(-1);
   }
 
   @Test
@@ -144,7 +200,7 @@ final class NeighborIsolationTest {
   @Test
   void runsAShapeWhileItsInterruptedReaderStreamsAgain() {
     Execution interrupted = openExecution("export");
-    interrupted.startQuery(STREAM);
+    interrupted.startQuery(RANDOM_STREAM);
     killProcesses();
     assertThatThrownBy(() -> countRemainingRows(interrupted))
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);

@@ -57,7 +57,7 @@ final class ProcessFailureTest {
     session.execute("CREATE TEMP TABLE t AS SELECT random() AS r");
     Object stored = session.startQuery("FROM t").getScalar();
     Execution streaming = openExecution("streaming");
-    streaming.startQuery("FROM range(200000)");
+    streaming.startQuery("SELECT random() FROM range(200000)");
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     CompletableFuture<Object> paused = startPausedQuery(openExecution("paused"), "", resumption);
 
@@ -69,7 +69,7 @@ final class ProcessFailureTest {
     assertFails(ErrorCode.UNAVAILABLE, "retry the statement", () -> readRemainingRows(streaming));
 
     Execution later = openExecution("later");
-    later.startQuery("FROM range(200000)");
+    later.startQuery("SELECT random() FROM range(200000)");
     crashProcess();
     readRemainingRows(later);
   }
