@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.server.service.CarrierMonitor;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.catalog.Catalog;
@@ -191,7 +192,7 @@ final class NodeAssembly {
                 engine,
                 createEmptyDirectory("compaction"),
                 new ClusterDuties(membership, filePusher, rpcClient)));
-    Admission admission = new Admission(engine.getMemoryBudget());
+    Admission admission = new Admission(engine.getMemoryBudget(), shutdown.add(CarrierMonitor.start()));
 
     TokenStore tokens =
         shutdown.add(

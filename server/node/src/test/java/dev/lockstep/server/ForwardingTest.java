@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.server.query.ForwardedQueryHandler;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,7 +56,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query service whose two replicas are mocks. */
 class ForwardingTest extends SingleNodeTest {
@@ -78,12 +78,14 @@ class ForwardingTest extends SingleNodeTest {
   private final Queue<Behavior> behaviors = new ConcurrentLinkedQueue<>();
   private final Queue<Boolean> fatalFlags = new ConcurrentLinkedQueue<>();
   private final AtomicInteger cancelCount = new AtomicInteger();
+  private volatile CompletableFuture<Boolean> carriers = CompletableFuture.completedFuture(true);
   private final List<RpcServer> servers = new ArrayList<>();
   @AutoClose private final RpcClient rpcClient = new RpcClient(SECURITY, MonotonicClock.SYSTEM);
   private final QueryService queries = createService();
 
   @AfterEach
   void stopReplicas() {
+    carriers.complete(true);
     cancelCount.incrementAndGet();
     servers.forEach(RpcServer::close);
   }
@@ -129,12 +131,9 @@ class ForwardingTest extends SingleNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-overloaded-node-answers-late.md",
-      withExceptions = AssertionError.class)
   void refusesAPageThatNoReplicaAdmits() {
     // Such replicas answer pings on their event loops, while their handlers wait for a carrier.
-    behaviors.addAll(List.of(Behavior.STALL, Behavior.STALL));
+    carriers = new CompletableFuture<>();
 
     assertThat(
             CompletableFuture.supplyAsync(this::runQuery, Futures.VIRTUAL_THREADS)
@@ -145,6 +144,10 @@ class ForwardingTest extends SingleNodeTest {
                             : null))
         .succeedsWithin(Duration.ofSeconds(12))
         .isEqualTo(ErrorCode.OVERLOADED);
+    carriers.complete(true);
+    servers.forEach(RpcServer::close);
+    assertThat(fatalFlags).isEmpty();
+    servers.clear();
   }
 
   @Test
@@ -252,9 +255,10 @@ class ForwardingTest extends SingleNodeTest {
 
   private Member startReplica() {
     RpcServer server =
-        RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY);
+        RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY, task -> { var _ = carriers.thenRunAsync(task, Futures.VIRTUAL_THREADS); });
     server.registerStream(
         STREAM_PAGE,
+        ForwardedQueryHandler.START_TIMEOUT,
         (query, sink) -> {
           fatalFlags.add(query.getMayBeFatal());
           handleQuery(server, sink);

@@ -1,5 +1,8 @@
 package dev.lockstep.cluster.rpc;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.Executor;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.cluster.rpc.Frame.Kind;
@@ -48,11 +51,13 @@ public final class RpcServer implements AutoCloseable {
   /** Each running handler holds one, so that {@link #close} can wait for all of them. */
   private final Semaphore permits = new Semaphore(Integer.MAX_VALUE);
 
+  private final Executor handlerExecutor;
   private final Channel listener;
   private final int port;
   private volatile boolean isClosed;
 
-  private RpcServer(InetSocketAddress listenAddress, RpcSecurity security) throws IOException {
+  private RpcServer(InetSocketAddress listenAddress, RpcSecurity security, Executor handlerExecutor) throws IOException {
+    this.handlerExecutor = handlerExecutor;
     byte[] credential = security.deriveCredential();
     SslContext tls =
         security.tls() == null
@@ -103,8 +108,13 @@ public final class RpcServer implements AutoCloseable {
 
   /** Starts listening. A call to a method that is not registered yet fails as unavailable. */
   public static RpcServer start(InetSocketAddress listenAddress, RpcSecurity security) {
+    return start(listenAddress, security, Futures.VIRTUAL_THREADS);
+  }
+
+  /** {@code handlerExecutor} must give each call a thread of its own. */
+  public static RpcServer start(InetSocketAddress listenAddress, RpcSecurity security, Executor handlerExecutor) {
     try {
-      return new RpcServer(listenAddress, security);
+      return new RpcServer(listenAddress, security, handlerExecutor);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot serve RPC on " + listenAddress, e);
     }
@@ -146,17 +156,32 @@ public final class RpcServer implements AutoCloseable {
   /** Registers the {@code handler} of a streaming method. The call ends when it returns. */
   public <Q, R> void registerStream(
       RpcMethod<Q, R> method, BiConsumer<Q, ResponseSink<R>> handler) {
+    registerStream(method, /* startTimeout= */ null, handler);
+  }
+
+  /**
+   * Also refuses a call with {@code OVERLOADED} if its handler gets no thread within {@code
+   * startTimeout}. The caller cannot tell that wait from a slow handler, since pings are answered.
+   */
+  public <Q, R> void registerStream(
+      RpcMethod<Q, R> method, @Nullable Duration startTimeout, BiConsumer<Q, ResponseSink<R>> handler) {
     registerStarter(
         method,
         (request, connection) -> {
           ResponseSink<R> sink = connection.openSink(request.callId(), method.getResponseCodec());
+          BooleanSupplier startClaim =
+              startTimeout == null
+                  ? () -> true
+                  : connection.refuseUnlessStarted(request.callId(), startTimeout);
           startHandler(
               method,
               request,
               connection,
               () -> {
-                handler.accept(method.getRequestCodec().decoder().apply(request.payload()), sink);
-                sink.endCall();
+                if (startClaim.getAsBoolean()) {
+                  handler.accept(method.getRequestCodec().decoder().apply(request.payload()), sink);
+                  sink.endCall();
+                }
               });
         });
   }
@@ -202,7 +227,7 @@ public final class RpcServer implements AutoCloseable {
   private void startHandler(
       RpcMethod<?, ?> method, Frame request, ServerConnection connection, Runnable handler) {
     permits.acquireUninterruptibly();
-    Futures.VIRTUAL_THREADS.execute(
+    handlerExecutor.execute(
         () -> {
           try {
             handler.run();

@@ -1,5 +1,9 @@
 package dev.lockstep.cluster.rpc;
 
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.cluster.rpc.Frame.Kind;
@@ -46,6 +50,23 @@ final class ServerConnection extends FrameHandler {
     ResponseSink<R> sink = new ResponseSink<>(this, callId, codec);
     sinksByCallId.put(callId, sink);
     return sink;
+  }
+
+  /** Returns the action that starts the call, which yields false if the call has been refused. */
+  BooleanSupplier refuseUnlessStarted(int callId, Duration timeout) {
+    AtomicBoolean isPending = new AtomicBoolean(true);
+    Runnable refusal =
+        () -> {
+          if (isPending.getAndSet(false)) {
+            String message =
+                "the request waited %d ms for a thread of an overloaded node; retry later or add nodes"
+                    .formatted(timeout.toMillis());
+            sendResponse(
+                Frame.encodeError(callId, new LockstepException(ErrorCode.OVERLOADED, message)));
+          }
+        };
+    var _ = eventLoop.schedule(refusal, timeout.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> isPending.getAndSet(false);
   }
 
   /** Thread-safe. */

@@ -55,6 +55,7 @@ final class QueryApi {
   }
 
   private void query(Exchange exchange) throws IOException {
+    services.admission().checkQueryAdmissible();
     QueryFields fields = exchange.parseBody(QueryFields::readQuery);
     VersionSelector selector = fields.getSelector();
     Caller caller =

@@ -1,5 +1,6 @@
 package dev.lockstep.server.query;
 
+import java.time.Duration;
 import com.google.common.collect.Lists;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -32,6 +33,9 @@ public final class ForwardedQueryHandler {
           Codec.forMessage(ForwardedQuery.parser()),
           Codec.forBulkMessage(ResultBatch.parser()));
 
+  /** A page is offered to two replicas, and its client expects a refusal within 5 s. */
+  public static final Duration START_TIMEOUT = Duration.ofSeconds(2);
+
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int BUFFER_BYTES = 1024;
 
@@ -46,10 +50,11 @@ public final class ForwardedQueryHandler {
   }
 
   public void register(RpcServer rpcServer) {
-    rpcServer.registerStream(STREAM_PAGE, this::streamPage);
+    rpcServer.registerStream(STREAM_PAGE, START_TIMEOUT, this::streamPage);
   }
 
   private void streamPage(ForwardedQuery query, ResponseSink<ResultBatch> sink) {
+    admission.checkQueryAdmissible();
     // The cancellation is part of the call, so it cannot overtake its statement.
     Caller caller =
         new Caller(

@@ -22,9 +22,11 @@ public final class Admission {
 
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
   private final MemoryBudget memoryBudget;
+  private final CarrierMonitor carriers;
   private volatile boolean isDraining;
 
-  public Admission(MemoryBudget memoryBudget) {
+  public Admission(MemoryBudget memoryBudget, CarrierMonitor carriers) {
+    this.carriers = carriers;
     this.memoryBudget = memoryBudget;
   }
 
@@ -37,6 +39,11 @@ public final class Admission {
           "MAX_CONCURRENT_REQUESTS=%d requests are in progress".formatted(MAX_CONCURRENT_REQUESTS));
     }
     return permits::release;
+  }
+
+  /** Refuses a new query during a flood, before the node has spent any work on it. */
+  public void checkQueryAdmissible() {
+    carriers.checkAdmissible();
   }
 
   public void checkNotDraining() {

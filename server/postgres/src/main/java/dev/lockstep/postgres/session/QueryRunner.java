@@ -118,6 +118,7 @@ final class QueryRunner {
             schemas,
             block.getStartTime());
     try {
+      services.admission().checkQueryAdmissible();
       Page page = services.queries().openPage(createCaller(cancellation), request);
       block.adoptVersion(page);
       settings.recordVersion(Setting.READ_VERSION, page.getVersion());
