@@ -124,6 +124,12 @@ final class ClusterAdmin implements AutoCloseable {
         sendRequest(createRequest(method, url, cluster.token(), fields), TIMEOUT).body());
   }
 
+  /** Returns the response to {@code request}, which may be an error. */
+  JsonNode fetchJson(HttpRequest.Builder request, Duration timeout)
+      throws IOException, InterruptedException {
+    return MAPPER.readTree(sendRequest(request, timeout).body());
+  }
+
   private HttpResponse<String> sendRequest(HttpRequest.Builder request, Duration timeout)
       throws IOException, InterruptedException {
     return http.send(request.timeout(timeout).build(), HttpResponse.BodyHandlers.ofString());

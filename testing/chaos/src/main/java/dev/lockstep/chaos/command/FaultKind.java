@@ -21,6 +21,13 @@ enum FaultKind {
   DUCKDB_KILL,
   /** Concurrent queries that would each fill the heap of a node. */
   QUERY_HEAP,
+  UPLOAD_TEXT,
+  UPLOAD_WIDE_PARQUET,
+  /** Reads whose results or expanded SQL would fill the heap of a node. */
+  EXPANDING_READS,
+  LONG_VIEWS,
+  LONG_DELETE_LISTS,
+  MANY_PREPARED_STATEMENTS,
   QUERY_DISCONNECT,
   QUERY_CANCEL,
   QUERY_TIMEOUT,

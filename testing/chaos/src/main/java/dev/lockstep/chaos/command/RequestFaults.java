@@ -19,6 +19,14 @@ record RequestFaults(ClusterAdmin admin, SplittableRandom random, Duration durat
           StatementFaults.sendStatements(admin, node, StatementFaults.EXHAUSTING_MEMORY, duration);
       case DUCKDB_SPILL -> StatementFaults.exhaustSpillFiles(admin, node);
       case QUERY_HEAP -> StatementFaults.exhaustHeap(admin, node);
+      case UPLOAD_TEXT -> new UploadFaults(createDataset()).sendTextFiles();
+      case UPLOAD_WIDE_PARQUET -> new UploadFaults(createDataset()).sendWideParquetFiles();
+      case EXPANDING_READS -> new ExpansionFaults(createDataset()).sendExpandingReads();
+      case LONG_VIEWS -> new ExpansionFaults(createDataset()).createLongViews();
+      case LONG_DELETE_LISTS -> new ExpansionFaults(createDataset()).deleteLongLists();
+      case MANY_PREPARED_STATEMENTS ->
+          ExpansionFaults.prepareManyStatements(
+              ClusterAdmin.connectPostgres(admin.pickNode(random), admin.getCluster().token()));
       case QUERY_DISCONNECT -> stopStatements(CancellationFaults.Cause.DISCONNECT);
       case QUERY_CANCEL -> stopStatements(CancellationFaults.Cause.CANCEL);
       case QUERY_TIMEOUT -> stopStatements(CancellationFaults.Cause.TIMEOUT);
@@ -31,6 +39,10 @@ record RequestFaults(ClusterAdmin admin, SplittableRandom random, Duration durat
       default ->
           throw new IllegalArgumentException(kind + " needs the processes of a local cluster");
     };
+  }
+
+  private FaultDataset createDataset() throws IOException, InterruptedException {
+    return FaultDataset.create(admin, random);
   }
 
   private String stopStatements(CancellationFaults.Cause cause)
