@@ -1,24 +1,26 @@
-# A restart of DuckDB's process breaks the streams of other clients
+# A restart of DuckDB's process broke the streams of other clients
 
 - Ids: N16
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known issues
-- Known issue: A statement that crashes or exhausts DuckDB, or times out inside one of its functions, ends the streaming DuckDB results of other clients on that node with a retryable error.
 
 ## Symptom
 
-A result that has begun ends with `UNAVAILABLE` when another statement crashes the shared process, exhausts it, or cannot be interrupted. A
-slow reader in the isolated process makes other isolated statements wait.
+A result that had begun ended with `UNAVAILABLE` when another statement crashed the shared process, exhausted it, or could not be interrupted.
 
 ## Cause
 
-All queries share one process, rows that were sent cannot be repeated, and there is one isolated process. `bug-duckdb-blames-neighbors.md`
-keeps a culprit from doing it twice in a row.
+All queries share one process, and a statement that had sent rows was never repeated.
 
 ## Fix
 
-Move new statements to a new process and let the old one drain before it is ended. A crash needs a process for each long stream.
+`ResultPrefix` keeps the length and a 64-bit checksum of each part that was sent. After a restart the statement runs again, its first bytes
+are compared and dropped, and the reader continues with the rest. The reader so gets exactly the result of the second execution. The
+repetition uses the shared process, because a slow reader would block the isolated one. The statement may itself be the cause, so it is
+repeated after only one crash.
+
+A result that starts differently the second time [still ends](bug-duckdb-restart-breaks-unordered-streams.md).
 
 ## Failed attempts
 
@@ -26,8 +28,9 @@ None.
 
 ## Cost
 
-None.
+Two CRCs over each streamed byte; speed was not measured. A statement that crashes DuckDB after its first rows does so twice.
 
 ## Tests
 
-`NeighborIsolationTest.keepsAStreamWhileAnotherStatementEndsTheProcess` is expected to fail.
+`NeighborIsolationTest.keepsAStreamWhileAnotherStatementEndsTheProcess` failed without the fix. `continuesRowsWithoutAGapAfterACrash` and
+`continuesAnArrowStreamAfterACrash` check every value.

@@ -101,7 +101,7 @@ final class NeighborIsolationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-duckdb-restart-breaks-streams.md",
+      value = "journal/bug-duckdb-restart-breaks-unordered-streams.md",
       withExceptions = LockstepException.class)
   void keepsAnUnrepeatableStreamWhileAnotherStatementEndsTheProcess() {
     Execution stream = openExecution("stream");
