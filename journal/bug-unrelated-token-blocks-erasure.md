@@ -17,7 +17,9 @@ A pin retains a version of the whole warehouse. It needs no right, has no owner 
 ## Fix
 
 Limit how long after its supersession a token without write on `*` can keep a version, by pins and by reads. That would end the long pins of
-scoped tokens, which are documented, so it needs a new right.
+scoped tokens, which are documented, so it needs a new right. A limit of a few retention periods would also end ordinary jobs that read one version for
+hours. The fix that keeps P8 is retention by dataset: a use retains only the datasets that its token can read. That changes the stored
+retention ranges and the reachability of cleanup.
 
 ## Failed attempts
 

@@ -1,6 +1,5 @@
 package dev.lockstep.common;
 
-import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +25,7 @@ public final class LoadMemory {
 
   private final Runnable checkpoint;
   private final long[] bytesByPurpose = new long[Purpose.values().length];
+  private long declaredBytes;
 
   LoadMemory(LoadQueue.@Nullable Grant grant, Runnable checkpoint) {
     this.grant = grant;
@@ -47,8 +47,9 @@ public final class LoadMemory {
    */
   public void reserveBytes(Purpose purpose, long byteCount) {
     if (grant != null && byteCount > bytesByPurpose[purpose.ordinal()]) {
+      declaredBytes += byteCount - bytesByPurpose[purpose.ordinal()];
       bytesByPurpose[purpose.ordinal()] = byteCount;
-      grant.ensureBytes(Arrays.stream(bytesByPurpose).sum());
+      grant.ensureBytes(declaredBytes);
     }
   }
 

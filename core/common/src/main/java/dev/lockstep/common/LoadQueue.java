@@ -99,17 +99,18 @@ public final class LoadQueue {
             "the load needs about %d MiB of heap at once, and this node's limit is %d MiB; write shorter rows, or smaller Parquet pages and footers"
                 .formatted(declaredBytes >> 20, maxDeclaredBytes >> 20));
       }
-      if (Math.min(declaredBytes, maxGrantBytes) <= grantedBytes) {
+      if (declaredBytes <= MemoryBudget.MAX_FREE_BYTES
+          || Math.min(declaredBytes, maxGrantBytes) <= grantedBytes) {
         return;
       }
-      // The margin spares most later row groups a resize.
-      long newBytes = Math.min(declaredBytes + declaredBytes / 8, maxGrantBytes);
+      // The margins spare most later rows and row groups a resize.
+      long smallBytes = Math.min(2 * declaredBytes, maxSmallBytes);
       if (!isLarge
-          && newBytes <= maxSmallBytes
-          && budget.tryReserveSmallLoad(newBytes - grantedBytes)) {
-        grantedBytes = newBytes;
+          && declaredBytes <= smallBytes
+          && budget.tryReserveSmallLoad(smallBytes - grantedBytes)) {
+        grantedBytes = smallBytes;
       } else {
-        resizeOrRestart(newBytes);
+        resizeOrRestart(Math.min(declaredBytes + declaredBytes / 8, maxGrantBytes));
       }
     }
 

@@ -225,7 +225,7 @@ public final class MemoryBudget {
     /** Like {@link #retainBytes}, but returns whether the bytes were added. */
     public synchronized boolean tryRetainBytes(long byteCount) {
       long newBytes = reservedBytes + byteCount;
-      return newBytes <= maxBytes && tryResize(newBytes);
+      return !isClosed && newBytes <= maxBytes && tryResize(newBytes);
     }
 
     /** Returns bytes of {@link #retainBytes}. */

@@ -102,6 +102,9 @@ public interface InternalSession extends AutoCloseable {
    */
   void switchToParallel();
 
+  /** Keeps {@link #copyToParquet} out of the queue of loads, so that users cannot delay it. */
+  void bypassLoadQueue();
+
   /** Returns an unused path that SQL may read and write. It is deleted with the session. */
   Path createTemporaryPath();
 

@@ -225,6 +225,7 @@ final class TableRewriter {
   }
 
   private Optional<DataFile> writeFile(String sql, List<Column> columns) {
+    session.bypassLoadQueue();
     InternalSession.ParquetOutput output =
         session.copyToParquet(sql, columns, computeRowGroupRowCount());
     if (output.rowCount() == 0) {

@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.common.LoadQueue;
+import java.util.function.Supplier;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.duckdb.Execution;
@@ -46,6 +48,7 @@ final class Session implements InternalSession {
   private final ScanSources sources;
   private final List<TableScan> scans = new ArrayList<>();
   private boolean deterministic = true;
+  private boolean bypassesLoadQueue;
 
   Session(Components components, QueryContext context, Workload workload) {
     this.components = components;
@@ -173,13 +176,16 @@ final class Session implements InternalSession {
     Execution.CopyResult result = execution.copyToFile(copy, pipe, file);
     LocalFile written = new LocalFile(file, result.checksum());
     Path copyPath = createTemporaryPath();
+    Supplier<LocalFile> split = () -> splitRowGroups(written, columns, copyPath);
+    LoadQueue loads = components.database().getMemoryBudget().getLoadQueue();
     return new ParquetOutput(
-        components
-            .database()
-            .getMemoryBudget()
-            .getLoadQueue()
-            .runLoad(execution::checkActive, () -> splitRowGroups(written, columns, copyPath)),
+        bypassesLoadQueue ? split.get() : loads.runLoad(execution::checkActive, split),
         result.rowCount());
+  }
+
+  @Override
+  public void bypassLoadQueue() {
+    bypassesLoadQueue = true;
   }
 
   private static LocalFile splitRowGroups(LocalFile file, List<Column> columns, Path copyPath) {
