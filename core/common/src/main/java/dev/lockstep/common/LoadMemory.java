@@ -1,5 +1,7 @@
 package dev.lockstep.common;
 
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ public final class LoadMemory {
   private final LoadQueue.@Nullable Grant grant;
 
   private final Runnable checkpoint;
-  private final long[] bytesByPurpose = new long[Purpose.values().length];
+  private final Map<Purpose, Long> bytesByPurpose = new EnumMap<>(Purpose.class);
   private long declaredBytes;
 
   LoadMemory(LoadQueue.@Nullable Grant grant, Runnable checkpoint) {
@@ -46,9 +48,10 @@ public final class LoadMemory {
    * LockstepException} propagate.
    */
   public void reserveBytes(Purpose purpose, long byteCount) {
-    if (grant != null && byteCount > bytesByPurpose[purpose.ordinal()]) {
-      declaredBytes += byteCount - bytesByPurpose[purpose.ordinal()];
-      bytesByPurpose[purpose.ordinal()] = byteCount;
+    long previousBytes = bytesByPurpose.getOrDefault(purpose, 0L);
+    if (grant != null && byteCount > previousBytes) {
+      declaredBytes += byteCount - previousBytes;
+      bytesByPurpose.put(purpose, byteCount);
       grant.ensureBytes(declaredBytes);
     }
   }

@@ -1,9 +1,9 @@
 package dev.lockstep.common;
 
-import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Divides the heap of a node. Metadata has fixed shares, which sum to 31/96. Requests and the
@@ -97,7 +97,8 @@ public final class MemoryBudget {
   private synchronized boolean tryResizeLease(
       Kind kind, Thread owner, long oldBytes, long newBytes) {
     long largeIncrease = kind == Kind.BUFFER ? 0 : countIfLarge(newBytes) - countIfLarge(oldBytes);
-    if (newBytes > oldBytes && !canGrow(kind, owner, newBytes, newBytes - oldBytes, largeIncrease)) {
+    if (newBytes > oldBytes
+        && !canGrow(kind, owner, newBytes, newBytes - oldBytes, largeIncrease)) {
       return false;
     }
     if (kind == Kind.SESSION) {
@@ -115,7 +116,8 @@ public final class MemoryBudget {
    * Large and small leases have a quarter of the heap each, so that large requests never cause the
    * refusal of an ordinary one. The only large request may exceed its quarter.
    */
-  private boolean canGrow(Kind kind, Thread owner, long newBytes, long increase, long largeIncrease) {
+  private boolean canGrow(
+      Kind kind, Thread owner, long newBytes, long increase, long largeIncrease) {
     if (largeIncrease == 0) {
       return newBytes <= MAX_FREE_BYTES
           || getSmallBytes() + increase <= heapBytes / (kind == Kind.BUFFER ? 8 : 4);

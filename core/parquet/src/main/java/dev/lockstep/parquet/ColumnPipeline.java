@@ -1,7 +1,7 @@
 package dev.lockstep.parquet;
 
-import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.format.schema.Column;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -72,7 +72,7 @@ public final class ColumnPipeline implements AutoCloseable {
   @Override
   public void close() {
     for (PendingRowGroup rowGroup : pending) {
-      rowGroup.chunks().forEach(chunk -> chunk.exceptionally(_ -> null).join());
+      rowGroup.chunks().forEach(chunk -> chunk.handle((_, _) -> true).join());
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.lockstep.parquet;
 
-import java.util.concurrent.ForkJoinPool;
-import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.LockstepException;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.ToIntFunction;
 import org.apache.parquet.format.RowGroup;
 

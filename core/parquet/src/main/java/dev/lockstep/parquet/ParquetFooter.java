@@ -1,8 +1,8 @@
 package dev.lockstep.parquet;
 
-import dev.lockstep.common.LoadMemory;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;

@@ -1,7 +1,7 @@
 package dev.lockstep.parquet;
 
-import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.schema.Column;
@@ -136,8 +136,10 @@ public final class RowGroupLimits {
     ParquetEncoder encoder = new ParquetEncoder(optionalColumns);
     CRC32C checksum = new CRC32C();
     try (ColumnPipeline rowGroups =
-        new ColumnPipeline(
-            optionalColumns, new CopyingReader(optionalColumns, copiers), /* maxPendingCount= */ 1);
+            new ColumnPipeline(
+                optionalColumns,
+                new CopyingReader(optionalColumns, copiers),
+                /* maxPendingCount= */ 1);
         OutputStream output = new CheckedOutputStream(Files.newOutputStream(copyPath), checksum)) {
       while (rowGroups.hasRowGroup()) {
         rowGroups.writeRowGroup(encoder);

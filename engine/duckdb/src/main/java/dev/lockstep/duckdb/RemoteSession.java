@@ -1,6 +1,5 @@
 package dev.lockstep.duckdb;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.ErrorCode;
@@ -17,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,14 +1,14 @@
 package dev.lockstep.duckdb;
 
+import dev.lockstep.duckdb.protocol.Message;
+import dev.lockstep.duckdb.protocol.MessageType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
-import dev.lockstep.duckdb.protocol.Message;
-import dev.lockstep.duckdb.protocol.MessageType;
-import java.util.Optional;
 
 /**
  * The parts of a result that its reader has received. If another execution starts with the same

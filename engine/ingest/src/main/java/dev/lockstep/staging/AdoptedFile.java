@@ -1,9 +1,9 @@
 package dev.lockstep.staging;
 
-import dev.lockstep.common.LoadMemory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.Column;

@@ -1,12 +1,11 @@
 package dev.lockstep.staging;
 
-import java.util.function.LongPredicate;
-import dev.lockstep.common.LoadMemory;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.ParquetTail;
@@ -36,6 +35,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -86,8 +86,19 @@ public final class Stager {
 
   /** A file is packed only if {@code packReservation} grants the bytes of heap that this takes. */
   public Stager(
-      ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random, LongPredicate packReservation) {
-    this(store, prefix, scratchDirectory, random, prefix.getDataPackKey(), MAX_PACK_BYTES, packReservation);
+      ObjectStore store,
+      StagingPrefix prefix,
+      Path scratchDirectory,
+      RandomGenerator random,
+      LongPredicate packReservation) {
+    this(
+        store,
+        prefix,
+        scratchDirectory,
+        random,
+        prefix.getDataPackKey(),
+        MAX_PACK_BYTES,
+        packReservation);
   }
 
   private Stager(
@@ -96,7 +107,8 @@ public final class Stager {
       Path scratchDirectory,
       RandomGenerator random,
       String packKey,
-      int maxPackBytes, LongPredicate packReservation) {
+      int maxPackBytes,
+      LongPredicate packReservation) {
     this.store = store;
     this.prefix = prefix;
     this.scratchDirectory = scratchDirectory;
@@ -113,7 +125,13 @@ public final class Stager {
   public static Stager createPartial(
       ObjectStore store, StagingPrefix prefix, Path scratchDirectory, RandomGenerator random) {
     return new Stager(
-        store, prefix, scratchDirectory, random, prefix.generatePackKey(random), MAX_PACK_BYTES, _ -> true);
+        store,
+        prefix,
+        scratchDirectory,
+        random,
+        prefix.generatePackKey(random),
+        MAX_PACK_BYTES,
+        _ -> true);
   }
 
   /**
@@ -122,7 +140,13 @@ public final class Stager {
    */
   public Stager withoutPacking() {
     return new Stager(
-        store, prefix, scratchDirectory, random, pack.getObjectKey(), /* maxPackBytes= */ 0, packReservation);
+        store,
+        prefix,
+        scratchDirectory,
+        random,
+        pack.getObjectKey(),
+        /* maxPackBytes= */ 0,
+        packReservation);
   }
 
   /**
@@ -178,7 +202,9 @@ public final class Stager {
           Futures.await(uploads.get(uploads.size() - MAX_CONCURRENT_UPLOADS));
         }
         ParquetEncoder encoder = new ParquetEncoder(schema.columns());
-        LocalFile file = writeScratchFile(encoder, () -> rowGroups.writeRowGroup(encoder), rowGroups::hasRowGroup);
+        LocalFile file =
+            writeScratchFile(
+                encoder, () -> rowGroups.writeRowGroup(encoder), rowGroups::hasRowGroup);
         uploads.add(uploader.submit(() -> describeFile(schema, encoder, moveFile(file))));
       }
     }
@@ -191,15 +217,17 @@ public final class Stager {
     boolean hasRowGroup() throws IOException;
   }
 
-  private LocalFile writeScratchFile(ParquetEncoder encoder, Runnable rowGroupWriter, RowGroupCheck rowGroups)
-      throws IOException {
+  private LocalFile writeScratchFile(
+      ParquetEncoder encoder, Runnable rowGroupWriter, RowGroupCheck rowGroups) throws IOException {
     Path file = createScratchFile();
     CRC32C checksum = new CRC32C();
     try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(file), checksum)) {
       do {
         rowGroupWriter.run();
         encoder.drainTo(output);
-      } while (encoder.getSize() < TARGET_FILE_BYTES && !encoder.isFooterFull() && rowGroups.hasRowGroup());
+      } while (encoder.getSize() < TARGET_FILE_BYTES
+          && !encoder.isFooterFull()
+          && rowGroups.hasRowGroup());
       output.write(encoder.finish());
       return new LocalFile(file, (int) checksum.getValue());
     } catch (IOException | RuntimeException e) {
@@ -254,7 +282,9 @@ public final class Stager {
     try {
       LocalFile file =
           writeScratchFile(
-              encoder, () -> encoder.writeRowGroup(rowGroups.takeRowGroup()), rowGroups::hasRowGroup);
+              encoder,
+              () -> encoder.writeRowGroup(rowGroups.takeRowGroup()),
+              rowGroups::hasRowGroup);
       return new StagedFile(describeFile(schema, encoder, moveFile(file)), Optional.empty());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write to scratchDirectory=" + scratchDirectory, e);
@@ -364,7 +394,7 @@ public final class Stager {
     checkState(!finished, "pack %s is already finished", pack.getObjectKey());
     if (content.length > ParquetTail.MAX_WHOLE_FILE_BYTES
         || pack.getSize() + content.length > maxPackBytes
- || !packReservation.test((long) PACKED_COPY_COUNT * content.length)) {
+        || !packReservation.test((long) PACKED_COPY_COUNT * content.length)) {
       return Optional.empty();
     }
     FileLocation location = pack.addFile(content);

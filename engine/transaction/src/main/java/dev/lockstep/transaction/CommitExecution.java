@@ -1,7 +1,5 @@
 package dev.lockstep.transaction;
 
-import java.util.function.Supplier;
-import dev.lockstep.common.MemoryBudget;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.lockstep.commit.Attempt;
@@ -19,6 +17,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +89,11 @@ final class CommitExecution {
 
   /** The fingerprint of an Arrow file needs its batches. */
   private <T> T runLoad(Supplier<T> load) {
-    return dependencies.engine().getMemoryBudget().getLoadQueue().runLoad(cancellation::checkActive, load);
+    return dependencies
+        .engine()
+        .getMemoryBudget()
+        .getLoadQueue()
+        .runLoad(cancellation::checkActive, load);
   }
 
   CommitResult run() {
@@ -127,7 +131,8 @@ final class CommitExecution {
       case OpenResult.Finished(Outcome outcome) -> Optional.of(toResult(outcome, true));
       case OpenResult.Opened(Attempt attempt) -> {
         try (attempt;
- MemoryBudget.Lease packMemory = dependencies.engine().getMemoryBudget().openBufferLease();
+            MemoryBudget.Lease packMemory =
+                dependencies.engine().getMemoryBudget().openBufferLease();
             var _ =
                 baseVersion.isPresent()
                     ? dependencies.resolver().holdHistory(baseVersion.getAsLong())

@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
@@ -10,6 +9,7 @@ import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.Identifiers;
@@ -34,7 +34,11 @@ record Dependencies(
   /** The stager's pack is on the heap until the caller closes {@code packMemory}. */
   Stager createStager(StagingPrefix prefix, MemoryBudget.Lease packMemory) {
     return new Stager(
-        store, prefix, config.scratchDirectory(), config.scheduler().getRandom(), packMemory::tryRetainBytes);
+        store,
+        prefix,
+        config.scratchDirectory(),
+        config.scheduler().getRandom(),
+        packMemory::tryRetainBytes);
   }
 
   /** Completes {@code attempt} with its data pack, and submits it. */

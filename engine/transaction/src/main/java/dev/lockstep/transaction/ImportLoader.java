@@ -48,7 +48,8 @@ final class ImportLoader {
     checkNotImported(table, keys);
     // Extends that check to the commits after the snapshot.
     workspace.getReads().recordKeyRead(table);
-    ParquetImporter importer = new ParquetImporter(dependencies.store(), workspace.getStager(), workspace::runLoad);
+    ParquetImporter importer =
+        new ParquetImporter(dependencies.store(), workspace.getStager(), workspace::runLoad);
     List<StagedFile> files = new ArrayList<>();
     for (List<String> batch : Iterables.partition(keys, MAX_CONCURRENT_FILES)) {
       dependencies

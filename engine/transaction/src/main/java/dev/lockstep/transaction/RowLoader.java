@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.staging.Stager;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -17,6 +16,7 @@ import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
+import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.BoundTable;
@@ -70,7 +70,9 @@ final class RowLoader {
   private List<StagedFile> stageRows(BoundTable table, RowSource source) {
     // Without keys to deduplicate, the stager's columnar path is faster than DuckDB.
     Optional<LocalParquet> parquet =
-        table.schema().hasPrimaryKey() ? workspace.runLoad(() -> source.findLocalParquet(table.schema())) : Optional.empty();
+        table.schema().hasPrimaryKey()
+            ? workspace.runLoad(() -> source.findLocalParquet(table.schema()))
+            : Optional.empty();
     if (parquet.isPresent() && BulkParquetLoader.canLoad(parquet.get())) {
       try {
         return BulkParquetLoader.stageFile(workspace, table, parquet.get());

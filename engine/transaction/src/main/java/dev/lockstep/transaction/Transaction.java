@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.common.MemoryBudget;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.commit.Attempt;
@@ -12,6 +11,7 @@ import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.Cancellation;

@@ -1,16 +1,16 @@
 package dev.lockstep.transaction;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.lockstep.query.QueryCancelledException;
-import dev.lockstep.query.Cancellation;
 import static dev.lockstep.transaction.TestWarehouse.createAppend;
 import static dev.lockstep.transaction.TestWarehouse.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.Cancellation;
+import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.storage.RequestType;
 import dev.lockstep.transaction.history.CommitLog;
 import dev.lockstep.transaction.history.RelationDiff;

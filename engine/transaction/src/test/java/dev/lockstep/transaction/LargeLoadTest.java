@@ -1,23 +1,18 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.input.MemoryRows;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.Collections;
-import java.util.concurrent.TimeUnit;
-import dev.lockstep.common.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hasher;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.MemoryRows;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.staging.RowReader;
@@ -25,12 +20,17 @@ import dev.lockstep.staging.RowSource;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package dev.lockstep.server;
 
-import dev.lockstep.server.service.CarrierMonitor;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.catalog.Catalog;
@@ -59,6 +58,7 @@ import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.service.Admission;
+import dev.lockstep.server.service.CarrierMonitor;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -192,7 +192,8 @@ final class NodeAssembly {
                 engine,
                 createEmptyDirectory("compaction"),
                 new ClusterDuties(membership, filePusher, rpcClient)));
-    Admission admission = new Admission(engine.getMemoryBudget(), shutdown.add(CarrierMonitor.start()));
+    Admission admission =
+        new Admission(engine.getMemoryBudget(), shutdown.add(CarrierMonitor.start()));
 
     TokenStore tokens =
         shutdown.add(

@@ -1,6 +1,5 @@
 package dev.lockstep.server;
 
-import dev.lockstep.server.query.ForwardedQueryHandler;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +30,7 @@ import dev.lockstep.server.proto.ResultBatch;
 import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.query.Caller;
 import dev.lockstep.server.query.ExpectedSchemas;
+import dev.lockstep.server.query.ForwardedQueryHandler;
 import dev.lockstep.server.query.LocalExecutor;
 import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.QueryRequest;
@@ -255,7 +255,12 @@ class ForwardingTest extends SingleNodeTest {
 
   private Member startReplica() {
     RpcServer server =
-        RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY, task -> { var _ = carriers.thenRunAsync(task, Futures.VIRTUAL_THREADS); });
+        RpcServer.start(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            SECURITY,
+            task -> {
+              var _ = carriers.thenRunAsync(task, Futures.VIRTUAL_THREADS);
+            });
     server.registerStream(
         STREAM_PAGE,
         ForwardedQueryHandler.START_TIMEOUT,

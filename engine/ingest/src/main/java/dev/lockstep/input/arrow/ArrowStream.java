@@ -64,7 +64,8 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
           earlierRowCount = getRowNumber();
           cursor = null;
           ValueVectorUtility.validate(reader.getVectorSchemaRoot());
-          BatchMemory.reserveBatch(reader.getVectorSchemaRoot(), reader, allocator.getAllocatedMemory());
+          BatchMemory.reserveBatch(
+              reader.getVectorSchemaRoot(), reader, allocator.getAllocatedMemory());
           cursor = new ArrowCursor(reader.getVectorSchemaRoot(), reader);
           return cursor;
         });

@@ -24,7 +24,8 @@ final class BatchMemory {
 
   private BatchMemory() {}
 
-  static void reserveBatch(VectorSchemaRoot batch, DictionaryProvider dictionaries, long batchBytes) {
+  static void reserveBatch(
+      VectorSchemaRoot batch, DictionaryProvider dictionaries, long batchBytes) {
     long maxRowBytes =
         batch.getFieldVectors().stream()
             .mapToLong(vector -> measureLongestValue(vector, dictionaries))
@@ -32,7 +33,8 @@ final class BatchMemory {
     LoadMemory.getCurrent()
         .reserveBytes(
             LoadMemory.Purpose.INPUT,
-            Math.max(Math.min(batchBytes, MAX_COUNTED_BATCH_BYTES), VALUE_COPY_COUNT * maxRowBytes));
+            Math.max(
+                Math.min(batchBytes, MAX_COUNTED_BATCH_BYTES), VALUE_COPY_COUNT * maxRowBytes));
   }
 
   private static long measureLongestValue(ValueVector vector, DictionaryProvider dictionaries) {

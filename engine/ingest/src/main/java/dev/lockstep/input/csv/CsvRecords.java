@@ -1,9 +1,9 @@
 package dev.lockstep.input.csv;
 
-import dev.lockstep.common.LoadMemory;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.parquet.InvalidInputException;

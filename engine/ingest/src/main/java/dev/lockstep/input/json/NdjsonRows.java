@@ -1,13 +1,11 @@
 package dev.lockstep.input.json;
 
-import java.io.InputStream;
-import java.io.FilterInputStream;
-import dev.lockstep.common.LoadMemory;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.google.common.hash.Hasher;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.InputFile;
@@ -16,7 +14,9 @@ import dev.lockstep.input.reader.NamedRowReader;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A file of JSON objects, either one after another or in arrays. */

@@ -1,13 +1,11 @@
 package dev.lockstep.input.parquet;
 
-import dev.lockstep.format.table.FileLocation;
-import java.util.function.Supplier;
-import java.util.function.Function;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.PartitionPaths;
@@ -23,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Validates Parquet files in the object store, so that a table can reference them. Thread-safe. See
@@ -40,7 +40,9 @@ public final class ParquetImporter {
 
   /** {@code loadRunner} runs the decoding of each downloaded file, and may repeat it. */
   public ParquetImporter(
-      ObjectStore store, Stager stager, Function<Supplier<List<DataFile>>, List<DataFile>> loadRunner) {
+      ObjectStore store,
+      Stager stager,
+      Function<Supplier<List<DataFile>>, List<DataFile>> loadRunner) {
     this.loadRunner = loadRunner;
     this.store = store;
     // Compaction merges packed files, which would lose their source URIs.

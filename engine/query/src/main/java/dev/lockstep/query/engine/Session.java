@@ -1,9 +1,8 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.common.LoadQueue;
-import java.util.function.Supplier;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.common.LoadQueue;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.duckdb.Workload;
@@ -37,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link InternalSession} on one execution, and so on one connection. */

@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.history;
 
-import dev.lockstep.query.Cancellation;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Dataset;
@@ -10,6 +9,7 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
@@ -33,10 +33,15 @@ import org.jspecify.annotations.Nullable;
  * difference. Rows are compared on the columns of {@code after}. Blocking.
  */
 public record VersionComparator(
-    QueryEngine engine, Snapshot before, Snapshot after, AccessPolicy policy, Cancellation cancellation) {
+    QueryEngine engine,
+    Snapshot before,
+    Snapshot after,
+    AccessPolicy policy,
+    Cancellation cancellation) {
   public static final int MAX_ROW_LIMIT = 100_000;
 
-  public VersionComparator(QueryEngine engine, Snapshot before, Snapshot after, AccessPolicy policy) {
+  public VersionComparator(
+      QueryEngine engine, Snapshot before, Snapshot after, AccessPolicy policy) {
     this(engine, before, after, policy, new Cancellation());
   }
 

@@ -1,7 +1,5 @@
 package dev.lockstep.transaction.workspace;
 
-import dev.lockstep.format.data.LocalFile;
-import dev.lockstep.staging.Stager;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
@@ -9,6 +7,7 @@ import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
@@ -27,6 +26,7 @@ import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.staging.StagedFile;
+import dev.lockstep.staging.Stager;
 import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.sql.SqlText;
 import dev.lockstep.transaction.sql.TrustedQueries;

@@ -1,8 +1,8 @@
 package dev.lockstep.transaction.workspace;
 
-import dev.lockstep.common.LoadQueue;
 import com.google.common.base.Suppliers;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LoadQueue;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;

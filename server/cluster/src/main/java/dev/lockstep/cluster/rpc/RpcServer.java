@@ -1,8 +1,5 @@
 package dev.lockstep.cluster.rpc;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.Executor;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.cluster.rpc.Frame.Kind;
@@ -27,11 +24,14 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +56,8 @@ public final class RpcServer implements AutoCloseable {
   private final int port;
   private volatile boolean isClosed;
 
-  private RpcServer(InetSocketAddress listenAddress, RpcSecurity security, Executor handlerExecutor) throws IOException {
+  private RpcServer(InetSocketAddress listenAddress, RpcSecurity security, Executor handlerExecutor)
+      throws IOException {
     this.handlerExecutor = handlerExecutor;
     byte[] credential = security.deriveCredential();
     SslContext tls =
@@ -112,7 +113,8 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** {@code handlerExecutor} must give each call a thread of its own. */
-  public static RpcServer start(InetSocketAddress listenAddress, RpcSecurity security, Executor handlerExecutor) {
+  public static RpcServer start(
+      InetSocketAddress listenAddress, RpcSecurity security, Executor handlerExecutor) {
     try {
       return new RpcServer(listenAddress, security, handlerExecutor);
     } catch (IOException e) {
@@ -164,7 +166,9 @@ public final class RpcServer implements AutoCloseable {
    * startTimeout}. The caller cannot tell that wait from a slow handler, since pings are answered.
    */
   public <Q, R> void registerStream(
-      RpcMethod<Q, R> method, @Nullable Duration startTimeout, BiConsumer<Q, ResponseSink<R>> handler) {
+      RpcMethod<Q, R> method,
+      @Nullable Duration startTimeout,
+      BiConsumer<Q, ResponseSink<R>> handler) {
     registerStarter(
         method,
         (request, connection) -> {

@@ -1,12 +1,10 @@
 package dev.lockstep.cluster.rpc;
 
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.cluster.rpc.Frame.Kind;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
@@ -14,7 +12,9 @@ import io.netty.util.collection.IntObjectMap;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -58,7 +58,11 @@ final class CommitApi {
     Cancellation cancellation = new Cancellation();
     CommitResult result;
     try (var _ = services.scheduler().admitCommit(cancellation);
-        UploadedParts parts = new UploadedParts(services.uploadDirectory(), services.admission().getMemoryBudget(), exchange.getMemory())) {
+        UploadedParts parts =
+            new UploadedParts(
+                services.uploadDirectory(),
+                services.admission().getMemoryBudget(),
+                exchange.getMemory())) {
       CommitFields fields = readRequest(exchange, parts);
       isUnmarkedRun = isUnmarkedRun && fields.enableOperationComparison();
       CommitRequest request =

@@ -1,7 +1,5 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.server.query.Caller;
-import dev.lockstep.query.Cancellation;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -18,11 +16,13 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonValues;
+import dev.lockstep.server.query.Caller;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.transaction.history.CommitLog;
 import dev.lockstep.transaction.history.RelationDiff;
@@ -93,7 +93,8 @@ final class HistoryApi {
   private void sendDiff(Exchange exchange, Snapshot before, Snapshot after) throws IOException {
     Caller caller =
         new Caller(exchange.getPrincipal(), exchange.monitorConnection(), new Cancellation());
-    String description = "DIFF FROM VERSION %d TO %d".formatted(before.getVersion(), after.getVersion());
+    String description =
+        "DIFF FROM VERSION %d TO %d".formatted(before.getVersion(), after.getVersion());
     Runnable deregistration = services.statements().registerQuery(caller, description, null);
     try {
       exchange.sendJson(computeDiff(exchange, before, after, caller.cancellation()));
@@ -102,10 +103,15 @@ final class HistoryApi {
     }
   }
 
-  private ObjectNode computeDiff(Exchange exchange, Snapshot before, Snapshot after, Cancellation cancellation) {
+  private ObjectNode computeDiff(
+      Exchange exchange, Snapshot before, Snapshot after, Cancellation cancellation) {
     VersionComparator comparator =
         new VersionComparator(
-            services.engine(), before, after, exchange.getPrincipal().grants()::canRead, cancellation);
+            services.engine(),
+            before,
+            after,
+            exchange.getPrincipal().grants()::canRead,
+            cancellation);
     Optional<TableName> table = findTable(exchange);
     ObjectNode body =
         Json.createObject()

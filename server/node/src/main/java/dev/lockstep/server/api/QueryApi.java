@@ -76,7 +76,10 @@ final class QueryApi {
         pending.toRequest(
             "",
             principal,
-            new UploadedParts(services.uploadDirectory(), services.admission().getMemoryBudget(), exchange.getMemory()),
+            new UploadedParts(
+                services.uploadDirectory(),
+                services.admission().getMemoryBudget(),
+                exchange.getMemory()),
             services.snapshots());
     // The attempt's id decides which objects the query may read.
     String attemptId = writes.clientAttemptId();

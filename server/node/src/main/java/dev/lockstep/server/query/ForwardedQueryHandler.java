@@ -1,6 +1,5 @@
 package dev.lockstep.server.query;
 
-import java.time.Duration;
 import com.google.common.collect.Lists;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -22,6 +21,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import org.slf4j.MDC;
 

@@ -82,7 +82,8 @@ public final class CarrierMonitor implements AutoCloseable {
   void sampleDelay() {
     long nowNanos = clock.getNanos();
     long delayNanos = Math.max(lastDelayNanos, isProbeQueued ? nowNanos - probeStartNanos : 0);
-    boolean isLate = delayNanos >= MAX_DELAY.toNanos() && queuedCount.getAsLong() >= MIN_QUEUED_COUNT;
+    boolean isLate =
+        delayNanos >= MAX_DELAY.toNanos() && queuedCount.getAsLong() >= MIN_QUEUED_COUNT;
     lateSampleCount = isLate ? lateSampleCount + 1 : 0;
     isOverloaded =
         isLate

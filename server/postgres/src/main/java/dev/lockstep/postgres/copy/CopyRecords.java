@@ -1,8 +1,8 @@
 package dev.lockstep.postgres.copy;
 
-import dev.lockstep.common.LoadMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.postgres.wire.Message;
 import java.io.IOException;

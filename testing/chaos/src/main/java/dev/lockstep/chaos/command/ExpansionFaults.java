@@ -1,7 +1,5 @@
 package dev.lockstep.chaos.command;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
@@ -9,9 +7,11 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.postgresql.PGStatement;
 
@@ -50,7 +50,8 @@ record ExpansionFaults(FaultDataset dataset) {
       throws IOException, InterruptedException {
     FaultDataset.checkSuccessOrLimit(
         dataset.sendRequest(
-            dataset.createRequest("POST", "/v1/query", Map.of("sql", sql, "parameters", parameters))),
+            dataset.createRequest(
+                "POST", "/v1/query", Map.of("sql", sql, "parameters", parameters))),
         sql);
   }
 

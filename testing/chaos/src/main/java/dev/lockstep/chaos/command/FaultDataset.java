@@ -66,7 +66,8 @@ record FaultDataset(ClusterAdmin admin, URI node, String name) {
   void checkNumber(String sql, long expectedValue) throws IOException, InterruptedException {
     JsonNode response = sendRequest(createRequest("POST", "/v1/query", Map.of("sql", sql)));
     long value = checkSuccess(response, sql).requiredAt("/results/0/rows/0/0").asLong();
-    checkState(value == expectedValue, "sql=%s returned %s, expected %s", sql, value, expectedValue);
+    checkState(
+        value == expectedValue, "sql=%s returned %s, expected %s", sql, value, expectedValue);
   }
 
   @CanIgnoreReturnValue

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Futures;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,7 +29,7 @@ record UploadFaults(FaultDataset dataset) {
   private static final int WIDE_ROW_COUNT = 9_000;
 
   /** {@code uploadCount} copies of a file, whose column c0 has {@code textLength} bytes in all. */
-  private record Upload(String contentType, byte[] content, long textLength, int uploadCount) {}
+  private record Upload(String contentType, ByteBuffer content, long textLength, int uploadCount) {}
 
   /** Sends files of short rows and of long values. Returns a description. */
   String sendTextFiles() throws IOException, InterruptedException {
@@ -37,11 +38,18 @@ record UploadFaults(FaultDataset dataset) {
         "c0 VARCHAR",
         List.of(
             new Upload(
-                "text/csv", ("c0\n" + "0123456789\n".repeat(1_000_000)).getBytes(UTF_8), 10_000_000, 12),
-            new Upload("text/csv", ("c0\n" + (value + "\n").repeat(3)).getBytes(UTF_8), 3L * value.length(), 4),
+                "text/csv",
+                ByteBuffer.wrap(("c0\n" + "0123456789\n".repeat(1_000_000)).getBytes(UTF_8)),
+                10_000_000,
+                12),
+            new Upload(
+                "text/csv",
+                ByteBuffer.wrap(("c0\n" + (value + "\n").repeat(3)).getBytes(UTF_8)),
+                3L * value.length(),
+                4),
             new Upload(
                 "application/x-ndjson",
-                ("{\"c0\": \"" + value + "\"}\n").repeat(3).getBytes(UTF_8),
+                ByteBuffer.wrap(("{\"c0\": \"" + value + "\"}\n").repeat(3).getBytes(UTF_8)),
                 3L * value.length(),
                 4)));
   }
@@ -52,11 +60,16 @@ record UploadFaults(FaultDataset dataset) {
         listWideColumns("c%d VARCHAR"),
         List.of(
             new Upload(
-                "application/vnd.apache.parquet", encodeWideParquet(), 100L * WIDE_ROW_COUNT, 6)));
+                "application/vnd.apache.parquet",
+                ByteBuffer.wrap(encodeWideParquet()),
+                100L * WIDE_ROW_COUNT,
+                6)));
   }
 
   private static String listWideColumns(String template) {
-    return IntStream.range(0, WIDE_COLUMN_COUNT).mapToObj(template::formatted).collect(joining(", "));
+    return IntStream.range(0, WIDE_COLUMN_COUNT)
+        .mapToObj(template::formatted)
+        .collect(joining(", "));
   }
 
   private static byte[] encodeWideParquet() throws IOException, SQLException {
@@ -67,7 +80,8 @@ record UploadFaults(FaultDataset dataset) {
         Statement statement = connection.createStatement()) {
       statement.execute(
           "COPY (SELECT %s FROM (SELECT lpad(range::TEXT, 100, '0') AS v FROM range(%d))) TO '%s' (FORMAT parquet, COMPRESSION zstd)"
-              .formatted(listWideColumns("v AS c%d"), WIDE_ROW_COUNT, file.toString().replace("'", "''")));
+              .formatted(
+                  listWideColumns("v AS c%d"), WIDE_ROW_COUNT, file.toString().replace("'", "''")));
       return Files.readAllBytes(file);
     } finally {
       Files.delete(file);
@@ -112,7 +126,8 @@ record UploadFaults(FaultDataset dataset) {
                 BodyPublishers.concat(
                     BodyPublishers.ofString(header),
                     // Unlike ofByteArray, this does not copy the content for each request.
-                    BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(upload.content())),
+                    BodyPublishers.ofInputStream(
+                        () -> new ByteArrayInputStream(upload.content().array())),
                     BodyPublishers.ofString("\r\n--boundary--\r\n")));
     FaultDataset.checkSuccess(dataset.sendRequest(request), "an upload of " + upload.contentType());
     return upload.textLength();
