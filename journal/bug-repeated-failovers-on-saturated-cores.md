@@ -47,7 +47,11 @@ Two nodes can compact one dataset for a while, and one of them then wastes its w
 ## Tests
 
 `OldBaseTest.commitsWithin30SecondsAlthoughEachSequencerStartsCold` failed without the fix. `WriteSummaryTest` counts requests, and compares
-2,000 random commits across terms with a model. `ClusterDutiesTest` and the two handover tests of `CompactionSchedulerTest` cover compaction.
+2,000 random commits across terms with a model. `ClusterDutiesTest` and the two handover tests of `CompactionSchedulerTest` cover compaction. All but the model test failed without the fix.
 
 In the scenario above, in one run each, the slowest of 25,125 commits took 9.7 s with a base of 20 s, and the slowest of 21,015 took 10.8 s with one of
 2 minutes. No write had a conflict. Only the first run had refusals for a table's backlog, in one interval of 5 s.
+The reproduction of overload-5 holds with 9.4 s.
+
+A sequencer on one core made 131 commits a second to 20 tables. At twice that rate for 40 s, it refused 6,573 commits after a median of 0.5 s and at most
+4.8 s, and the slowest commit took 10.7 s. The last refused commit was sent 0.1 s after the load had dropped.

@@ -38,7 +38,7 @@ second run. Each change cost two GETs, so the load outlasted the timeout, and al
 The write log now fills its share of the heap, and the history takes up to 1/32 more. The effect on the peak commit rate was not
 measured, and nothing ran on separate machines, where N13 was first seen. The read stall of N15 was not examined here.
 
-[Repeated failovers on saturated cores](bug-repeated-failovers-on-saturated-cores.md) can still delay commits beyond 30 s.
+[Repeated failovers on saturated cores](bug-repeated-failovers-on-saturated-cores.md) needed a further fix.
 
 ## Tests
 
@@ -49,4 +49,4 @@ and `WriteLogTest` cover the new parts. The simulation's writers now sometimes w
 
 On four cores of a shared machine, the reproduction of overload-1 holds with a slowest commit of 0.4 s, and that of overload-7 with no
 key pending after its response. With a heap of 1 GiB, 100 writers that were idle for 2 minutes commit without a refusal.
-The reproduction of overload-5 does not hold reliably there; the open entry has its results.
+The reproduction of overload-5 did not hold reliably there before the further fix.

@@ -20,7 +20,7 @@ and the restarted compactor had merged nothing 40 s after its start.
 ## Fix
 
 In a cluster that answers no queries, more than ten commit requests during a round or the start of the synthetic nodes end the synthetic load.
-Tables with a long backlog are counted concurrently. [Part of the delay remains](bug-repeated-failovers-on-saturated-cores.md).
+Tables with a long backlog are counted concurrently. [The rest of the delay had other causes](bug-repeated-failovers-on-saturated-cores.md).
 
 ## Failed attempts
 
@@ -33,4 +33,4 @@ A node that starts during ingest, before the cluster's first queries, answers th
 ## Tests
 
 `WarmUpTest.endsSyntheticLoadWhileClientsOnlyAppendRows` and `CompactionSchedulerTest.readsIndexesOfTablesWithLongBacklogsConcurrently`
-failed without the fix. The open entry has the results of the reproduction.
+failed without the fix. That entry has the results of the reproduction.

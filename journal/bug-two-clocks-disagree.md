@@ -2,9 +2,8 @@
 
 - Ids: history-4
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the commit protocol under faults
-- Known issue: In a cluster of two nodes, a clock that has been more than 1 s slow since its node started backdates versions, so `timestamp` reads can include later commits.
 
 ## Symptom
 
@@ -12,12 +11,13 @@ With two nodes, of which one has had a slow clock since it started, versions get
 
 ## Cause
 
-Two clocks have no majority, and no earlier agreement shows which one has changed. The sequencer takes the lower, because a time in
+Two clocks have no majority, and no earlier agreement shows which one has changed. The sequencer took the lower, because a time in
 the future would stay in every later version.
 
 ## Fix
 
-A third clock, such as the time of a catalog member or the `Date` header of the store. Neither interface exposes one.
+The store's clock breaks the tie. `S3ObjectStore` follows it through the `Date` header of listings, which every node sends when it starts and
+when it begins a term. It only chooses between the nodes' clocks, so a wrong store clock labels no version.
 
 ## Failed attempts
 
@@ -25,8 +25,10 @@ None.
 
 ## Cost
 
-Not measured.
+No request. The header has a resolution of 1 s, so of two clocks that are less than about 2 s apart, the wrong one can win. The lower one still
+wins if the store sends no `Date`, or until it has answered a listing within 1 s.
 
 ## Tests
 
-`ClusterClockTest.isNotSetBackByOnlyPeerThatWasSlowFromItsStart` is expected to fail.
+`ClusterClockTest.followsStoreIfOnlyPeerHasDisagreedFromItsStart` replaces the test that was expected to fail, and `S3Contract.estimatesServerTimeFromListing`
+covers the header. On two real nodes, one of them 20 s slow from its start, a `timestamp` read included a later commit without the fix, and not with it.

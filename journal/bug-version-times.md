@@ -23,7 +23,7 @@ median was often the minimum of two. Other nodes got its raw clock.
 - A tie goes to the clock that continues the last agreed time. A standby inherits that time, so it also holds after a failover.
 - A node asks the sequencer before it calls a timestamp future, and answers `UNAVAILABLE` while a tie has no winner.
 
-[Two clocks that never agreed](bug-two-clocks-disagree.md) remain undecidable.
+The store decides between [two clocks that never agreed](bug-two-clocks-disagree.md).
 
 ## Failed attempts
 

@@ -53,7 +53,7 @@ public final class CommitService implements AutoCloseable {
     Scheduler scheduler = config.scheduler();
     NodeIdentity identity = config.identity();
     this.catalog = catalog;
-    this.clusterClock = new ClusterClock(identity.name(), scheduler);
+    this.clusterClock = new ClusterClock(identity.name(), scheduler, store::estimateServerTime);
     this.changeHistory =
         new ChangeHistory(nodeCache, store, MemoryBudget.CHANGE_HISTORY_BYTES, scheduler);
     this.locator = new LeaseLocator(catalog, scheduler);

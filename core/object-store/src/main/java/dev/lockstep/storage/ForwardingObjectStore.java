@@ -1,8 +1,10 @@
 package dev.lockstep.storage;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public void abortMultipartUpload(MultipartUpload upload) {
     delegate.abortMultipartUpload(upload);
+  }
+
+  @Override
+  public Optional<Instant> estimateServerTime() {
+    return delegate.estimateServerTime();
   }
 
   @Override

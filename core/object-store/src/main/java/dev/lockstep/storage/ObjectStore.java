@@ -1,8 +1,10 @@
 package dev.lockstep.storage;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +84,14 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Discards the parts of an upload. Does nothing if it was already completed or aborted. */
   void abortMultipartUpload(MultipartUpload upload);
+
+  /**
+   * Returns the time on the store's own clock, within about a second, if a listing has revealed it.
+   * Does no I/O.
+   */
+  default Optional<Instant> estimateServerTime() {
+    return Optional.empty();
+  }
 
   @Override
   void close();

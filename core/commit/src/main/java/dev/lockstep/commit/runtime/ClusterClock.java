@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * it stays true however late it arrives. A response counts only after a short round trip.
  *
  * <p>Of two medians, the one wins that continues the last time on which clocks agreed. Without such
- * a time it is the lower one, because version times never decrease, and a clock that is ahead would
- * spoil them until real time has caught up. See journal/bug-version-times.md.
+ * a time the object store's clock decides, and without that it is the lower one, because version
+ * times never decrease, and a clock that is ahead would spoil them until real time has caught up.
+ * See journal/bug-version-times.md.
  */
 public final class ClusterClock {
   private static final int MAX_PEER_COUNT = 8;
@@ -43,17 +46,22 @@ public final class ClusterClock {
   /** The same instant on the monotonic clocks of this process and of {@code processId}. */
   private record Anchor(long processId, long remoteNanos, long localNanos) {}
 
-  /** {@code isConfirmed} if another clock, or the last agreed time, supports {@code time}. */
+  /**
+   * {@code isConfirmed} if another clock, the store's or the last agreed time supports {@code
+   * time}.
+   */
   private record Estimate(Instant time, boolean isConfirmed, boolean isDisputed) {}
 
   private final String nodeName;
   private final long processId;
   private final Scheduler scheduler;
+  private final Supplier<Optional<Instant>> storeTime;
   private final Map<String, Sample> samplesByNode = new ConcurrentHashMap<>();
   private volatile @Nullable Sample agreedTime;
   private volatile @Nullable Anchor anchor;
 
-  public ClusterClock(String nodeName, Scheduler scheduler) {
+  public ClusterClock(String nodeName, Scheduler scheduler, Supplier<Optional<Instant>> storeTime) {
+    this.storeTime = storeTime;
     this.nodeName = nodeName;
     this.processId = scheduler.getRandom().nextLong();
     this.scheduler = scheduler;
@@ -149,7 +157,7 @@ public final class ClusterClock {
     Instant lower = times.get((times.size() - 1) / 2);
     Instant upper = times.get(times.size() / 2);
     Sample agreed = agreedTime;
-    Instant expected = agreed == null ? null : agreed.getTimeAt(nowNanos);
+    Instant expected = agreed == null ? storeTime.get().orElse(null) : agreed.getTimeAt(nowNanos);
     Instant median =
         expected != null && getDistance(upper, expected).compareTo(getDistance(lower, expected)) < 0
             ? upper

@@ -7,16 +7,16 @@ import dev.lockstep.commit.proto.CommitProtos.ClockReading;
 import dev.lockstep.format.schema.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ClusterClockTest {
   @ParameterizedTest
   @CsvSource({"-2, -2", "2, 0", "-2 -2, -2", "2 0, 0", "-2 0, 0", "2 2, 2"})
   void followsTheMajorityAndNeverOneClockThatIsAhead(String peerOffsetHours, long expectedHours) {
-    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE);
+    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty);
     int peerIndex = 0;
     for (String hours : peerOffsetHours.split(" ", -1)) {
       Instant time = Instant.now().plus(Duration.ofHours(Long.parseLong(hours)));
@@ -30,7 +30,7 @@ final class ClusterClockTest {
 
   @Test
   void isNotSetBackByLateRequestOrResponse() {
-    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE);
+    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty);
     long hourAgoNanos = System.nanoTime() - Duration.ofHours(1).toNanos();
     Instant now = Instant.now();
 
@@ -47,7 +47,7 @@ final class ClusterClockTest {
 
   @Test
   void reportsDisputeOfTwoClocksThatNeverAgreed() {
-    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE);
+    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty);
     assertThat(clock.isDisputed()).isFalse();
 
     clock.recordRequestReading(createReading(clock, "peer", Instant.now().minusSeconds(3600)));
@@ -55,17 +55,19 @@ final class ClusterClockTest {
     assertThat(clock.isDisputed()).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-two-clocks-disagree.md",
-      withExceptions = AssertionError.class)
-  void isNotSetBackByOnlyPeerThatWasSlowFromItsStart() {
-    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE);
-    Instant now = Instant.now();
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "-1, -1", "1, 0", "1, 1"})
+  void followsStoreIfOnlyPeerHasDisagreedFromItsStart(long peerOffsetHours, long storeOffsetHours) {
+    Duration storeOffset = Duration.ofHours(storeOffsetHours);
+    ClusterClock clock =
+        new ClusterClock(
+            "self", SystemScheduler.INSTANCE, () -> Optional.of(Instant.now().plus(storeOffset)));
 
-    clock.recordRequestReading(createReading(clock, "peer", now.minusSeconds(3600)));
+    clock.recordRequestReading(
+        createReading(clock, "peer", Instant.now().plus(Duration.ofHours(peerOffsetHours))));
 
-    assertThat(clock.getTime()).isAfter(now.minusSeconds(100));
+    assertThat(clock.getTime())
+        .isCloseTo(Instant.now().plus(storeOffset), within(Duration.ofSeconds(100)));
   }
 
   /** Returns what a node reports whose wall clock shows {@code time} now. */

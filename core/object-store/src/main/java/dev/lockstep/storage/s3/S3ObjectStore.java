@@ -13,10 +13,12 @@ import dev.lockstep.storage.StoreLocation;
 import dev.lockstep.storage.StoreLocation.Address;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final Hedger listHedger;
+  private final ServerClock serverClock;
 
   private S3ObjectStore(
       S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
@@ -48,6 +51,7 @@ public final class S3ObjectStore implements ObjectStore {
     reader = new ObjectReader(location, runner, clock);
     writer = new ObjectWriter(config, runner, reader, clock, isSentTwice);
     listHedger = new Hedger(clock);
+    serverClock = new ServerClock(clock);
   }
 
   /** Creates the store without sending a request. See also {@code ConditionalPutProbe}. */
@@ -182,6 +186,11 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public Optional<Instant> estimateServerTime() {
+    return serverClock.estimateTime();
+  }
+
+  @Override
   public void close() {
     clients.forEach(S3Client::close);
   }
@@ -191,7 +200,8 @@ public final class S3ObjectStore implements ObjectStore {
         listHedger,
         "LIST " + request.prefix(),
         client -> {
-          ListObjectsV2Response response = client.listObjectsV2(request);
+          ListObjectsV2Response response =
+              serverClock.sendRequest(() -> client.listObjectsV2(request));
           S3Errors.requireField("IsTruncated", response.isTruncated());
           return response;
         });

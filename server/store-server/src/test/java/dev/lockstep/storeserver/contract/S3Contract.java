@@ -1,6 +1,7 @@
 package dev.lockstep.storeserver.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.lockstep.storage.MultipartUpload;
 import dev.lockstep.storage.ObjectStore;
@@ -9,10 +10,13 @@ import dev.lockstep.storage.s3.S3ObjectStore;
 import dev.lockstep.storeserver.SdkClients;
 import dev.lockstep.storeserver.TestCluster;
 import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -41,6 +45,18 @@ abstract class S3Contract extends ObjectStoreContract {
 
   S3Client createSdkClient() {
     return SdkClients.createBuilder(getEndpoints().getFirst()).build();
+  }
+
+  @Test
+  @Timeout(120)
+  void estimatesServerTimeFromListing() {
+    // A slow response does not count.
+    while (store.estimateServerTime().isEmpty()) {
+      var _ = store.listObjects("", null);
+    }
+
+    assertThat(store.estimateServerTime().orElseThrow())
+        .isCloseTo(Instant.now(), within(Duration.ofMinutes(1)));
   }
 
   @Test
