@@ -328,12 +328,7 @@ final class StatementGenerator {
         call.sql.replace("#", value.sql)
             + (hasChance(6) ? " FILTER (WHERE " + generatePredicate(input.columns, 0) + ")" : "")
             + overClause;
-    // The last bit of an average depends on the plan, in DuckDB too.
-    return new Term(
-        sql.startsWith("avg") || sql.startsWith("mean")
-            ? "CAST(" + sql + " * 0.7e0 AS FLOAT)::DOUBLE"
-            : sql,
-        call.type);
+    return new Term(sql, call.type);
   }
 
   private Term generateTypedAggregate(GeneratedType type, String order) {

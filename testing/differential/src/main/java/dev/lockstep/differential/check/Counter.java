@@ -10,6 +10,8 @@ public enum Counter {
   /** Of the equal results, those with at least one row. */
   NON_EMPTY_RESULTS,
   OLD_VERSION_READS,
+  /** Queries that were compared a second time, in DuckDB. The other counters omit that run. */
+  FORCED_FALLBACKS,
   /** Statements that both sides refused. */
   SHARED_ERRORS,
   /** Statements that the cluster refused, and that have an expression that fails on a live row. */

@@ -1,6 +1,7 @@
 package dev.lockstep.differential.check;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.differential.engine.ClusterClient;
 import dev.lockstep.differential.engine.ClusterDataset;
@@ -112,18 +113,18 @@ final class HistoryRunner {
     };
   }
 
-  private Expectation computeExpectation(Query query) {
-    boolean mayFail = reference.hasFailingRow(query.unlimited());
+  private Expectation computeExpectation(Query query) throws SQLException {
+    // DuckDB's optimizer copies a filter across a join's equality, where it can fail on rows
+    // without a match.
+    boolean mayFail =
+        reference.hasFailingRow(query.unlimited())
+            || (!query.unlimited().errorProbes().isEmpty()
+                && isEvaluationError(
+                    reference.runOptimizedQuery(query.unlimited().referenceSql())));
     String sql = mayFail ? query.unlimited().guardedSql() : query.unlimited().referenceSql();
     Expectation expectation = createExpectation(query, sql, mayFail);
     if (!(expectation.outcome() instanceof Outcome.Failure failure)) {
       return expectation;
-    }
-    // DuckDB copies a filter across a join's equality, where it can fail on rows without a match.
-    Expectation guarded =
-        createExpectation(query, query.unlimited().guardedSql(), /* mayFail= */ true);
-    if (isEvaluationError(failure) && guarded.outcome() instanceof Outcome.Rows) {
-      return guarded;
     }
     return reference
         .removeUnneededConstant(sql, failure)
@@ -141,14 +142,27 @@ final class HistoryRunner {
 
   private Optional<Mismatch> checkQuery(Expectation expectation, @Nullable Long version)
       throws IOException, InterruptedException {
-    Outcome outcome = dataset.runQuery(expectation.query().getStatement(), version);
+    Statement statement = expectation.query().getStatement();
+    Optional<Mismatch> mismatch =
+        compareOutcome(expectation, dataset.runQuery(statement, version), counters);
+    if (mismatch.isPresent()) {
+      return mismatch;
+    }
+    counters.add(Counter.FORCED_FALLBACKS);
+    return compareOutcome(
+            expectation, dataset.runFallback(statement, version), HashMultiset.create())
+        .map(found -> new Mismatch(found.kind(), "as a forced fallback: " + found.detail()));
+  }
+
+  private static Optional<Mismatch> compareOutcome(
+      Expectation expectation, Outcome outcome, Multiset<Counter> counters) {
     if (expectation.mayFail() && isEvaluationError(outcome)) {
       counters.add(Counter.ORDER_DEPENDENT_ERRORS);
       return Optional.empty();
     }
     if (!(expectation.outcome() instanceof Outcome.Rows expected
         && outcome instanceof Outcome.Rows actual)) {
-      return compareErrors(expectation.outcome(), outcome);
+      return compareErrors(expectation.outcome(), outcome, counters);
     }
     Optional<Mismatch> mismatch =
         new ResultComparator(expectation.query(), expected)
@@ -175,10 +189,12 @@ final class HistoryRunner {
             write.referenceStatements().stream()
                 .map(mayFail ? Statement::guardedSql : Statement::referenceSql)
                 .toList()),
-        actual);
+        actual,
+        counters);
   }
 
-  private Optional<Mismatch> compareErrors(Outcome expected, Outcome actual) {
+  private static Optional<Mismatch> compareErrors(
+      Outcome expected, Outcome actual, Multiset<Counter> counters) {
     if (actual instanceof Outcome.Failure failure) {
       if (!failure.isRefusal() || !(expected instanceof Outcome.Failure)) {
         return Optional.of(new Mismatch(Mismatch.Kind.UNEXPECTED_ERROR, failure.message()));

@@ -1,5 +1,7 @@
 package dev.lockstep.differential.engine;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,6 +26,9 @@ public final class ClusterDataset {
   private static final int FILES_PER_COMPACTION = 16;
   private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** The Java executor plans no longer statement. */
+  private static final String FALLBACK_PADDING = " ".repeat(100_000);
 
   private final ClusterClient client;
   private final String name = "differential_" + UUID.randomUUID().toString().replace("-", "");
@@ -65,7 +70,20 @@ public final class ClusterDataset {
   /** Reads {@code readVersion}, or the latest version if that is null. */
   public Outcome runQuery(Statement statement, @Nullable Long readVersion)
       throws IOException, InterruptedException {
-    JsonNode response = sendQuery(statement, readVersion);
+    return parseResult(sendQuery(statement, readVersion));
+  }
+
+  /** Like {@link #runQuery}, but makes DuckDB run the statement. */
+  public Outcome runFallback(Statement statement, @Nullable Long readVersion)
+      throws IOException, InterruptedException {
+    JsonNode response = sendQuery(statement.mapText(sql -> sql + FALLBACK_PADDING), readVersion);
+    checkState(
+        !response.at("/results/0/stats/executor").asText().equalsIgnoreCase("java"),
+        "FALLBACK_PADDING no longer causes a fallback");
+    return parseResult(response);
+  }
+
+  private Outcome parseResult(JsonNode response) {
     if (response.has("error")) {
       return parseFailure(response);
     }

@@ -116,6 +116,14 @@ public final class ReferenceDatabase implements AutoCloseable {
     }
   }
 
+  /** Shows which errors the optimizer can cause. Its rows are no reference. */
+  public Outcome runOptimizedQuery(String sql) throws SQLException {
+    executeSql("PRAGMA enable_optimizer");
+    Outcome outcome = runQuery(sql);
+    executeSql("PRAGMA disable_optimizer");
+    return outcome;
+  }
+
   /** Applies all of {@code statements} or none. */
   public Outcome runTransaction(List<String> statements) throws SQLException {
     // DuckDB skips an update of 0.0 to -0.0, unless an index makes it delete and insert the row.

@@ -73,6 +73,15 @@ final class DmlGenerator {
    * Fills {@code table} with several row groups. Keys and timestamps ascend, so that bounds prune.
    */
   Step.Write generateBulkInsert(Table table) {
+    List<String> items = generateBulkValues(table);
+    return createBulkInsert(table, items, 0, choices.drawInt(125_000, 190_000));
+  }
+
+  Step.Write generateBulkInsert(Table table, int firstKey, int rowCount) {
+    return createBulkInsert(table, generateBulkValues(table), firstKey, rowCount);
+  }
+
+  private List<String> generateBulkValues(Table table) {
     List<String> items = new ArrayList<>();
     for (Table.Column column : table.columns()) {
       if (column.name().equals(DdlGenerator.JOIN_COLUMN)) {
@@ -87,13 +96,19 @@ final class DmlGenerator {
                     String.join(", ", values), choices.pickOne("1", "13", "30000"), values.size()));
       }
     }
+    return items;
+  }
+
+  private static Step.Write createBulkInsert(
+      Table table, List<String> items, int firstKey, int rowCount) {
     return Step.Write.of(
         Statement.of(
-            "INSERT INTO %s SELECT %s FROM range(%d) AS numbers(i)"
+            "INSERT INTO %s SELECT %s FROM range(%d, %d) AS numbers(i)"
                 .formatted(
                     table.getQualifiedName(),
                     String.join(", ", items),
-                    choices.drawInt(125_000, 190_000))));
+                    firstKey,
+                    firstKey + rowCount)));
   }
 
   /**

@@ -11,6 +11,10 @@ public final class HistoryGenerator {
   /** Every seed that is a multiple of this has a table of several row groups. */
   private static final int LARGE_TABLE_PERIOD = 8;
 
+  /** In every seed that is a multiple of this, that table grows until DuckDB reads its files. */
+  private static final int PARQUET_TABLE_PERIOD = 32;
+
+  private static final int GROWTH_ROW_COUNT = 800_000;
   private static final int PHASE_COUNT = 2;
   private static final int CHANGES_PER_PHASE = 14;
 
@@ -37,7 +41,35 @@ public final class HistoryGenerator {
       }
       generator.addCompaction();
     }
+    if (seed % PARQUET_TABLE_PERIOD == 0) {
+      generator.growLargeTables();
+    }
+    generator.addRewritableStatements();
     return List.copyOf(generator.steps);
+  }
+
+  private void growLargeTables() {
+    for (Table table : schema.listTables().stream().filter(Table::isLarge).toList()) {
+      for (int index = 1; index <= 3; index++) {
+        steps.add(dml.generateBulkInsert(table, index * GROWTH_ROW_COUNT, GROWTH_ROW_COUNT));
+        steps.add(dml.generateWrite(table));
+      }
+      steps.add(new Step.Read(createContentQuery(table)));
+      choices
+          .generateList(20, 20, this::generateQuery)
+          .forEach(query -> steps.add(new Step.Read(query)));
+      RewritableStatements generator = new RewritableStatements(choices, schema, features);
+      steps.addAll(choices.generateList(20, 20, () -> generator.generateRead(table)));
+    }
+  }
+
+  private void addRewritableStatements() {
+    RewritableStatements generator = new RewritableStatements(choices, schema, features);
+    for (Table table : schema.listTables()) {
+      steps.addAll(choices.generateList(4, 8, () -> generator.generateRead(table)));
+      steps.add(generator.generateDelete(table));
+      steps.add(new Step.Read(createContentQuery(table)));
+    }
   }
 
   private void addTables(boolean hasLargeTable) {
