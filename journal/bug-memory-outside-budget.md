@@ -54,3 +54,6 @@ failed without the fix.
 One 1 GiB node got 45 loads at once, beside large results, groupings and small commits: Parquet with 150 text columns or 60 MB pages, values
 of 15 and 60 MB as CSV, NDJSON, Arrow and `COPY`, imports, DML, 2,000 sparse columns, and a row of 800 MB. 989b95bc exited within 15 s.
 With the fix the node kept running, refused only that row for its heap, and every table had the rows of its acknowledged loads.
+
+The chaos faults `upload-text`, `upload-wide-parquet`, `expanding-reads`, `long-views`, `long-delete-lists` and `many-prepared-statements` ran on
+three 1 GiB nodes, at 4 commits and 8 reads a second on a saturated machine. Two runs had no violation, and no node exited.

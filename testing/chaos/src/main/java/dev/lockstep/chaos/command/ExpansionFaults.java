@@ -8,10 +8,10 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.postgresql.PGStatement;
 
@@ -92,25 +92,26 @@ record ExpansionFaults(FaultDataset dataset) {
   /** Prepares statements of 61 KB in one session, until they exceed its limit. */
   static String prepareManyStatements(Connection connection)
       throws IOException, InterruptedException, SQLException {
-    AtomicInteger statementCount = new AtomicInteger();
+    // The driver deallocates a statement that is closed or unreachable.
+    List<PreparedStatement> statements = new ArrayList<>();
     try (connection) {
       Polling.waitUntil(
           "the session reaches a limit",
           PREPARATION_TIMEOUT,
-          () -> prepareUntilRefused(connection, statementCount));
+          () -> prepareUntilRefused(connection, statements));
     }
-    return statementCount + " statements";
+    return statements.size() + " statements";
   }
 
   /** Returns false after an error of the class "insufficient resources", which is retryable. */
-  private static boolean prepareUntilRefused(Connection connection, AtomicInteger statementCount) {
+  private static boolean prepareUntilRefused(
+      Connection connection, List<PreparedStatement> statements) {
     String padding = "x".repeat(61_000);
     try {
       while (true) {
-        // It stays open, because closing it would deallocate it.
         PreparedStatement statement =
-            connection.prepareStatement(
-                "SELECT %d /* %s */".formatted(statementCount.incrementAndGet(), padding));
+            connection.prepareStatement("SELECT %d /* %s */".formatted(statements.size(), padding));
+        statements.add(statement);
         statement.unwrap(PGStatement.class).setPrepareThreshold(1);
         statement.execute();
       }
