@@ -59,9 +59,9 @@ A tester found joins that compared all pairs of rows: see [bug-joins-compare-all
 These failed without the fix: `DuckDbDefectsTest.joinsOnlyTheRowsThatDistinctOnKeeps`, `comparesTheTruncatedHourOfADate`, `ordersANegatedNumberBeforeNan`, `samplesBeforeAJoin` and
 `deduplicatesAFilteredFullJoin`, and `ExecutorDifferentialTest`. `findsTheJoinKeyInADisjunction` checks the plan. The reproductions hold.
 
-`ExecutorDifferentialTest` finds the old defects through fixed templates; its 250 generated shapes of seed 1 found none. With the fix, 12 new seeds (about 20 minutes) had no difference,
+`ExecutorDifferentialTest` finds the old defects through fixed templates; the 1,000 generated shapes of seeds 1 to 4 found only the averages' last digits. With the fix, 12 new seeds (about 20 minutes) had no difference,
 and neither had 24 new histories of the cluster differential (150 s).
 
 The cluster differential now repeats each query as a forced fallback, grows a table beyond 2 million rows in every 32nd seed, and ends each history with `RewritableStatements`. Against `989b95bc`, it found the
-truncated date in 6 of 25 seeds, and the join on `DISTINCT ON` in seeds 32 and 64. With the fix, 129 new histories (30 minutes) had no difference. One of 124 earlier ones showed a fault of the checker: its rule for a filter that DuckDB copies
+truncated date in 6 of 30 seeds, and the join on `DISTINCT ON` in seeds 32 and 64. With the fix, 129 new histories (30 minutes) had no difference. One of 124 earlier ones showed a fault of the checker: its rule for a filter that DuckDB copies
 across a join had needed the optimizer, which now runs once more, only to show that error. `ExecutorDifferentialTest` compares nested averages exactly; 6 new seeds (1 million executions) had no difference.
