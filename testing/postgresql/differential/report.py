@@ -21,6 +21,7 @@ REQUIRED_VERDICTS = {
     "names.sql": Verdict.SAME,
     "transactions.sql": Verdict.SAME,
     "quotients.sql": Verdict.SAME,
+    "rewrites.sql": Verdict.SAME,
     "errors.sql": Verdict.SAME_ERROR,
 }
 

@@ -10,8 +10,11 @@ import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.sql.StatementParser;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
-import java.util.Collections;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -66,12 +69,29 @@ final class StatementDescriber {
     }
     List<String> placeholders =
         IntStream.rangeClosed(1, count).mapToObj(number -> "$" + number).toList();
-    String sql = binder.bind(parsed, placeholders).renderer().render(BoundScan::renderEmpty);
-    List<String> types = execution.describeParameters(sql);
-    // The driver's positions are parameter numbers only if none is skipped.
-    return (types.size() == count ? types : Collections.nCopies(count, "UNKNOWN"))
-        .stream()
-            .map(type -> Optional.of(type).filter(_ -> !UNRESOLVED_TYPES.contains(type)))
-            .toList();
+    String sql = renderStatement(placeholders);
+    // DuckDB fails on a gap in the numbers, so the parameters that occur are renumbered.
+    Map<String, Integer> indexes = new HashMap<>();
+    Lexer.tokenize(sql).stream()
+        .filter(token -> token.kind() == Token.Kind.PARAMETER)
+        .forEach(token -> indexes.putIfAbsent(token.text(), indexes.size()));
+    List<String> types =
+        execution.describeParameters(
+            renderStatement(
+                placeholders.stream()
+                    .map(placeholder -> "$" + (indexes.getOrDefault(placeholder, 0) + 1))
+                    .toList()));
+    return placeholders.stream()
+        .map(
+            placeholder ->
+                Optional.ofNullable(indexes.get(placeholder))
+                    .filter(_ -> types.size() == indexes.size())
+                    .map(types::get)
+                    .filter(type -> !UNRESOLVED_TYPES.contains(type)))
+        .toList();
+  }
+
+  private String renderStatement(List<String> placeholders) {
+    return binder.bind(parsed, placeholders).renderer().render(BoundScan::renderEmpty);
   }
 }

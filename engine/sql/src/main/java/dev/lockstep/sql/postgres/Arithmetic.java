@@ -47,6 +47,9 @@ final class Arithmetic {
           .withType(type);
     }
     if (type.isFloat()) {
+      if (operator.equals("%")) {
+        return Operators.renderOperator(context, operator, left, right);
+      }
       SqlType resultType = left.getKind() == right.getKind() ? type : SqlType.DOUBLE;
       return context
           .getFloatArithmetic()
@@ -81,7 +84,15 @@ final class Arithmetic {
         operator.equals("*")
             && first.getPrecision() + second.getPrecision() > SqlType.MAX_PRECISION
             && first.getScale() + second.getScale() > MAX_PRODUCT_SCALE;
-    if (first.isUnscaled() || second.isUnscaled() || isWideProduct) {
+    // DuckDB would compute such a remainder in double precision.
+    boolean isWideRemainder =
+        operator.equals("%")
+            && Math.max(
+                        first.getPrecision() - first.getScale(),
+                        second.getPrecision() - second.getScale())
+                    + Math.max(first.getScale(), second.getScale())
+                > SqlType.MAX_PRECISION;
+    if (first.isUnscaled() || second.isUnscaled() || isWideProduct || isWideRemainder) {
       NumericFunction function =
           switch (operator) {
             case "+" -> NumericFunction.ADD;

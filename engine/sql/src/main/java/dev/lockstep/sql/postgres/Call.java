@@ -2,8 +2,10 @@ package dev.lockstep.sql.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.sql.postgres.function.Templates;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param name in lower case, without {@code pg_catalog}
  */
 public record Call(Context context, String name, List<Expression> arguments, Clauses clauses) {
+  private static final Pattern COLUMN_REFERENCE = Pattern.compile("\"[^\"]*+\"(\\.\"[^\"]*+\")*+");
+
   /** DuckDB's functions whose result type depends on the value of a constant argument. */
   private static final Set<String> VALUE_TYPED_FUNCTIONS =
       Set.of(
@@ -96,13 +100,18 @@ public record Call(Context context, String name, List<Expression> arguments, Cla
     StringBuilder sql = new StringBuilder(function).append('(');
     sql.append(clauses.isDistinct() ? "DISTINCT " : "");
     sql.append(function.equals("count") && newArguments.isEmpty() ? "*" : "");
-    sql.append(newArguments.stream().map(Expression::getSql).collect(joining(", ")));
+    sql.append(
+        newArguments.stream()
+            .map(argument -> guardInput(argument).getSql())
+            .collect(joining(", ")));
     if (!clauses.orderBy().isEmpty()) {
-      sql.append(' ').append(renderOrder(clauses.orderBy()));
+      sql.append(' ').append(renderOrder(guardKeys(clauses.orderBy())));
     }
     sql.append(clauses.nullTreatment()).append(')');
     if (!clauses.withinGroup().isEmpty()) {
-      sql.append(" WITHIN GROUP (").append(renderOrder(clauses.withinGroup())).append(')');
+      sql.append(" WITHIN GROUP (")
+          .append(renderOrder(guardKeys(clauses.withinGroup())))
+          .append(')');
     }
     if (clauses.filter() != null) {
       sql.append(" FILTER (WHERE ").append(clauses.filter().getBareSql()).append(')');
@@ -111,6 +120,27 @@ public record Call(Context context, String name, List<Expression> arguments, Cla
       sql.append(" OVER ").append(clauses.window());
     }
     return Expression.of(sql.toString(), () -> inferType(function, newArguments));
+  }
+
+  /** DuckDB also computes the inputs of the rows that FILTER excludes, which can fail. */
+  private Expression guardInput(Expression input) {
+    Expression filter = clauses.filter();
+    return filter == null
+            || input.isNamedArgument()
+            || Operators.isConstantExpression(input)
+            || COLUMN_REFERENCE.matcher(input.getSql()).matches()
+            || Templates.isVolatile(filter.getSql())
+        ? input
+        : Expression.of(
+            "CASE WHEN " + filter.getBareSql() + " THEN " + input + " END", input::getType);
+  }
+
+  private List<SortKey> guardKeys(List<SortKey> keys) {
+    return keys.stream()
+        .map(
+            key ->
+                new SortKey(guardInput(key.expression()), key.isDescending(), key.hasNullsFirst()))
+        .toList();
   }
 
   private SqlType inferType(String function, List<Expression> newArguments) {

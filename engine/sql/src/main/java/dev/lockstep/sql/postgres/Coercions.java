@@ -59,23 +59,42 @@ final class Coercions {
     if (type.kind() == Kind.TEXT && value.findConstant().isPresent()) {
       return value.withType(type);
     }
+    if (type.getElementType().isDecimal() && !value.isNull()) {
+      return context.cast(value, SqlType.STORED_NUMERIC.toArrayType());
+    }
     return type.kind() == Kind.NUMERIC && !value.isNull()
         ? context.castToNumeric(value)
         : context.cast(value, type);
+  }
+
+  /** Resolves untyped values beside numerics, since their own scale affects the common type. */
+  static List<Expression> resolveNumerics(Context context, List<Expression> values) {
+    SqlType type = findCommonType(values);
+    return type.kind() == Kind.NUMERIC || type.getElementType().isDecimal()
+        ? values.stream().map(value -> resolveUnknown(context, value, type)).toList()
+        : values;
+  }
+
+  /** Returns whether DuckDB's own conversion to {@code type} would keep the smaller scale. */
+  static boolean isWidestDecimal(SqlType type) {
+    return type.kind() == Kind.ARRAY
+        ? isWidestDecimal(type.getElementType())
+        : type.isDecimal() && type.getPrecision() == SqlType.MAX_PRECISION;
   }
 
   /** Converts {@code value} to the result of {@link #findCommonType}. */
   static Expression coerceValue(Context context, Expression value, SqlType type) {
     Expression operand = coerceOperand(context, value, type);
 
-    // At the maximum precision DuckDB would round the values with the larger scale.
-    boolean needsCast = type.isDecimal() && type.getPrecision() == SqlType.MAX_PRECISION;
+    // DuckDB would narrow an integer literal to the type of a smallint beside it.
+    boolean needsCast =
+        isWidestDecimal(type) || (type.isInteger() && operand.getKind() == Kind.SMALLINT);
     return needsCast ? context.cast(operand, type) : operand;
   }
 
   /** Converts {@code value} for a comparison of values whose common type is {@code type}. */
   static Expression coerceOperand(Context context, Expression value, SqlType type) {
-    if (type.holdsNumericKeys()) {
+    if (type.holdsNumericKeys() || isWidestDecimal(type.getElementType())) {
       return context.cast(resolveUnknown(context, value, type), type);
     }
     if (value.getType().holdsNumericKeys()) {

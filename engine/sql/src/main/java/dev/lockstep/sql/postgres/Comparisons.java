@@ -20,7 +20,8 @@ final class Comparisons {
   private Comparisons() {}
 
   /** Converts values that are compared with each other. */
-  static List<Expression> coerceOperands(Context context, List<Expression> values) {
+  static List<Expression> coerceOperands(Context context, List<Expression> operands) {
+    List<Expression> values = Coercions.resolveNumerics(context, operands);
     SqlType type = Coercions.findCommonType(values);
     checkComparable(type);
     // PostgreSQL compares a real with any other number in double precision.
@@ -192,15 +193,22 @@ final class Comparisons {
         IntStream.range(0, fields.size())
             .mapToObj(
                 index ->
-                    coerceOperands(context, List.of(fields.get(index), columns.get(index)))
-                        .getFirst())
+                    coerceWithColumn(context, fields.get(index), columns.get(index)).getFirst())
             .toList();
     String sql =
         query.render(
-            (index, output) ->
-                coerceOperands(context, List.of(fields.get(index), output)).getLast());
+            (index, output) -> coerceWithColumn(context, fields.get(index), output).getLast());
     return Expression.ofPredicate(
         "(" + Expression.joinSql(operands) + ") " + operator + " (" + sql + ")");
+  }
+
+  /** DuckDB converts a value and a subquery's column as it does the branches of a CASE. */
+  private static List<Expression> coerceWithColumn(
+      Context context, Expression value, Expression column) {
+    List<Expression> operands = coerceOperands(context, List.of(value, column));
+    return Coercions.isWidestDecimal(Coercions.findCommonType(operands))
+        ? context.unifyTypes(operands)
+        : operands;
   }
 
   /** DuckDB would compare structs, in which NULL is the greatest value. */

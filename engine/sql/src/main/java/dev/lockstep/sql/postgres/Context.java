@@ -144,8 +144,9 @@ public final class Context {
 
   /** Converts {@code values} to their common type, as for the branches of a CASE. */
   public List<Expression> unifyTypes(List<Expression> values) {
-    SqlType type = Coercions.findCommonType(values);
-    return values.stream().map(value -> Coercions.coerceValue(this, value, type)).toList();
+    List<Expression> resolved = Coercions.resolveNumerics(this, values);
+    SqlType type = Coercions.findCommonType(resolved);
+    return resolved.stream().map(value -> Coercions.coerceValue(this, value, type)).toList();
   }
 
   /**
@@ -277,7 +278,7 @@ public final class Context {
   List<String> qualifyName(List<String> name) {
     return getSearchPath().stream()
         .map(dataset -> List.of(dataset, name.getFirst()))
-        .filter(environment::hasObject)
+        .filter(path -> environment.findStoredName(path).isPresent())
         .findFirst()
         .orElse(name);
   }
@@ -293,7 +294,7 @@ public final class Context {
   public Optional<String> findCurrentDataset() {
     List<String> path = getSearchPath();
     return path.stream()
-        .filter(dataset -> path.size() > 1 && environment.hasObject(List.of(dataset)))
+        .filter(dataset -> path.size() > 1 && findStoredDatasetName(dataset).isPresent())
         .findFirst();
   }
 
@@ -321,6 +322,18 @@ public final class Context {
     return environment.isTable(relation) && column.getType().getPrecision() < SqlType.MAX_PRECISION
         ? column.withDeclaredPrecision()
         : column;
+  }
+
+  Optional<String> findStoredName(List<String> relation) {
+    return relation.size() > 1
+        ? environment.findStoredName(relation)
+        : getSearchPath().stream()
+            .findFirst()
+            .flatMap(dataset -> environment.findStoredName(List.of(dataset, relation.getFirst())));
+  }
+
+  Optional<String> findStoredDatasetName(String dataset) {
+    return environment.findStoredName(List.of(dataset));
   }
 
   List<Column> describeTarget(List<String> name) {

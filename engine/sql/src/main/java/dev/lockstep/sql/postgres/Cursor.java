@@ -22,7 +22,7 @@ final class Cursor {
           Splitter.on(CharMatcher.whitespace())
               .split(
                   """
-          all and anti any array as asc asof at both by case cast collate cross default desc
+          all and anti any array as asc asof both by case cast collate cross default desc
           distinct do else end except false fetch for from full glob group having ilike in inner
           intersect into is isnull join lateral leading left like limit natural not notnull null
           offset on only or order outer overlaps pivot positional qualify returning right select

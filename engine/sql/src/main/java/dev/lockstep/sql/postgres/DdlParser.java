@@ -1,5 +1,6 @@
 package dev.lockstep.sql.postgres;
 
+import com.google.common.base.Ascii;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
 import java.util.Optional;
@@ -23,26 +24,36 @@ final class DdlParser {
   String readStatement() {
     int start = cursor.getPosition();
     String keyword = cursor.readName();
-    cursor.accept("or", "replace");
+    boolean isReplacement = cursor.accept("or", "replace");
+    if (cursor.accept("schema")) {
+      if (acceptExistenceTest()) {
+        cursor
+            .readList(cursor::readName)
+            .forEach(name -> checkLetterCase(name, context.findStoredDatasetName(name)));
+      }
+      return cursor.copyFrom(start) + cursor.copyUntil(Set.of());
+    }
     if (!cursor.accept("table") && !cursor.accept("view") && !keyword.equals("truncate")) {
       return cursor.copyFrom(start) + cursor.copyUntil(Set.of());
     }
-    if (!cursor.accept("if", "not", "exists")) {
-      cursor.accept("if", "exists");
-    }
+    boolean isConditional = acceptExistenceTest() || isReplacement;
     String header = cursor.copyFrom(start) + " ";
     if (keyword.equals("drop") || keyword.equals("truncate")) {
       return header
-          + String.join(", ", cursor.readList(this::readExistingName))
+          + String.join(
+              ", ", cursor.readList(() -> Cursor.quotePath(readExistingName(isConditional))))
           + cursor.copyUntil(Set.of());
     }
     if (keyword.equals("alter")) {
-      List<String> table = context.resolveName(cursor.readQualifiedName());
+      List<String> table = readExistingName(isConditional);
       return header
           + Cursor.quotePath(table)
           + String.join(",", cursor.readList(() -> readAlteration(table)));
     }
     List<String> name = context.resolveNewName(cursor.readQualifiedName());
+    if (isConditional) {
+      checkLetterCase(name.getLast(), context.findStoredName(name));
+    }
     if (header.contains("view")) {
       context.startView(name);
     } else {
@@ -58,8 +69,41 @@ final class DdlParser {
     return header + columns + options + query + cursor.copyUntil(Set.of());
   }
 
-  private String readExistingName() {
-    return Cursor.quotePath(context.resolveName(cursor.readQualifiedName()));
+  private boolean acceptExistenceTest() {
+    return cursor.accept("if", "not", "exists") || cursor.accept("if", "exists");
+  }
+
+  private List<String> readExistingName(boolean isConditional) {
+    List<String> name = context.resolveName(cursor.readQualifiedName());
+    if (isConditional) {
+      checkLetterCase(name.getLast(), context.findStoredName(name));
+    }
+    return name;
+  }
+
+  /** Accepts IF EXISTS or IF NOT EXISTS before a column of {@code table}. */
+  private void acceptColumnTest(List<String> table) {
+    if (acceptExistenceTest() && context.findStoredName(table).isPresent()) {
+      int start = cursor.getPosition();
+      String name = cursor.readName();
+      cursor.setPosition(start);
+      checkLetterCase(
+          name,
+          context.describeTarget(table).stream()
+              .map(Column::name)
+              .filter(stored -> Ascii.equalsIgnoreCase(stored, name))
+              .findFirst());
+    }
+  }
+
+  /** The engine would find the object {@code storedName}, where PostgreSQL finds none. */
+  private static void checkLetterCase(String name, Optional<String> storedName) {
+    if (storedName.isPresent() && !storedName.get().equals(name)) {
+      throw DialectException.createUnsupported(
+          "testing for %s, which differs from the existing %s only in letter case,"
+              .formatted(Cursor.quoteName(name), Cursor.quoteName(storedName.get())),
+          "write the existing name in double quotes, or choose another name");
+    }
   }
 
   /** Each numeric column becomes a DECIMAL, so that later statements read it as a numeric. */
@@ -113,8 +157,12 @@ final class DdlParser {
     }
     if (cursor.accept("add")) {
       cursor.accept("column");
-      cursor.accept("if", "not", "exists");
+      acceptColumnTest(table);
       return cursor.copyFrom(start) + readColumn();
+    }
+    if (cursor.accept("drop")) {
+      cursor.accept("column");
+      acceptColumnTest(table);
     }
     if (cursor.accept("alter") || (!cursor.isAt("rename", "to") && cursor.accept("rename"))) {
       cursor.accept("column");
@@ -152,6 +200,10 @@ final class DdlParser {
       throw DialectException.createUnsupported(
           "a serial column",
           "use bigint or uuid with keys from the client (in SQLAlchemy, autoincrement=False)");
+    }
+    if (Set.of("bpchar", "name", "oid").contains(name.name())) {
+      throw DialectException.createUnsupported(
+          "a column of type character, name or oid", "use varchar(n), text or bigint");
     }
     if (type.kind() == Kind.JSONB) {
       throw DialectException.createUnsupported(

@@ -14,8 +14,8 @@ public interface Environment {
 
   List<String> getSearchPath();
 
-  /** Returns whether the dataset, or the table or view, with the qualified {@code name} exists. */
-  boolean hasObject(List<String> name);
+  /** Finds a dataset, table or view by its qualified {@code name}, and returns its own spelling. */
+  Optional<String> findStoredName(List<String> name);
 
   /** Returns whether the existing relation {@code name} is a table, and not a view. */
   boolean isTable(List<String> name);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -74,10 +75,12 @@ final class FromParser {
       throw DialectException.createUnsupported(
           "NATURAL JOIN in a view", "list the columns with USING");
     }
+    scope.setInvisibleCount(leftIndex);
     String condition =
         names.isEmpty()
             ? new ExpressionParser(cursor, context, scope).readOptionalCondition("on")
             : " USING" + Cursor.quoteNames(names);
+    scope.setInvisibleCount(0);
     String sql = left.sql() + Ascii.toUpperCase(kind) + " JOIN " + right.sql() + condition;
     if (kind.contains("semi") || kind.contains("anti")) {
       return new Source(sql, left.columns());
@@ -131,6 +134,18 @@ final class FromParser {
             "write the condition with ON");
       }
       SqlType type = Coercions.findCommonType(pair);
+      boolean hasScaleLoss =
+          Coercions.isWidestDecimal(type)
+              && pair.stream()
+                  .anyMatch(
+                      side ->
+                          side.getType().isDecimal()
+                              && side.getType().getScale() != type.getScale());
+      if (hasScaleLoss && kind.contains("full")) {
+        throw DialectException.createUnsupported(
+            "FULL JOIN with USING on a computed numeric and one of another scale",
+            "write the condition with ON");
+      }
       Expression column = Expression.of(Cursor.quoteName(name), type);
       // DuckDB takes the column of one side, with that side's type.
       Stream<Expression> sources =
@@ -138,7 +153,10 @@ final class FromParser {
               ? pair.stream()
               : Scope.findColumn(kind.contains("right") ? right : left, name).stream();
       if (!type.equals(SqlType.OPAQUE)
-          && (sources.anyMatch(side -> side.getKind() != type.kind())
+          && (sources.anyMatch(
+                  side ->
+                      side.getKind() != type.kind()
+                          || (hasScaleLoss && side.getType().getScale() != type.getScale()))
               || pair.stream().anyMatch(side -> side.getSql().startsWith("CAST(")))) {
         scope.setMergedType(name, type);
         column = Casts.renderCast(column, type);
@@ -160,18 +178,23 @@ final class FromParser {
     if (cursor.accept("(")) {
       QueryParser queries = new QueryParser(cursor, context);
       if (queries.isAtQuery()) {
-        Query query = queries.readQuery(scope.copyScope());
+        Scope outer = scope.copyScope();
+        outer.setInvisibleCount(lateral.isEmpty() ? scope.getRelationCount() : 0);
+        Query query = queries.readQuery(outer);
         cursor.expect(")");
         return readAlias(
             lateral + "(" + query.render() + ")",
-            new Scope.Relation("unnamed_subquery", query::listColumns));
+            new Scope.Relation("unnamed_subquery", query::listColumns),
+            Scope.Relation::hasRepeatedLabels);
       }
       Source join = readJoins();
       cursor.expect(")");
-      String sql = "(" + join.sql() + ")";
       return cursor.isAt("as") || cursor.isAtName()
-          ? readAlias(sql, new Scope.Relation("", join.columns()))
-          : new Source(sql, join.columns());
+          ? readAlias(
+              renderAliasedJoin(join),
+              new Scope.Relation("", join.columns()),
+              Scope.Relation::hasRepeatedLabels)
+          : new Source("(" + join.sql() + ")", join.columns());
     }
     int start = cursor.getPosition();
     List<String> path = cursor.readQualifiedName();
@@ -184,14 +207,26 @@ final class FromParser {
         resolved = context.qualifyName(path);
         commonTable = resolved.equals(path) ? commonTable : Optional.empty();
       }
+      boolean isCommonTable = commonTable.isPresent();
       return readAlias(
           resolved.equals(path) ? cursor.copyFrom(start).strip() : Cursor.quotePath(resolved),
-          commonTable.orElse(context.createRelation(resolved)));
+          commonTable.orElse(context.createRelation(resolved)),
+          relation -> isCommonTable && relation.hasRepeatedLabels());
     }
     cursor.setPosition(start);
     Source function = readFunction(path.getLast());
     scope.addFunctionValue();
     return function;
+  }
+
+  /** A list of column aliases applies by position, so the columns need PostgreSQL's order. */
+  private String renderAliasedJoin(Source join) {
+    if (!scope.hasMergedColumns() || join.columns().get().contains(Scope.OPAQUE_COLUMNS)) {
+      return "(" + join.sql() + ")";
+    }
+    return join.columns().get().stream()
+        .map(column -> column + " AS " + Cursor.quoteName(column.getLabel()))
+        .collect(joining(", ", "(SELECT ", " FROM " + join.sql() + ")"));
   }
 
   private Source readFunction(String name) {
@@ -206,7 +241,8 @@ final class FromParser {
               : Scope.OPAQUE_COLUMNS;
       return readAlias(
           list + (hasOrdinality ? " WITH ORDINALITY" : ""),
-          new Scope.Relation(name, () -> List.of(column)));
+          new Scope.Relation(name, () -> List.of(column)),
+          _ -> false);
     }
     // The alias of a function with one column also names that column.
     int aliasStart = cursor.getPosition();
@@ -215,24 +251,31 @@ final class FromParser {
     cursor.setPosition(aliasStart);
     Query query = SetFunctions.translateSource(call, columnName, hasOrdinality);
     return readAlias(
-        "(" + query.render() + ")" + (hasAlias ? "" : " AS " + Cursor.quoteName(name)),
-        new Scope.Relation(name, query::listColumns));
+        "(" + query.render() + ")", new Scope.Relation(name, query::listColumns), _ -> true);
   }
 
-  private Source readAlias(String source, Scope.Relation original) {
-    String sql = source;
-    Scope.Relation relation = original;
-    if (cursor.accept("as") || cursor.isAtName()) {
-      String alias = cursor.readName();
-      List<String> columnNames = cursor.readOptionalNames();
-      sql += " AS " + Cursor.quoteName(alias) + Cursor.quoteNames(columnNames);
-      relation = original.withAlias(alias, columnNames);
+  /** {@code needsColumnList} tells whether the SQL must name every column of the relation. */
+  private Source readAlias(
+      String source, Scope.Relation original, Predicate<Scope.Relation> needsColumnList) {
+    boolean hasAlias = cursor.accept("as") || cursor.isAtName();
+    String alias = hasAlias ? cursor.readName() : original.name();
+    List<String> columnNames = hasAlias ? cursor.readOptionalNames() : List.of();
+    Scope.Relation relation = original.withAlias(alias, columnNames);
+    if (needsColumnList.test(relation)
+        || (!columnNames.isEmpty() && relation.hasRepeatedLabels())) {
+      columnNames = relation.listEngineNames();
     }
+    String sql =
+        hasAlias || !columnNames.isEmpty()
+            ? source + " AS " + Cursor.quoteName(alias) + Cursor.quoteNames(columnNames)
+            : source;
     if (cursor.isAt("pivot") || cursor.isAt("unpivot")) {
       context.markOpaqueSyntax();
       String pivot = sql + cursor.copyUntil(Set.of("(")) + cursor.copyItem();
       return cursor.readNested(
-          () -> readAlias(pivot, new Scope.Relation("", () -> List.of(Scope.OPAQUE_COLUMNS))));
+          () ->
+              readAlias(
+                  pivot, new Scope.Relation("", () -> List.of(Scope.OPAQUE_COLUMNS)), _ -> false));
     }
     if (cursor.isAt("tablesample")) {
       sql +=

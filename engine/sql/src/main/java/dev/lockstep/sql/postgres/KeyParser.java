@@ -12,17 +12,22 @@ import java.util.Optional;
  */
 record KeyParser(Cursor cursor, Scope scope, ExpressionParser expressions) {
   /** Reads a key of ORDER BY or DISTINCT ON, where an output precedes an input column. */
-  Expression readSortKey(List<Expression> outputs) {
+  Expression readSortKey(List<Expression> outputs, boolean needsPosition) {
     int start = cursor.getPosition();
     String name = readBareName().orElse("");
     int index = findIndex(outputs, name);
     if (index >= 0) {
-      return hasCaseVariant(outputs, name)
+      return needsPosition || hasCaseVariant(outputs, name)
           ? createPosition(outputs, name)
           : Expression.of(Cursor.quoteName(name), outputs.get(index)::getType);
     }
     cursor.setPosition(start);
     Expression key = expressions.readKey();
+    // DuckDB accepts no bare parameter or string as a key.
+    if ((key.isUnboundParameter() || key.findConstant().isPresent())
+        && key.getKind() == SqlType.Kind.UNKNOWN) {
+      return Casts.renderCast(key, SqlType.TEXT);
+    }
     // An operation without an effect leaves a bare name, and DuckDB also looks through COLLATE.
     String sql = Ascii.toLowerCase(key.getBareSql());
     for (Expression output : outputs) {

@@ -71,7 +71,9 @@ final class Operators {
       return Numerics.callFunction(context, NumericFunction.NEGATE, operand);
     }
     return switch (operator) {
-      case "+" -> operand;
+      // A bare integer in ORDER BY or GROUP BY would be a position.
+      case "+" ->
+          literal.isPresent() ? Casts.renderConstantCast(operand, operand.getType()) : operand;
       // DuckDB widens the negation of a type's minimum if that is a constant.
       case "-" ->
           operand.getType().isInteger() && isConstantExpression(operand)

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.postgres;
 
+import dev.lockstep.sql.postgres.function.Templates;
 import java.util.List;
 
 /** Translates LIKE and SIMILAR TO. */
@@ -33,23 +34,19 @@ final class Patterns {
 
   static Expression matchSimilar(
       Context context, Expression value, Expression pattern, Expression escape) {
-    if (pattern.isNull() || escape.isNull()) {
-      return context.cast(Expression.NULL, SqlType.BOOLEAN);
-    }
     Call call = new Call(context, "SIMILAR TO", List.of(value, pattern, escape), Call.Clauses.NONE);
+    if (pattern.isNull() || escape.isNull()) {
+      return Templates.createNullResult(call, SqlType.BOOLEAN);
+    }
     String regex = convertSimilar(call.requireConstant(1, ""), call.requireConstant(2, ""));
-    return context.format(
-        SqlType.BOOLEAN,
-        "regexp_full_match(%s, %s)",
-        Coercions.resolveUnknown(context, value, SqlType.TEXT),
-        Expression.ofString(regex));
+    return context.callFunction("regexp_like", value, Expression.ofString("^(?:" + regex + ")$"));
   }
 
   private static String convertSimilar(String pattern, String escape) {
     if (escape.length() > 1) {
       throw new DialectException("22025", "invalid escape string");
     }
-    StringBuilder regex = new StringBuilder("(?s)");
+    StringBuilder regex = new StringBuilder();
     boolean isEscaped = false;
     int bracketDepth = 0;
     for (int index = 0; index < pattern.length(); index++) {

@@ -133,7 +133,8 @@ final class PrimaryParser {
     } else if (cursor.accept("exists", "(")) {
       return Expression.ofPredicate("EXISTS (" + readSubquery().render() + ")").withLabel(keyword);
     } else if (cursor.accept("array", "(")) {
-      Query query = readSubquery();
+      Query query = new QueryParser(cursor, context).readArrayQuery(scope);
+      cursor.expect(")");
       return Expression.of(
               "ARRAY(" + query.render() + ")",
               () -> query.listColumns().getFirst().getType().toArrayType())

@@ -52,6 +52,7 @@ final class QueryParser {
 
   private final Cursor cursor;
   private final Context context;
+  private boolean isInArray;
 
   QueryParser(Cursor cursor, Context context) {
     this.cursor = cursor;
@@ -79,6 +80,14 @@ final class QueryParser {
 
   Query readQuery(Scope outer) {
     return readScopedQuery(outer).query();
+  }
+
+  /**
+   * Reads the operand of ARRAY, whose sort keys DuckDB binds as if they were in the select list.
+   */
+  Query readArrayQuery(Scope outer) {
+    isInArray = true;
+    return readQuery(outer);
   }
 
   private ScopedQuery readScopedQuery(Scope outer) {
@@ -129,13 +138,40 @@ final class QueryParser {
       return "";
     }
     boolean isRecursive = cursor.accept("recursive");
+    if (isRecursive) {
+      int start = cursor.getPosition();
+      cursor
+          .readList(this::skipCommonTable)
+          .forEach(name -> scope.addCommonTable(createLaterTable(name)));
+      cursor.setPosition(start);
+    }
     return (isRecursive ? "WITH RECURSIVE " : "WITH ")
         + String.join(", ", cursor.readList(() -> readCommonTable(scope, isRecursive)))
         + " ";
   }
 
+  /** Returns the name of the common table. */
+  private String skipCommonTable() {
+    String name = cursor.readName();
+    cursor.copyUntil(Set.of("as"));
+    cursor.copyUntil(Set.of("("));
+    cursor.skipItem();
+    return name;
+  }
+
+  /** In WITH RECURSIVE, PostgreSQL also sees the later tables, where DuckDB would read another. */
+  private static Scope.Relation createLaterTable(String name) {
+    return new Scope.Relation(
+        name,
+        () -> {
+          throw DialectException.createUnsupported(
+              "a reference to the later table " + name + " of WITH RECURSIVE", "define it first");
+        });
+  }
+
   private String readCommonTable(Scope scope, boolean isRecursive) {
     String name = cursor.readName();
+    scope.removeCommonTable(name);
     List<String> columnNames = cursor.readOptionalNames();
     String options = cursor.copyUntil(Set.of("as")) + cursor.copyUntil(Set.of("("));
     cursor.expect("(");
@@ -216,9 +252,7 @@ final class QueryParser {
         IntStream.range(0, first.size())
             .mapToObj(
                 index ->
-                    Expression.of(
-                            "",
-                            Coercions.findCommonType(List.of(first.get(index), second.get(index))))
+                    Expression.of("", findColumnType(List.of(first.get(index), second.get(index))))
                         .withLabel(first.get(index).getLabel())
                         .withCommonMaxLength(List.of(first.get(index), second.get(index))))
             .toList();
@@ -229,6 +263,10 @@ final class QueryParser {
         (index, value) -> Coercions.coerceValue(context, value, outputs.get(index).getType());
     String sql = left.render(conversion) + operator + right.render(conversion);
     return new Query(_ -> sql, () -> outputs, false);
+  }
+
+  private SqlType findColumnType(List<Expression> values) {
+    return Coercions.findCommonType(Coercions.resolveNumerics(context, values));
   }
 
   private Query readOperand(Scope scope) {
@@ -279,10 +317,7 @@ final class QueryParser {
             .mapToObj(
                 index ->
                     Expression.of(
-                            "",
-                            () ->
-                                Coercions.findCommonType(
-                                    Lists.transform(rows, row -> row.get(index))))
+                            "", () -> findColumnType(Lists.transform(rows, row -> row.get(index))))
                         .withLabel("column" + (index + 1))
                         .withCommonMaxLength(Lists.transform(rows, row -> row.get(index))))
             .toList();
@@ -313,7 +348,8 @@ final class QueryParser {
     } else if (cursor.isAt("order", "by")) {
       KeyParser keyParser = new KeyParser(cursor, scope, expressions);
       List<SortKey> keys =
-          expressions.readOptionalOrder(() -> keyParser.readSortKey(query.outputs().get()));
+          expressions.readOptionalOrder(
+              () -> keyParser.readSortKey(query.outputs().get(), isInArray));
       keys.forEach(
           key ->
               Query.findOutput(query.outputs().get(), key.expression())

@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -47,23 +49,45 @@ final class Scope {
           });
     }
 
+    boolean hasRepeatedLabels() {
+      return !listEngineNames().equals(Lists.transform(columns.get(), Expression::getLabel));
+    }
+
+    /** Returns the labels, in which each repetition has a suffix that makes it unique. */
+    List<String> listEngineNames() {
+      List<String> labels = Lists.transform(columns.get(), Expression::getLabel);
+      if (columns.get().contains(OPAQUE_COLUMNS)) {
+        return labels;
+      }
+      Set<String> reservedNames = new HashSet<>(Lists.transform(labels, Ascii::toLowerCase));
+      Set<String> seenLabels = new HashSet<>();
+      List<String> names = new ArrayList<>();
+      for (String label : labels) {
+        String engineName = label;
+        if (!seenLabels.add(Ascii.toLowerCase(label))) {
+          do {
+            engineName += "_" + names.size();
+          } while (!reservedNames.add(Ascii.toLowerCase(engineName)));
+        }
+        names.add(engineName);
+      }
+      return names;
+    }
+
     /** Returns this relation with the qualified name of each column as its SQL. */
     Relation qualifyColumns() {
       return new Relation(
           name,
           () ->
-              columns.get().stream()
-                  .map(
-                      column ->
-                          column.equals(OPAQUE_COLUMNS)
-                              ? column
-                              : Expression.of(
-                                      Cursor.quoteName(name)
-                                          + "."
-                                          + Cursor.quoteName(column.getLabel()),
-                                      column::getType)
-                                  .withLabelOf(column))
+              Streams.zip(columns.get().stream(), listEngineNames().stream(), this::qualifyColumn)
                   .toList());
+    }
+
+    private Expression qualifyColumn(Expression column, String engineName) {
+      return column.equals(OPAQUE_COLUMNS)
+          ? column
+          : Expression.of(Cursor.quotePath(List.of(name, engineName)), column::getType)
+              .withLabelOf(column);
     }
   }
 
@@ -81,6 +105,7 @@ final class Scope {
   private Set<String> qualifiedNames = new HashSet<>();
 
   private boolean isInHaving;
+  private int invisibleCount;
   private int expansionCount;
   private int setFunctionCount;
   private boolean hasMergedColumns;
@@ -179,6 +204,59 @@ final class Scope {
     Scope copy = new Scope(parent);
     copy.addRelations(this);
     return copy;
+  }
+
+  /**
+   * Marks the first {@code count} relations as visible only to DuckDB, which treats every subquery
+   * in FROM and every ON condition as lateral.
+   */
+  void setInvisibleCount(int count) {
+    invisibleCount = count;
+  }
+
+  /**
+   * Returns the outer column at {@code path}, if DuckDB would read an invisible relation instead.
+   */
+  private Optional<Expression> findShadowedColumn(List<String> path) {
+    Set<String> shadowingNames = new HashSet<>();
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      List<Relation> candidates =
+          scope.relations.stream()
+              .skip(scope.invisibleCount)
+              .filter(relation -> providesPath(relation, path))
+              .toList();
+      if (!candidates.isEmpty()) {
+        Relation owner = candidates.getFirst();
+        if (shadowingNames.isEmpty()) {
+          return Optional.empty();
+        }
+        Expression column = findColumn(owner.columns().get(), path.getLast()).orElseThrow();
+        if (candidates.size() > 1
+            || shadowingNames.contains(Ascii.toLowerCase(owner.name()))
+            || !column.getSql().startsWith("\"")) {
+          throw DialectException.createUnsupported(
+              "the outer reference "
+                  + String.join(".", path)
+                  + ", which also matches an earlier FROM item,",
+              "give the tables distinct aliases, and qualify the column");
+        }
+        return Optional.of(column.withAlias(path.getLast()));
+      }
+      scope.relations.stream()
+          .limit(scope.invisibleCount)
+          .filter(relation -> providesPath(relation, path))
+          .forEach(relation -> shadowingNames.add(Ascii.toLowerCase(relation.name())));
+    }
+    return Optional.empty();
+  }
+
+  private static boolean providesPath(Relation relation, List<String> path) {
+    return (path.size() == 1 || Ascii.equalsIgnoreCase(relation.name(), path.get(path.size() - 2)))
+        && relation.columns().get().stream()
+            .anyMatch(
+                column ->
+                    !column.equals(OPAQUE_COLUMNS)
+                        && Ascii.equalsIgnoreCase(column.getLabel(), path.getLast()));
   }
 
   /** Adds the columns of a query in parentheses, which a following ORDER BY can name. */
@@ -314,6 +392,10 @@ final class Scope {
 
   /** Returns a reference to a column. If there is none, only asking for its type fails. */
   Expression createReference(List<String> path, boolean isInView) {
+    Optional<Expression> shadowed = findShadowedColumn(path);
+    if (shadowed.isPresent()) {
+      return shadowed.get();
+    }
     Expression reference = resolvePath(path, isInView);
     if (path.size() > 1) {
       return reference;
@@ -368,6 +450,10 @@ final class Scope {
 
   void addCommonTable(Relation relation) {
     commonTables.put(Ascii.toLowerCase(relation.name()), relation);
+  }
+
+  void removeCommonTable(String name) {
+    commonTables.remove(Ascii.toLowerCase(name));
   }
 
   /** Adds an item of the select list, which DuckDB lets later expressions name. */

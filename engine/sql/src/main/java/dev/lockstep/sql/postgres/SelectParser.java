@@ -55,7 +55,12 @@ final class SelectParser {
     } else if (!cursor.accept("all")) {
       cursor.accept("distinct");
     }
-    items = cursor.readList(this::readItem);
+    boolean isEmptyInExists =
+        listStart == listEnd && listStart > 2 && cursor.peekKeyword(-3).equals("exists");
+    items =
+        isEmptyInExists
+            ? List.of(new Item(Expression.ofInteger(1), null))
+            : cursor.readList(this::readItem);
     if (cursor.getPosition() != listEnd) {
       throw cursor.createSyntaxError();
     }
@@ -123,7 +128,8 @@ final class SelectParser {
     if (cursor.accept("distinct", "on", "(")) {
       int setFunctionCount = scope.getSetFunctionCount();
       List<Expression> distinctKeys =
-          cursor.readListUntil(")", () -> keys.readSortKey(listOutputs()));
+          cursor.readListUntil(
+              ")", () -> keys.readSortKey(listOutputs(), /* needsPosition= */ false));
       // Unless a key returns a set, PostgreSQL expands sets after DISTINCT ON, and DuckDB before.
       if (!setValues.isEmpty()
           && scope.getSetFunctionCount() == setFunctionCount

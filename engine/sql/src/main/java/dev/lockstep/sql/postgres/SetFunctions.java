@@ -73,10 +73,8 @@ final class SetFunctions {
       }
       columns.add(Expression.of("series_index", SqlType.BIGINT).withLabel("ordinality"));
     }
-    String sql =
-        columns.stream()
-            .map(column -> column + " AS " + Cursor.quoteName(column.getLabel()))
-            .collect(joining(", ", "SELECT ", from));
+    // The caller names the columns, since an alias here would hide an argument with its name.
+    String sql = columns.stream().map(Expression::getSql).collect(joining(", ", "SELECT ", from));
     return new Query(_ -> sql, () -> columns, false);
   }
 

@@ -184,7 +184,10 @@ final class TimeArithmetic {
           context,
           operator,
           interval,
-          number.getType().isInteger() ? number : context.cast(number, SqlType.DOUBLE));
+          // DuckDB would narrow a bigint to an integer.
+          number.getType().isInteger() && number.getKind() != Kind.BIGINT
+              ? number
+              : context.cast(number, SqlType.DOUBLE));
     }
     return Templates.expandTemplate(
         SqlType.INTERVAL, DIVIDE_INTERVAL, interval, context.cast(number, SqlType.DOUBLE));

@@ -89,6 +89,10 @@ final class WindowParser {
     SqlType type = converted.getType();
     Expression offset =
         Coercions.resolveUnknown(context, value, type.isNumber() ? type : SqlType.INTERVAL);
+    if (type.isDecimal() && offset.getType().isDecimal()) {
+      // The key keeps the scale that the other bound has given it.
+      converted = context.unifyTypes(List.of(sortKeys.getFirst().expression(), offset)).getFirst();
+    }
     if (type.equals(SqlType.TIMESTAMPTZ)
         && !context.getTimeZone().getRules().isFixedOffset()
         && !offset.isUnboundParameter()) {

@@ -81,8 +81,8 @@ class TranslatorTest {
     }
 
     @Override
-    public boolean hasObject(List<String> name) {
-      return true;
+    public Optional<String> findStoredName(List<String> name) {
+      return Optional.of(name.getLast());
     }
 
     @Override

@@ -52,16 +52,16 @@ record SessionEnvironment(
   }
 
   @Override
-  public boolean hasObject(List<String> name) {
-    String dataset = Identifiers.normalize(name.getFirst());
+  public Optional<String> findStoredName(List<String> name) {
+    String dataset = Identifiers.normalize(name.get(Math.max(0, name.size() - 2)));
     Grants grants = statement.principal().grants();
     if (!grants.canRead(dataset) && !grants.canWrite(dataset)) {
-      return false;
+      return Optional.empty();
     }
     Snapshot snapshot = context.get().snapshot();
     return name.size() == 1
-        ? snapshot.findDataset(dataset).isPresent()
-        : snapshot.findRelation(statement.qualifyName(name)).isPresent();
+        ? snapshot.findDataset(dataset).map(Dataset::name)
+        : snapshot.findRelation(statement.qualifyName(name)).map(Relation::name);
   }
 
   @Override

@@ -70,7 +70,7 @@ public final class Errors {
   private static final Pattern RAISED_ERROR =
       Pattern.compile(
           "(?s)(?:Invalid Input Error: (?:java.lang.ArithmeticException: )?|Conversion Error: Could not convert string '(?=0A000))"
-              + "(\\w{5}): (.*?)(?:' to INT32.*)?");
+              + "(\\w{5}): (.*?)(?:' to INT32.*|\\n\\tat .*)?");
 
   private Errors() {}
 

@@ -236,6 +236,13 @@ final class AggregateRules {
       throw call.createUndefinedError();
     }
     Expression fraction = resolveArgument(call, 0, DOUBLE);
+    if (fraction.isUnboundParameter()) {
+      // DuckDB needs a constant, also to describe the statement.
+      fraction =
+          call.context()
+              .cast(
+                  ofString(fraction.getKind() == Kind.ARRAY ? "{0.5}" : "0.5"), fraction.getType());
+    }
     // DuckDB reads a negative fraction as a descending order.
     if (fraction
         .findNumber()

@@ -11,6 +11,7 @@ import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
+import java.util.Optional;
 
 /** Functions of arrays. An empty array has no dimensions in PostgreSQL. */
 final class ArrayRules {
@@ -63,14 +64,7 @@ final class ArrayRules {
             call.arguments().size() == 2
                 ? call.render("list_position", resolveArray(call, 0, 1), resolveElement(call, 0, 1))
                 : call.render());
-    rules.addRule(
-        "array_remove",
-        call ->
-            expandTemplate(
-                resolveArray(call, 0, 1).getType(),
-                "list_filter(%s, lambda lockstep_array_element: lockstep_array_element IS DISTINCT FROM %s)",
-                resolveArray(call, 0, 1),
-                resolveElement(call, 0, 1)));
+    rules.addRule("array_remove", ArrayRules::removeElement);
     rules.addRule("array_to_string", ArrayRules::translateJoin);
     rules.addRule("string_to_array", ArrayRules::translateSplit);
     rules.addRule(
@@ -87,8 +81,25 @@ final class ArrayRules {
         : array;
   }
 
-  /** DuckDB would convert a date or a timestamp to a timestamptz in UTC. */
+  /** Returns the common type of the elements and the other argument, if that is a numeric. */
+  private static Optional<SqlType> findNumericType(Call call, int arrayIndex, int elementIndex) {
+    SqlType type = call.getArgumentType(arrayIndex).getElementType();
+    if (!type.isNumber()) {
+      return Optional.empty();
+    }
+    Expression value =
+        call.context()
+            .callFunction(
+                "coalesce", Expression.of("array_element", type), call.getArgument(elementIndex));
+    return Optional.of(value.getType()).filter(common -> common.kind() == Kind.NUMERIC);
+  }
+
+  /** DuckDB would round numerics, and convert a date or a timestamp to a timestamptz in UTC. */
   private static Expression resolveArray(Call call, int arrayIndex, int elementIndex) {
+    Optional<SqlType> numericType = findNumericType(call, arrayIndex, elementIndex);
+    if (numericType.isPresent()) {
+      return Templates.castArgument(call, arrayIndex, numericType.get().toArrayType());
+    }
     return call.getArgumentType(arrayIndex).getElementType().isDateOrTimestamp()
             && call.getArgumentType(elementIndex).equals(SqlType.TIMESTAMPTZ)
         ? Templates.castArgument(call, arrayIndex, SqlType.TIMESTAMPTZ.toArrayType())
@@ -96,6 +107,10 @@ final class ArrayRules {
   }
 
   private static Expression resolveElement(Call call, int arrayIndex, int elementIndex) {
+    Optional<SqlType> numericType = findNumericType(call, arrayIndex, elementIndex);
+    if (numericType.isPresent()) {
+      return Templates.castArgument(call, elementIndex, numericType.get());
+    }
     SqlType type = call.getArgumentType(arrayIndex);
     if (type.holdsNumericKeys() || type.getElementType().equals(SqlType.TIMESTAMPTZ)) {
       return Templates.castArgument(call, elementIndex, type.getElementType());
@@ -117,6 +132,20 @@ final class ArrayRules {
                 resolveArray(call, arrayIndex, elementIndex), element.getType().toArrayType());
     return call.render(
         call.name(), arrayIndex == 0 ? List.of(array, element) : List.of(element, array));
+  }
+
+  private static Expression removeElement(Call call) {
+    Expression element = resolveElement(call, 0, 1);
+    // A scalar comparison of decimals is exact, so the remaining elements can keep their scale.
+    Expression array =
+        element.getType().isDecimal() && call.getArgumentType(0).getElementType().isDecimal()
+            ? call.getArgument(0)
+            : resolveArray(call, 0, 1);
+    return expandTemplate(
+        array.getType(),
+        "list_filter(%s, lambda lockstep_array_element: lockstep_array_element IS DISTINCT FROM %s)",
+        array,
+        element);
   }
 
   private static Expression describeDimension(Call call, String template) {

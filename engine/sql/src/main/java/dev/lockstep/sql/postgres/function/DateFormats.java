@@ -38,7 +38,7 @@ final class DateFormats {
               + KEYWORDS
               + "|"
               + Ascii.toLowerCase(KEYWORDS)
-              + ")(?<ordinal>TH|th)?|(?:FM|fm|TM|tm)?(?:\"(?<quoted>(?:\\\\.|[^\"])*+)\"?|\\\\(?=\")(?<quote>.)|(?<literal>.))");
+              + ")(?:(?<ordinal>TH|th)|SP)?|(?:FM|fm|TM|tm)?(?:\"(?<quoted>(?:\\\\.|[^\"])*+)\"?|\\\\(?=\")(?<quote>.)|(?<literal>.))");
 
   /** The specifiers of strptime. */
   private static final Map<String, String> INPUT_SPECIFIERS =
@@ -46,6 +46,10 @@ final class DateFormats {
           .withKeyValueSeparator('=')
           .split(
               "YYYY=%Y MM=%m DD=%d DDD=%j HH24=%H HH12=%I HH=%I MI=%M SS=%S MS=%g US=%f FF6=%f AM=%p PM=%p MONTH=%B MON=%b DAY=%A DY=%a");
+
+  /** Matches a format of strptime that has a date, and then at most a 24-hour time. */
+  private static final Pattern DATE_AND_TIME_FORMAT =
+      Pattern.compile("(?<date>(?:[-/., ]*+%[YmdBb])++)(?<time>[ T]%H(?:[:.]%[MSgf])*+)?");
 
   /** A pattern keyword, or literal text if {@code keyword} is empty. */
   private record Token(String keyword, String text, boolean isPadded, boolean isOrdinal) {}
@@ -229,7 +233,7 @@ final class DateFormats {
   /** Returns the local timestamp in the text. Text that deviates from the pattern is an error. */
   static Expression parseTimestamp(Call call) {
     if (call.getArgument(1).isNull()) {
-      return castResult(Expression.NULL, TIMESTAMP);
+      return Templates.createNullResult(call, TIMESTAMP);
     }
     StringBuilder format = new StringBuilder();
     for (Token token : parsePattern(call.requireConstant(1, "YYYY"))) {
@@ -253,6 +257,16 @@ final class DateFormats {
       format.append(' ').append(INPUT_SPECIFIERS.get("AM"));
       text = concatenateParts(List.of(text, ofString(" AM")));
     }
+    // PostgreSQL ignores a time that only the text has, and takes a missing one for midnight.
+    List<Expression> formats = new ArrayList<>(List.of(ofString(format.toString())));
+    Matcher dateAndTime = DATE_AND_TIME_FORMAT.matcher(format);
+    if (dateAndTime.matches()) {
+      if (dateAndTime.group("time") == null) {
+        text = expandTemplate(TEXT, "regexp_replace(%s, '[ T]\\d\\d?:\\d\\d.*', '')", text);
+      } else {
+        formats.add(ofString(requireNonNull(dateAndTime.group("date"))));
+      }
+    }
     // strptime also accepts the words infinity and epoch.
     return expandTemplate(
         TIMESTAMP,
@@ -260,6 +274,6 @@ final class DateFormats {
             "NOT regexp_matches(%1$s, '[0-9]')",
             "22007: invalid value for \"YYYY\"", "strptime(%1$s, %2$s)"),
         text,
-        ofString(format.toString()));
+        Expression.ofArray(formats, format.toString()));
   }
 }

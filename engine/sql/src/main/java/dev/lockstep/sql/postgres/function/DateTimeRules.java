@@ -49,6 +49,17 @@ final class DateTimeRules {
     rules.addRule("current_date", call -> getCurrentTime(call, DATE));
     rules.addRule("localtimestamp", call -> getCurrentTime(call, TIMESTAMP));
     rules.addRule("localtime", call -> getCurrentTime(call, TIME));
+    rules.addRule(
+        "current_time",
+        call ->
+            call.context()
+                .format(
+                    "CAST(%s AS TIMETZ)",
+                    call.context()
+                        .callFunction(
+                            "to_char",
+                            getCurrentTime(call, TIMESTAMPTZ),
+                            Expression.ofString("HH24:MI:SS.USOF"))));
     rules.addRefusal("clock_timestamp timeofday", "use statement_timestamp()");
     rules.addRule("justify_days justify_hours justify_interval", DateTimeRules::translateJustify);
     rules.addRule("to_number", NumberFormats::parseNumber);
@@ -75,7 +86,7 @@ final class DateTimeRules {
         "to_char",
         call ->
             call.getArgument(1).isNull()
-                ? castResult(Expression.NULL, TEXT)
+                ? Templates.createNullResult(call, TEXT)
                 : call.getArgumentType(0).isNumber()
                     ? NumberFormats.formatNumber(call)
                     : DateFormats.formatDateTime(call));

@@ -265,7 +265,7 @@ final class MathRules {
         INTEGER,
         createBucketTemplate(
             " OR isnan(%1$s) OR NOT isfinite((%3$s - %2$s) * %4$s)",
-            "floor(%4$s * ((%1$s - %2$s) / (%3$s - %2$s)))"),
+            "floor(%4$s * (%1$s - %2$s) / (%3$s - %2$s))"),
         castToDoubles(call));
   }
 

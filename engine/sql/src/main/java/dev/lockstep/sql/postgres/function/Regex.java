@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -29,7 +30,21 @@ record Regex(String flags, List<String> tokens) {
       Pattern.compile("(?s)\\[:\\w+:]|\\[[.=]|\\\\u\\p{XDigit}{4}|\\\\.");
   private static final Pattern INLINE_FLAGS = Pattern.compile("\\(\\?([a-z]+)\\)");
   private static final Pattern QUANTIFIER = Pattern.compile("[*+?].*|\\{.+");
-  private static final String ALPHANUMERIC = "\\pL\\p{Nd}";
+
+  /** Also has the vowel signs of scripts such as Thai, for which RE2 has no class. */
+  private static final String ALPHABETIC =
+      "\\pL"
+          + listRanges(
+              codePoint -> Character.isAlphabetic(codePoint) && !Character.isLetter(codePoint));
+
+  private static final String ALPHANUMERIC = ALPHABETIC + "\\p{Nd}";
+
+  /** The visible characters that are no letter, digit, mark or symbol. */
+  private static final String OTHER_VISIBLE = "\\pP\\p{No}\\p{Cf}\\p{Co}\\x{A0}\\x{2007}\\x{202F}";
+
+  private static final String GRAPHIC = "\\pL\\pM\\pN\\pS" + OTHER_VISIBLE;
+  private static final String PUNCTUATION =
+      "\\p{Sm}\\p{Sc}\\p{Sk}" + OTHER_VISIBLE + listRanges(Regex::isMarkOrSymbol);
   private static final String SPACE =
       "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
 
@@ -84,7 +99,11 @@ record Regex(String flags, List<String> tokens) {
       case "\\w", "[:word:]" -> ALPHANUMERIC + "_";
       case "\\s", "[:space:]" -> SPACE;
       case "[:alnum:]" -> ALPHANUMERIC;
-      case "[:alpha:]" -> "\\pL";
+      case "[:alpha:]" -> ALPHABETIC;
+      case "[:graph:]" -> GRAPHIC;
+      case "[:print:]" -> GRAPHIC + "\\p{Zs}";
+      case "[:punct:]" -> PUNCTUATION;
+      case "[:cntrl:]" -> "\\p{Cc}";
       case "[:upper:]" -> "\\p{Lu}";
       case "[:lower:]" -> "\\p{Ll}";
       case "\\b" -> "\\x08";
@@ -99,6 +118,35 @@ record Regex(String flags, List<String> tokens) {
         yield item.startsWith("\\u") ? "\\x{" + item.substring(2) + "}" : item;
       }
     };
+  }
+
+  private static boolean isMarkOrSymbol(int codePoint) {
+    return switch (Character.getType(codePoint)) {
+      case Character.NON_SPACING_MARK,
+          Character.COMBINING_SPACING_MARK,
+          Character.ENCLOSING_MARK,
+          Character.OTHER_SYMBOL ->
+          !Character.isAlphabetic(codePoint);
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns the items of a bracket expression for the non-ASCII code points that pass {@code test}.
+   */
+  private static String listRanges(IntPredicate test) {
+    StringBuilder ranges = new StringBuilder();
+    for (int codePoint = 128; codePoint < Character.MAX_CODE_POINT; codePoint++) {
+      if (test.test(codePoint)) {
+        if (!test.test(codePoint - 1)) {
+          ranges.appendCodePoint(codePoint).append('-');
+        }
+        if (!test.test(codePoint + 1)) {
+          ranges.appendCodePoint(codePoint);
+        }
+      }
+    }
+    return ranges.toString();
   }
 
   Expression toLiteral() {
@@ -119,15 +167,17 @@ record Regex(String flags, List<String> tokens) {
    * alternatives that can match at the same index, or with both greedy and lazy quantifiers.
    */
   void checkMatchLength() {
+    // An alternation is always greedy.
     long preferenceCount =
         tokens.stream()
-            .filter(token -> isQuantifier(token) && !token.matches("\\{\\d+}"))
+            .filter(
+                token -> token.equals("|") || (isQuantifier(token) && !token.matches("\\{\\d+}")))
             .map(token -> token.length() > 1 && token.endsWith("?"))
             .distinct()
             .count();
     if (preferenceCount > 1) {
       throw DialectException.createUnsupported(
-          "mixing greedy and non-greedy quantifiers",
+          "mixing non-greedy quantifiers with greedy ones or with |",
           "replace .*? with a negated bracket expression such as [^,]*");
     }
     Deque<List<Integer>> branchStarts = new ArrayDeque<>();

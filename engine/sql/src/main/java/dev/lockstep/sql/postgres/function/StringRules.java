@@ -232,7 +232,7 @@ final class StringRules {
 
   private static Expression translateFormat(Call call) {
     if (call.getArgument(0).isNull()) {
-      return castResult(Expression.NULL, TEXT);
+      return Templates.createNullResult(call, TEXT);
     }
     List<Expression> parts = new ArrayList<>(List.of(ofString("")));
     Matcher token =

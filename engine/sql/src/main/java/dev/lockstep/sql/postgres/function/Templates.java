@@ -91,6 +91,13 @@ public final class Templates {
     return Expression.of("CAST(" + value + " AS " + type.engineName() + ")", type);
   }
 
+  /** Returns a NULL that contains the arguments, since an aggregate among them groups the query. */
+  public static Expression createNullResult(Call call, SqlType type) {
+    String condition =
+        call.arguments().stream().map(argument -> argument + " IS NULL").collect(joining(" AND "));
+    return castResult(Expression.of("CASE WHEN " + condition + " THEN NULL END", type), type);
+  }
+
   /** Returns the concatenation of {@code parts}, which is NULL if any part is. */
   static Expression concatenateParts(List<Expression> parts) {
     return Expression.of(
