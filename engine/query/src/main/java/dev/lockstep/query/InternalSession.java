@@ -70,6 +70,11 @@ public interface InternalSession extends AutoCloseable {
   /** Returns whether the text and the scanned rows determine every {@link #bindSelect} so far. */
   boolean isDeterministic();
 
+  /**
+   * Returns whether a {@link #bindSelect} has read the clock, a session value or a random value.
+   */
+  boolean hasVolatileValue();
+
   /** Returns the scans of base tables in every {@link #bindSelect} so far. */
   List<TableScan> getScans();
 

@@ -202,6 +202,17 @@ public final class Transaction implements AutoCloseable {
     workspace.getReads().widenReads(workspace.getSnapshot());
   }
 
+  /**
+   * Returns whether {@code scans} see the same rows in each run of the operations so far.
+   *
+   * @param hasSnapshotReads whether the runs may have read other versions of their source tables
+   */
+  public boolean isRepeatable(List<TableScan> scans, boolean hasSnapshotReads) {
+    return !(hasSnapshotReads
+        ? workspace.readsChangedTable(scans)
+        : workspace.readsVolatileRows(scans));
+  }
+
   public boolean hasReads() {
     return !workspace.getReads().isEmpty();
   }

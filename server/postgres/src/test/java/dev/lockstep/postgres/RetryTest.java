@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Timestamp;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,66 @@ class RetryTest extends EndpointTestBase {
           withdrawAmount(client, 5);
           execute(client, "COMMIT");
           assertThat(query(client, "SELECT balance FROM accounts")).containsExactly("85");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO names VALUES (gen_random_uuid()::text)",
+        "INSERT INTO names VALUES (now()::text)",
+        "INSERT INTO names TABLE clock",
+        "INSERT INTO times VALUES (now()); INSERT INTO names SELECT ts::text FROM times",
+        "DROP TABLE names; CREATE TABLE names AS SELECT random()::text AS name"
+      })
+  void readsTheCommittedValueOfAVolatileWrite(String write) throws Exception {
+    execute("CREATE TABLE names (name text); CREATE TABLE copies (name text)");
+    execute("CREATE VIEW clock AS SELECT now()::text");
+    List<String> names = new ArrayList<>();
+
+    assertReplays(
+        client -> {
+          createJob("BEGIN; " + write).runJob(client);
+          names.add(query(client, "TABLE names").getFirst());
+          execute(client, "INSERT INTO copies VALUES ('" + names.getLast() + "'); COMMIT");
+        });
+
+    assertThat(names).containsOnly(query("TABLE names").getFirst());
+  }
+
+  @Test
+  void readsTheCommittedValueOfAWriteFromASnapshotRead() throws Exception {
+    List<String> counts = new ArrayList<>();
+
+    assertReplays(
+        client -> {
+          execute(client, "BEGIN; SET LOCAL lockstep.snapshot_reads = on");
+          execute(client, "INSERT INTO log SELECT count(*) FROM times");
+          execute("INSERT INTO times VALUES (now())");
+          counts.add(query(client, "TABLE log").getFirst());
+          execute(client, "COMMIT");
+        });
+
+    assertThat(counts).containsExactly("0", "0");
+  }
+
+  @Test
+  void namesTheCommitIfASystemQueryReadsAVolatileWrite() throws Exception {
+    Job job =
+        createJob(
+            "BEGIN; INSERT INTO times VALUES (now()); SELECT ts, pg_backend_pid() FROM times; COMMIT");
+    runWithKey(job);
+
+    assertSqlState("22L01", () -> runWithKey(job));
+  }
+
+  @Test
+  void replaysAWriteThatIsComputedAfterAGuardedDivision() throws Exception {
+    assertReplays(
+        client -> {
+          execute(client, "BEGIN; UPDATE accounts SET balance = balance / id / 2");
+          withdrawAmount(client, 10);
+          execute(client, "COMMIT");
         });
   }
 

@@ -12,6 +12,7 @@ import java.util.function.Function;
  * @param scans every scan of a base table, those inside views included
  * @param relationNames the tables and views that it names
  * @param deterministic whether its text and the content of {@code scans} determine its result
+ * @param hasVolatileValue whether it reads the clock, a session value or a random value
  * @param hasRandomFilter whether an ON condition calls a random function; the optimizer would move
  *     it to one side of the join
  */
@@ -20,6 +21,7 @@ public record BoundStatement(
     List<BoundScan> scans,
     Set<TableName> relationNames,
     boolean deterministic,
+    boolean hasVolatileValue,
     boolean hasRandomFilter) {
   /** Produces SQL, given the subquery for each scan. */
   @FunctionalInterface

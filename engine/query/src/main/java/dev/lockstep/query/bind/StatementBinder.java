@@ -61,6 +61,7 @@ public final class StatementBinder {
     final Set<TableName> names = new LinkedHashSet<>();
     final Deque<TableName> openViews;
     boolean deterministic = true;
+    boolean hasVolatileValue;
     boolean hasRandomFilter;
     int relationCount;
     long expansionLength;
@@ -121,7 +122,12 @@ public final class StatementBinder {
         bindTemplate(
             parsed, parameters, context.defaultDataset(), FilterBinder.Restriction.NONE, findings);
     return new BoundStatement(
-        renderer, findings.scans, findings.names, findings.deterministic, findings.hasRandomFilter);
+        renderer,
+        findings.scans,
+        findings.names,
+        findings.deterministic,
+        findings.hasVolatileValue,
+        findings.hasRandomFilter);
   }
 
   public List<ResultColumn> describeRelation(TableName name) {
@@ -223,6 +229,7 @@ public final class StatementBinder {
       Findings findings) {
     String defaultDataset = arguments.defaultDataset();
     findings.deterministic &= template.deterministic();
+    findings.hasVolatileValue |= template.hasVolatileValue();
     reserveExpansion(template.body().countRepeatedCharacters(arguments), findings);
     findings.hasRandomFilter |= template.hasRandomFilter();
     prefetchTables(template, defaultDataset, context);

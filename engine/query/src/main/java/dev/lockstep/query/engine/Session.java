@@ -49,6 +49,7 @@ final class Session implements InternalSession {
   private final List<TableScan> scans = new ArrayList<>();
   private boolean deterministic = true;
   private boolean bypassesLoadQueue;
+  private boolean hasVolatileValue;
 
   Session(Components components, QueryContext context, Workload workload) {
     this.components = components;
@@ -94,6 +95,7 @@ final class Session implements InternalSession {
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());
     deterministic &= statement.deterministic();
+    hasVolatileValue |= statement.hasVolatileValue();
     if (statement.hasRandomFilter()) {
       execution.disableOptimizer();
     }
@@ -119,6 +121,11 @@ final class Session implements InternalSession {
   @Override
   public boolean isDeterministic() {
     return deterministic;
+  }
+
+  @Override
+  public boolean hasVolatileValue() {
+    return hasVolatileValue;
   }
 
   @Override

@@ -72,6 +72,11 @@ public final class Functions {
     return isVolatile(Ast.getFunctionName(node)) || node.hasNonNull("sample");
   }
 
+  /** Like {@link #isVolatile(JsonNode)}, except for {@code error}, which returns no value. */
+  static boolean hasVolatileValue(JsonNode node) {
+    return isVolatile(node) && !Ast.getFunctionName(node).equals("error");
+  }
+
   public static boolean isVolatile(String name) {
     return isRandom(name)
         || VOLATILE.contains(name)

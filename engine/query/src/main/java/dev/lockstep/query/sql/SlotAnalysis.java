@@ -60,10 +60,7 @@ public final class SlotAnalysis {
   /** Analyzes a query whose session values have been replaced with placeholders. */
   SlotAnalysis(JsonNode query, Slots slots) {
     hasGroupingSets = Ast.containsNode(query, node -> node.path("group_sets").size() > 1);
-    isVolatile =
-        Ast.containsNode(
-            query,
-            node -> Functions.isVolatile(node) && !Ast.getFunctionName(node).equals("error"));
+    isVolatile = Ast.containsNode(query, Functions::hasVolatileValue);
     visitNode(query, new Position(false, false, false, false, SlotLevel.EXPRESSION), slots);
     slots.listVariables().forEach(variable -> levels.putIfAbsent(variable, SlotLevel.NEVER));
     uses =

@@ -155,6 +155,7 @@ final class TablePlaceholders {
         scans,
         shared.parameterCount(),
         shared.deterministic(),
+        shared.hasVolatileValue(),
         shared.hasRandomFilter(),
         shared.hasAliasedSeries(),
         shared.hasSimplifiableCondition(),

@@ -8,6 +8,7 @@ import java.util.Optional;
  * on no version and no user.
  *
  * @param deterministic whether equal arguments and table contents give an equal result
+ * @param hasVolatileValue whether it reads the clock, a session value or a random value
  * @param hasRandomFilter whether an ON condition calls a random function
  * @param hasAliasedSeries whether the alias of a table function also names its column
  * @param hasSimplifiableCondition whether {@link ConditionSimplifier} may change it
@@ -18,6 +19,7 @@ public record Template(
     List<Scan> scans,
     int parameterCount,
     boolean deterministic,
+    boolean hasVolatileValue,
     boolean hasRandomFilter,
     boolean hasAliasedSeries,
     boolean hasSimplifiableCondition,

@@ -30,6 +30,7 @@ final class TemplateCompiler {
     int parameterCount = addParameterSlots(query);
     ShowStatements.rewrite(execution, query);
     boolean deterministic = !Ast.containsNode(query, Functions::isVolatile);
+    boolean hasVolatileValue = Ast.containsNode(query, Functions::hasVolatileValue);
     SessionKeywords keywords = SessionKeywords.find(query);
     preserveColumnNames(query);
     for (ObjectNode node : Ast.listNodes(query)) {
@@ -67,6 +68,7 @@ final class TemplateCompiler {
         scans,
         parameterCount,
         deterministic,
+        hasVolatileValue,
         Ast.containsNode(query, RandomFilters::hasRandomJoinCondition),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
         Ast.containsNode(query, ConditionSimplifier::appliesTo),

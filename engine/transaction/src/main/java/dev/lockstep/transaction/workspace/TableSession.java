@@ -67,6 +67,9 @@ public final class TableSession implements AutoCloseable {
    */
   public String bindSelect(String sql) {
     String relation = session.bindSelect(sql, List.of());
+    if (session.hasVolatileValue() || workspace.readsVolatileRows(getScans())) {
+      workspace.markVolatile(table.id());
+    }
     getScans().stream()
         .filter(scan -> scan.table().getId() != table.id())
         .forEach(scan -> workspace.getReads().recordSchema(scan.table().getName()));

@@ -23,6 +23,7 @@ import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.TableScan;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
 import java.io.UncheckedIOException;
@@ -30,10 +31,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,6 +56,7 @@ public final class Workspace {
   private final boolean hasAssumedTables;
   private final Map<TableName, BoundTable> resolvedTables;
   private final List<Change> changes = new ArrayList<>();
+  private final Set<Long> volatileTableIds = new HashSet<>();
   private final ReadTracker reads;
   private final Overlay overlay;
   private UnaryOperator<QueryContext> statementSettings = UnaryOperator.identity();
@@ -277,6 +281,24 @@ public final class Workspace {
   /** Forgets which rows were read from the tables that have no change. */
   public void discardSourceReads() {
     reads.retainChangedTables(changes);
+  }
+
+  /** Records that another run of the same operations could write other rows to {@code tableId}. */
+  void markVolatile(long tableId) {
+    volatileTableIds.add(tableId);
+  }
+
+  public boolean readsVolatileRows(List<TableScan> scans) {
+    return scans.stream().anyMatch(scan -> volatileTableIds.contains(scan.table().getId()));
+  }
+
+  public boolean readsChangedTable(List<TableScan> scans) {
+    return changes.stream()
+        .anyMatch(
+            change ->
+                change instanceof Change.OnTable onTable
+                    && scans.stream()
+                        .anyMatch(scan -> scan.table().getId() == onTable.target().tableId()));
   }
 
   public boolean hasChanges() {

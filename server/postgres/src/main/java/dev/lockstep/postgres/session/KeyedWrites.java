@@ -7,11 +7,14 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.wire.Errors;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.query.TableScan;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.transaction.AlreadyCommittedException;
 import dev.lockstep.transaction.RequestFingerprints;
 import dev.lockstep.transaction.Transaction;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +80,17 @@ final class KeyedWrites {
   /** Returns false in a replay that only compares its writes. */
   boolean executesWrites() {
     return executesWrites;
+  }
+
+  /**
+   * Returns the committed version if this is a replay in which {@code scans} could see rows that
+   * the first run did not write, such as other values of {@code now()}.
+   */
+  OptionalLong findVersionOfVolatileRows(
+      Supplier<List<TableScan>> scans, boolean hasSnapshotReads) {
+    return earlierCommit == null || transaction.isRepeatable(scans.get(), hasSnapshotReads)
+        ? OptionalLong.empty()
+        : OptionalLong.of(getVersion(earlierCommit));
   }
 
   /** Returns the row count of {@code write}, which is empty in a replay. */

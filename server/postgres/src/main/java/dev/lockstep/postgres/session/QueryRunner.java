@@ -37,6 +37,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -197,7 +198,10 @@ final class QueryRunner {
               query,
               statement,
               openContext(cancellation),
-              result -> transaction.recordScans(result.getScans()));
+              result -> {
+                checkRepeatable(result);
+                transaction.recordScans(result.getScans());
+              });
         } catch (RuntimeException e) {
           block.recordFailedSystemQuery();
           throw e;
@@ -206,6 +210,18 @@ final class QueryRunner {
       case Command.Fetch fetch -> openCursorRows(fetch);
       case Command.Show show -> showSettings(show.name());
     };
+  }
+
+  /** A system query runs only on the transaction's own rows, and not on the committed ones. */
+  private void checkRepeatable(QueryResult result) {
+    OptionalLong committedVersion = block.findVersionOfVolatileRows(result::getScans);
+    if (committedVersion.isPresent()) {
+      result.close();
+      throw KeyedWrites.createCommittedError(
+          settings.getValue(Setting.IDEMPOTENCY_KEY),
+          committedVersion.getAsLong(),
+          "a query with a system function cannot read the volatile values that the first run wrote");
+    }
   }
 
   private Rows openSystemRows(
@@ -234,9 +250,16 @@ final class QueryRunner {
     ReadSource source = block.getReadSource();
     if (source instanceof ReadSource.Uncommitted) {
       // Uncommitted schemas must stay out of the cache that all sessions share.
+      QueryContext context = openContext(cancellation);
+      Translation translation = dialect.translate(statement, context);
+      OptionalLong committedVersion =
+          block.findVersionOfVolatileRows(
+              () -> services.engine().listScans(context, translation.sql(), List.of()));
       return openPage(
-          dialect.translate(statement, openContext(cancellation)),
-          source,
+          translation,
+          committedVersion.isPresent()
+              ? new ReadSource.Selected(new VersionSelector.Exact(committedVersion.getAsLong()))
+              : source,
           ExpectedSchemas.NONE,
           cancellation);
     }

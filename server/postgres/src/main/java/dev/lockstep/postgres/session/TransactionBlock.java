@@ -12,6 +12,7 @@ import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.TableScan;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.Page;
@@ -247,6 +248,13 @@ final class TransactionBlock {
     return hasVersion()
         ? version.openBase()
         : new ReadSource.Selected(new VersionSelector.Latest());
+  }
+
+  /** See {@link KeyedWrites#findVersionOfVolatileRows}. */
+  OptionalLong findVersionOfVolatileRows(Supplier<List<TableScan>> scans) {
+    return keyedWrites == null
+        ? OptionalLong.empty()
+        : keyedWrites.findVersionOfVolatileRows(scans, hasSnapshotReads());
   }
 
   /** Makes a later commit depend on what {@code sql} reads from {@link #getReadSource}. */
