@@ -19,9 +19,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import lockstep
 import psycopg
 import pyarrow as pa
+
+import lockstep
 
 
 @dataclass(frozen=True)

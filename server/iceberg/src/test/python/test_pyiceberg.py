@@ -7,7 +7,6 @@ from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
 
-import lockstep
 import pyarrow as pa
 import pyarrow.fs
 import pyarrow.parquet
@@ -15,6 +14,8 @@ import pytest
 import requests
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError, NoSuchTableError, UnauthorizedError
+
+import lockstep
 
 CLUSTER_DIRECTORY = Path(os.environ["LOCKSTEP_TEST_CLUSTER"])
 CLUSTER = json.loads((CLUSTER_DIRECTORY / "cluster.json").read_text())
