@@ -20,6 +20,7 @@ commits the release of garbage.
 After a rotation that expires versions, the rotating node stores the retained set under `retained/` (`RetainedBackups`), and a restore retains
 no more than that. A backup before the swap could expire a version that a concurrent pin has kept. So it follows the swap, and a node
 makes sure that it exists before it answers `VERSION_EXPIRED`.
+`verify` [did not check that object](bug-verify-ignores-retained-backup.md) at first.
 
 ## Failed attempts
 

@@ -3,6 +3,8 @@ package dev.lockstep.commit.retention;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
@@ -35,12 +37,32 @@ final class RetainedBackups {
             listKeys(store).stream().filter(other -> other.compareTo(key) < 0).toList());
   }
 
+  /** Throws {@code DATA_CORRUPTED} if the latest backup is damaged. */
   static Optional<VersionSet> readLatest(ObjectStore store) {
-    return listKeys(store).reversed().stream()
-        .findFirst()
-        .map(key -> PackTrailer.read(key, store.getObject(key)).toStringUtf8())
-        .map(text -> Splitter.on(' ').splitToStream(text).map(Long::valueOf).toList())
-        .map(VersionSet::fromEndpoints);
+    List<String> keys = listKeys(store);
+    if (keys.isEmpty()) {
+      return Optional.empty();
+    }
+    String key = keys.getLast();
+    try {
+      String text = PackTrailer.read(key, store.getObject(key)).toStringUtf8();
+      return Optional.of(
+          VersionSet.fromEndpoints(
+              Splitter.on(' ').splitToStream(text).map(Long::valueOf).toList()));
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+        throw e;
+      }
+      // Another node may have replaced it since the listing.
+      if (!listKeys(store).equals(keys)) {
+        return readLatest(store);
+      }
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "object %s, the backup of the retained versions, is damaged; delete it, and run `lockstep verify` to replace it"
+              .formatted(key),
+          e);
+    }
   }
 
   private static String getKey(VersionSet retained) {

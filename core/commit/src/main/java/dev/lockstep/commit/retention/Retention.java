@@ -246,6 +246,17 @@ public final class Retention {
     }
   }
 
+  /**
+   * Throws {@code DATA_CORRUPTED} if the backup of the retained versions is damaged, which keeps
+   * nodes from starting after a catalog restore. Replaces a missing one.
+   */
+  public void verifyRetainedBackup() {
+    if (RetainedBackups.readLatest(store).isEmpty()) {
+      backedUpRetained = VersionSet.from(0);
+      backUpRetained(read().retained());
+    }
+  }
+
   /** Returns settings that a catalog restore would not undo. */
   @CanIgnoreReturnValue
   RetentionSettings readSettings() {

@@ -94,6 +94,7 @@ public final class Verifier {
       Range<Long> latest = Range.singleton(pointer.version());
       checkReference(latest, () -> Warehouse.verifyMarker(context.catalog(), context.store()));
       checkReference(latest, context.retention()::verifyBackup);
+      checkReference(latest, context.retention()::verifyRetainedBackup);
       verifyVersions(pointer, retained);
       if (!context.retention().readRetainedVersions().contains(pointer.version())) {
         throw new LockstepException(

@@ -27,6 +27,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -209,6 +210,22 @@ class RetentionTest {
     assertFails(ErrorCode.VERSION_EXPIRED, () -> startNode(null).createTag("late", oldVersion));
     deleteRecord();
 
+    assertThat(isRetained(oldVersion)).isFalse();
+  }
+
+  @Test
+  void reportsADamagedBackupOfTheRetainedVersionsAndReplacesItOnceDeleted() {
+    runRotations(context.retention(), RETENTION, 30);
+    String key = warehouse.listKeys("retained/").getFirst();
+    byte[] content = warehouse.objects.getObject(key).clone();
+    content[0] ^= 1;
+    warehouse.objects.overwriteObject(key, content);
+
+    assertThat(warehouse.verify().problems()).singleElement().asString().contains(key, "delete it");
+
+    warehouse.objects.deleteObjects(List.of(key));
+    assertThat(warehouse.verify().problems()).isEmpty();
+    deleteRecord();
     assertThat(isRetained(oldVersion)).isFalse();
   }
 
