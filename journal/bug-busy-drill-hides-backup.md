@@ -1,26 +1,28 @@
-# A backup that was opened and written to can hide its original's later commits
+# A backup that was opened and written to could hide its original's later commits
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the operator's tools
-- Known issue: If a backup is opened with `catalog restore` and then updated by a copy that deletes nothing, and the opened copy has committed about as often as the original since, the next restore continues the opened copy's history without a warning; copy with `--delete`.
 
 ## Symptom
-The restore succeeds, and lacks the original's commits since the backup was first opened.
+A backup was opened with `catalog restore`, and later updated by a copy that deletes nothing. Its next restore succeeded, and lacked the original's commits since it was first opened.
 
 ## Cause
-The [check for two histories](bug-drill-hides-backup.md) compares sequences and versions, which prove nothing if the restored history is the longer one.
+The [check for two histories](bug-drill-hides-backup.md) compared sequences and versions, which prove nothing if the restored history is the longer one.
+It also missed an original that had committed a single batch.
 
 ## Fix
-Each restore would have to store where it ended the old history, in an object that cleanup keeps and that no copy replaces. The fence does not serve,
-because it has the name of the original's next pack.
+After its fence, a restore stores an empty object under `restores/` whose name says where it ended the old history (`RestoreMarker`). Cleanup keeps it,
+and no copy replaces it. A later restore is refused if the newest pack of that history has a higher version than the fence allows.
+A restore by an earlier release left no marker, so only the first check covers a backup that it opened. The changelog says so.
 
 ## Failed attempts
 None.
 
 ## Cost
-None.
+One permanent empty object and one PUT for each restore, one listing, and one GET for each earlier restore. Earlier releases ignore the object.
 
 ## Tests
-`ReopenedBackupTest.refusesCopyWhoseEarlierRestoreCommittedMoreThanOriginal` is expected to fail.
+`ReopenedBackupTest.refusesCopyWhoseEarlierRestoreCommittedMoreThanOriginal` and `refusesCopyWhoseOriginalCommittedOneBatch` failed without the fix.
+`restoresAgainAfterTheReplacedCatalogStoredUnpublishedPacks` shows that the late packs of a fenced sequencer cause no refusal.

@@ -14,7 +14,7 @@ A restore continues from the highest epoch. The first restore had left a pack wi
 
 ## Fix
 A restore is refused if a pack of a lower epoch records a published version that the highest epoch has not reached.
-[The rest](bug-busy-drill-hides-backup.md) is open.
+That check remains for the restores of earlier releases; later ones [leave a marker](bug-busy-drill-hides-backup.md).
 
 ## Failed attempts
 None.

@@ -90,8 +90,11 @@ public final class CatalogRestore {
           "every remaining version needs the missing %s; recover the objects, or give --accept-data-loss to restore what is left"
               .formatted(String.join(", ", plan.listLostPacks())));
     }
-    SealedPack pack = sealFirstPack(store, plan, candidates.getFirst().epoch());
+    long fencedEpoch = candidates.getFirst().epoch();
+    SealedPack pack = sealFirstPack(store, plan, fencedEpoch);
     fenceOldCatalog(store, candidates, plan);
+    var marker = new RestoreMarker(fencedEpoch, pack.getPackId().epoch(), plan.highestVersion());
+    store.putIfAbsent(marker.getObjectKey(), new byte[0]);
     pack.encodeObjects().forEach(store::putIfAbsent);
 
     // The time gives this catalog its own id; see Warehouse.findCatalogId.
@@ -131,13 +134,25 @@ public final class CatalogRestore {
   }
 
   private static void checkSingleHistory(ObjectStore store, StoredPacks packs) {
+    for (RestoreMarker marker : RestoreMarker.listMarkers(store)) {
+      Optional<PackId> pack = packs.findDivergentPack(marker);
+      if (pack.isPresent()) {
+        throw createDivergenceRefusal(store, pack.get(), "the restore " + marker.getObjectKey());
+      }
+    }
+    // The restores of earlier releases left no marker.
     Optional<PackId> pack = packs.findDivergentPack();
     if (pack.isPresent()) {
-      throw Warehouse.createRefusal(
-          ("%s holds two histories, as does a backup that was opened and then updated: %s follows commits that the"
-                  + " last restore lacks; repeat the copy, and delete the objects that its source does not have")
-              .formatted(store.getLocation(), pack.get().getObjectKey()));
+      throw createDivergenceRefusal(store, pack.get(), "the last restore");
     }
+  }
+
+  private static LockstepException createDivergenceRefusal(
+      ObjectStore store, PackId pack, String restoreDescription) {
+    return Warehouse.createRefusal(
+        ("%s holds two histories, as does a backup that was opened and then updated: %s follows commits that"
+                + " %s lacks; repeat the copy, and delete the objects that its source does not have")
+            .formatted(store.getLocation(), pack.getObjectKey(), restoreDescription));
   }
 
   private static void checkUnchanged(ObjectStore store, List<PackId> candidates) {

@@ -60,6 +60,12 @@ final class StoredPacks {
                                 > readSummary(newest).pointer().version()));
   }
 
+  /** Returns the newest pack of the history that {@code marker} ended, if it has continued. */
+  Optional<PackId> findDivergentPack(RestoreMarker marker) {
+    return Optional.ofNullable(packs.lower(new PackId(false, marker.restoredEpoch(), 0)))
+        .filter(pack -> marker.isContradictedBy(readSummary(pack)));
+  }
+
   /** Returns whether the store holds {@code key}, which may also be that of a data object. */
   boolean hasObject(String key) {
     Optional<PackId> pack = PackId.parse(key);
