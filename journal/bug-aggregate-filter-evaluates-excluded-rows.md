@@ -23,7 +23,9 @@ inputs stay unguarded. `Errors` removes the stack trace. The related error of su
 
 ## Failed attempts
 
-None.
+The guard alone made a sorted `DISTINCT` aggregate fail if its filter had a subquery or a call of `error`,
+because DuckDB then cannot match the sort key with the argument. `array_agg(DISTINCT upper(x))` already failed
+for that reason. `Call.renderSortedList` now sorts the list of such values; see the cases under "Sort keys".
 
 ## Cost
 

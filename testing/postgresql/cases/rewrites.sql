@@ -41,6 +41,9 @@ array_agg(id ORDER BY 14 / n) FILTER (WHERE n <> 0), array_agg(DISTINCT 14 / n O
 id, sum(14 / n) FILTER (WHERE n <> 0) OVER (ORDER BY id) FROM events
 
 -- Sort keys.
+string_agg(DISTINCT upper(code), ','), array_agg(DISTINCT upper(code)), array_agg(DISTINCT upper(code) ORDER BY upper(code) DESC) FROM events
+customer_id, string_agg(DISTINCT code || '.', ',') FILTER (WHERE id IN (SELECT 1 UNION SELECT 2)),
+  array_agg(DISTINCT id + 1) FILTER (WHERE upper(code) > 'A'), string_agg(DISTINCT upper(code), ',') FROM events GROUP BY 1
 ARRAY(SELECT -id AS id FROM events ORDER BY id), ARRAY(SELECT id::text FROM (SELECT id * 4 AS id FROM events) e ORDER BY id DESC)
 ARRAY(SELECT DISTINCT id / 3 AS id FROM events ORDER BY id), ARRAY((SELECT -id AS id FROM events) ORDER BY id LIMIT 2)
 id, -id FROM events ORDER BY +2, id

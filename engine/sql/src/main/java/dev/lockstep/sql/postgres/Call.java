@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public record Call(Context context, String name, List<Expression> arguments, Clauses clauses) {
   private static final Pattern COLUMN_REFERENCE = Pattern.compile("\"[^\"]*+\"(\\.\"[^\"]*+\")*+");
 
+  private static final Set<String> COLLECTING_AGGREGATES =
+      Set.of("array_agg", "list", "string_agg");
+
   /** DuckDB's functions whose result type depends on the value of a constant argument. */
   private static final Set<String> VALUE_TYPED_FUNCTIONS =
       Set.of(
@@ -97,6 +100,9 @@ public record Call(Context context, String name, List<Expression> arguments, Cla
 
   /** Returns a call of DuckDB's {@code function} with the clauses of this call. */
   public Expression render(String function, List<Expression> newArguments) {
+    if (COLLECTING_AGGREGATES.contains(function) && needsListSort(newArguments)) {
+      return renderSortedList(function, newArguments);
+    }
     StringBuilder sql = new StringBuilder(function).append('(');
     sql.append(clauses.isDistinct() ? "DISTINCT " : "");
     sql.append(function.equals("count") && newArguments.isEmpty() ? "*" : "");
@@ -120,6 +126,37 @@ public record Call(Context context, String name, List<Expression> arguments, Cla
       sql.append(" OVER ").append(clauses.window());
     }
     return Expression.of(sql.toString(), () -> inferType(function, newArguments));
+  }
+
+  /** DuckDB cannot match the key of a DISTINCT aggregate that has an error call or a subquery. */
+  private boolean needsListSort(List<Expression> newArguments) {
+    if (!clauses.isDistinct() || clauses.orderBy().size() != 1 || newArguments.isEmpty()) {
+      return false;
+    }
+    Expression value = newArguments.getFirst();
+    String sql = guardInput(value).getSql();
+    return clauses.orderBy().getFirst().expression().getSql().equals(value.getSql())
+        && (sql.contains("error(") || sql.contains("(SELECT "));
+  }
+
+  /** Applies {@code function} to the sorted list of the distinct values of its first argument. */
+  private Expression renderSortedList(String function, List<Expression> newArguments) {
+    SortKey key = clauses.orderBy().getFirst();
+    Clauses unsorted =
+        new Clauses(true, List.of(), "", List.of(), clauses.filter(), clauses.window());
+    String list =
+        "list_sort(%s, '%s', 'NULLS %s')"
+            .formatted(
+                withClauses(unsorted).render("list", newArguments.getFirst()),
+                key.isDescending() ? "DESC" : "ASC",
+                key.hasNullsFirst() ? "FIRST" : "LAST");
+    String otherArguments =
+        newArguments.stream().skip(1).map(argument -> ", " + argument).collect(joining());
+    return Expression.of(
+        function.equals("string_agg")
+            ? "list_aggregate(%s, 'string_agg'%s)".formatted(list, otherArguments)
+            : list,
+        () -> inferType(function, newArguments));
   }
 
   /** DuckDB also computes the inputs of the rows that FILTER excludes, which can fail. */
