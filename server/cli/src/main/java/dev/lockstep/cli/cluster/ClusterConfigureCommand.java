@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +27,7 @@ import picocli.CommandLine.Option;
 final class ClusterConfigureCommand extends ClusterSubcommand {
   private static final String SETTINGS_FILE_NAME = "deployment.json";
   private static final String DEFAULT_DATA_ROOT = "/var/lib/lockstep";
+  private static final String TLS_OPTION = "tls-certificate";
 
   @Option(
       names = "--hosts",
@@ -59,12 +59,12 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
       List<HostList.Line> lines = hosts.getLines(role);
       for (int index = 0; index < lines.size(); index++) {
         HostList.Line line = lines.get(index);
+        boolean usesTls = line.options().containsKey(TLS_OPTION) || (role == Role.NODE && settings.options().nodeOptions().containsKey(TLS_OPTION));
         processes.put(
-            new ProcessSpec(dataRoot, role, index, getPort(line), _ -> line.host()), line);
+            new ProcessSpec(dataRoot, role, index, getPort(line), _ -> line.host(), usesTls), line);
       }
     }
     ProcessConfigs configs = new ProcessConfigs(settings, List.copyOf(processes.keySet()), 0);
-    List<ClusterFile.ProcessInfo> infos = new ArrayList<>();
     for (Map.Entry<ProcessSpec, HostList.Line> process : processes.entrySet()) {
       HostList.Line line = process.getValue();
       Map<String, String> config = configs.createPortableConfig(process.getKey());
@@ -84,14 +84,10 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
           directory.resolve(
               "%s.%s.properties".formatted(line.host(), line.role().getCommandName())),
           config);
-      infos.add(
-          process
-              .getKey()
-              .createInfo(0, line.role() == Role.NODE && config.containsKey("tls-certificate")));
     }
     PrivateFiles.writeJson(
         directory.resolve(ClusterFile.FILE_NAME),
-        new ClusterFile(settings.token(), settings.findStoreCredentials(), infos));
+        new ClusterFile(settings.token(), settings.findStoreCredentials(), processes.keySet().stream().map(process -> process.createInfo(0)).toList()));
     getOutput()
         .printf(
             "Wrote %d config files to %s. On each machine, run: lockstep ROLE --config HOST.ROLE.properties%n",

@@ -347,7 +347,7 @@ public final class LocalCluster {
     List<ProcessInfo> infos = new ArrayList<>();
     for (ProcessSpec process : processes) {
       Optional.ofNullable(pids.get(process.getName()))
-          .ifPresent(pid -> infos.add(process.createInfo(pid, /* usesTls= */ false)));
+          .ifPresent(pid -> infos.add(process.createInfo(pid)));
     }
     PrivateFiles.writeJson(
         directory.resolve(ClusterFile.FILE_NAME),

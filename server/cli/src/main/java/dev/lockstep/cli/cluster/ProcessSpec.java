@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /** The name, ports and files of one process. Clients connect to {@code port}. */
 record ProcessSpec(
-    Path clusterDirectory, Role role, int index, int port, ProcessPlacement placement) {
+    Path clusterDirectory, Role role, int index, int port, ProcessPlacement placement, boolean usesTls) {
   private static final int PORTS_PER_PROCESS = 4;
   private static final int STORE_PORT_OFFSET = ClusterOptions.MAX_NODE_COUNT * PORTS_PER_PROCESS;
   private static final int CATALOG_PORT_OFFSET = STORE_PORT_OFFSET + ClusterOptions.MAX_STORE_COUNT;
@@ -21,7 +21,7 @@ record ProcessSpec(
         role,
         index,
         getLocalPort(role, index, basePort),
-        ProcessPlacement.LOOPBACK);
+        ProcessPlacement.LOOPBACK, /* usesTls= */ false);
   }
 
   static List<ProcessSpec> listProcesses(
@@ -41,7 +41,7 @@ record ProcessSpec(
                 role,
                 index,
                 getLocalPort(role, index, options.basePort()),
-                placement));
+                placement, /* usesTls= */ false));
       }
     }
     return processes.build();
@@ -81,10 +81,6 @@ record ProcessSpec(
   }
 
   URI getUrl() {
-    return getUrl(/* usesTls= */ false);
-  }
-
-  private URI getUrl(boolean usesTls) {
     return URI.create((usesTls ? "https://" : "http://") + getHost() + ":" + port);
   }
 
@@ -104,12 +100,12 @@ record ProcessSpec(
     return clusterDirectory.resolve("logs").resolve(getName() + ".log");
   }
 
-  ClusterFile.ProcessInfo createInfo(long pid, boolean usesTls) {
+  ClusterFile.ProcessInfo createInfo(long pid) {
     return new ClusterFile.ProcessInfo(
         getName(),
         role,
         pid,
-        role == Role.CATALOG ? null : getUrl(usesTls),
+        role == Role.CATALOG ? null : getUrl(),
         role == Role.NODE ? getPostgresPort() : null,
         getDataDirectory().toString());
   }

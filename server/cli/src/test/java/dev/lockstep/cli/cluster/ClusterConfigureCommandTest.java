@@ -65,6 +65,19 @@ class ClusterConfigureCommandTest {
   }
 
   @Test
+  void addressesStoreWithCertificateByHttps() throws IOException {
+    String store = "store %s tls-certificate=/store.pem\n";
+    assertThat(configure("catalog c1\nnode n1\n" + store.formatted("s1") + store.formatted("s2")).exitCode()).isZero();
+
+    String urls = "https\\://s1\\:7500,https\\://s2\\:7500";
+    assertThat(readConfig("s1.store")).contains("advertised-url=https\\://s1\\:7500", "members=" + urls);
+    assertThat(readConfig("n1.node")).contains("store-endpoints=" + urls);
+    assertThat(ClusterFile.read(directory).processes())
+        .extracting(process -> String.valueOf(process.url()))
+        .contains("https://s1:7500", "https://s2:7500", "http://n1:7400");
+  }
+
+  @Test
   void addressesEachProcessAtThePortOnItsLine() throws IOException {
     assertThat(configure("catalog c1\nstore s1 port=9000\nnode n1 http-port=8000").exitCode())
         .isZero();
@@ -107,4 +120,5 @@ class ClusterConfigureCommandTest {
         .filter(line -> !line.startsWith("#"))
         .toList();
   }
+
 }
