@@ -233,14 +233,20 @@ def test_commits_corrected_function_under_its_unused_key(client: lockstep.Client
     assert read_rows(client, table) == [(1,)]
 
 
-@pytest.mark.parametrize("style", ["query result", "omitted", "allowed"])
+@pytest.mark.parametrize("style", ["query result", "converted", "omitted", "allowed"])
 def test_commits_rerun_that_finds_its_work_done(client: lockstep.Client, style: str) -> None:
     table = create_table(client, "id BIGINT")
 
     def add_missing_row(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
-        missing = snapshot.query(f"SELECT 9::BIGINT AS id EXCEPT FROM {table}")
+        sql = f"SELECT 9::BIGINT AS id EXCEPT FROM {table}"
         if style == "allowed":
             snapshot.allow_empty_writes()
+            # The rows come from an untracked query, so only the call above permits the rerun.
+            snapshot.declare_read(table)
+            missing = client.query(sql, version=snapshot.version).table
+        else:
+            missing = snapshot.query(sql)
+        if style == "converted":
             missing = missing.to_pandas()
         writes = [] if style == "omitted" and missing.num_rows == 0 else [Append(table, missing)]
         return [*writes, Sql(f"INSERT INTO {table} VALUES (1)")]

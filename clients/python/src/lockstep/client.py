@@ -61,6 +61,7 @@ class Snapshot:
     version: int
     reads: list[Read | _QueryRead] = field(default_factory=list)
     empty_results: list[pa.Table] = field(default_factory=list)
+    query_row_counts: list[int] = field(default_factory=list)
     allows_empty_writes: bool = False
 
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
@@ -69,6 +70,7 @@ class Snapshot:
         try:
             table = self.client.query(sql, parameters, version=self.version).table
             read.failed = False
+            self.query_row_counts.append(table.num_rows)
             if table.num_rows == 0:
                 self.empty_results.append(table)
             return table
@@ -132,7 +134,7 @@ class Client:
         """
         fields = {"base_version": base_version, "message": message}
         commit = _encode_request(key, operations, reads, fields)
-        writes = [Write(write.table, count, False) for write, count in commit.row_counts]
+        writes = [Write(write.table, count) for write, count in commit.row_counts]
         if tables := self._commit_history.record_run(key, writes, may_omit_writes=True):
             raise _create_consumed_error(key, tables, "omit the write, or use Delete")
         result = self._send_commit(key, commit)
@@ -212,7 +214,12 @@ class Client:
 
     def _check_run(self, key: str, snapshot: Snapshot, commit: EncodedCommit) -> None:
         writes = [
-            Write(write.table, count, any(write.data is table for table in snapshot.empty_results))
+            Write(
+                write.table,
+                count,
+                any(write.data is table for table in snapshot.empty_results),
+                tuple(snapshot.query_row_counts),
+            )
             for write, count in commit.row_counts
         ]
         # A function that has read may have found its work done.

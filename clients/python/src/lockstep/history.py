@@ -14,7 +14,14 @@ class Write:
 
     table: str
     row_count: int
-    is_query_result: bool
+    is_query_result: bool = False
+    query_row_counts: tuple[int, ...] = ()
+
+    def has_lost_rows(self, earlier: "Write") -> bool:
+        """A query that had rows in the run of ``earlier``, and now has none, explains no rows."""
+        counts = zip(earlier.query_row_counts, self.query_row_counts, strict=False)
+        follows_emptied_query = any(old > 0 and new == 0 for old, new in counts)
+        return self.row_count == 0 and not self.is_query_result and not follows_emptied_query
 
 
 class WriteHistory:
@@ -26,7 +33,7 @@ class WriteHistory:
 
     def __init__(self) -> None:
         # A write is identified by its table, and its ordinal among the writes to that table.
-        self._nonempty_writes: dict[str, set[tuple[str, int]]] = {}
+        self._nonempty_writes: dict[str, dict[tuple[str, int], Write]] = {}
         self._lock = threading.Lock()
 
     def __reduce__(self) -> tuple[type["WriteHistory"], tuple[()]]:
@@ -41,18 +48,22 @@ class WriteHistory:
             write_counts[write.table] += 1
             current[write.table, write_counts[write.table]] = write
         with self._lock:
-            earlier = self._nonempty_writes.pop(key, set())
-            nonempty = {write_id for write_id, write in current.items() if write.row_count > 0}
-            if not nonempty <= earlier:
+            earlier = self._nonempty_writes.pop(key, {})
+            nonempty = {write_id: write for write_id, write in current.items() if write.row_count}
+            if not nonempty.keys() <= earlier.keys():
                 # Consumed input adds no write, so a new one means a changed job.
-                earlier &= current.keys()
+                earlier = {write_id: earlier[write_id] for write_id in earlier.keys() & current}
             self._nonempty_writes[key] = earlier | nonempty
             if len(self._nonempty_writes) > _MAX_KEY_COUNT:
                 del self._nonempty_writes[next(iter(self._nonempty_writes))]
         return {
             write_id[0]
-            for write_id in earlier - nonempty
-            if not (current[write_id].is_query_result if write_id in current else may_omit_writes)
+            for write_id, write in earlier.items()
+            if (
+                current[write_id].has_lost_rows(write)
+                if write_id in current
+                else not may_omit_writes
+            )
         }
 
     def remove_key(self, key: str) -> None:

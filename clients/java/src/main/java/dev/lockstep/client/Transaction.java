@@ -16,6 +16,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,7 +52,8 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private final ArrayNode operations = request.putArray("operations");
   private final Set<JsonNode> queryReads = new HashSet<>();
   private final Multiset<String> writtenTables = HashMultiset.create();
-  private final Map<WriteHistory.WriteId, Long> rowCounts = new HashMap<>();
+  private final Map<WriteHistory.WriteId, WriteHistory.Write> writes = new HashMap<>();
+  private final List<Integer> queryRowCounts = new ArrayList<>();
 
   /** Holds the small files of all tables that are not uploaded yet, so that they share one PUT. */
   private @Nullable Stager stager;
@@ -158,8 +160,8 @@ public final class Transaction implements BeginResult, AutoCloseable {
     return hasRead;
   }
 
-  Map<WriteHistory.WriteId, Long> getRowCounts() {
-    return rowCounts;
+  Map<WriteHistory.WriteId, WriteHistory.Write> getWrites() {
+    return writes;
   }
 
   /** Sets the text that the commit log shows. */
@@ -173,8 +175,10 @@ public final class Transaction implements BeginResult, AutoCloseable {
    * concurrent change to the rows or definitions that it reads is a conflict.
    */
   public QueryResult query(Query query) {
-    return runQuery(
+    QueryResult result = runQuery(
         query, queryRequest -> QueryResult.fromJson(transport.sendRequest(queryRequest)));
+    result.results().forEach(statement -> queryRowCounts.add(statement.rows().size()));
+    return result;
   }
 
   public ArrowResult queryArrow(Query query, BufferAllocator allocator) {
@@ -323,9 +327,9 @@ public final class Transaction implements BeginResult, AutoCloseable {
     parts.forEach(part -> fields.add(part.getContentDigest()));
     if (!parts.isEmpty()) {
       String table = operation.required("table").asText();
-      rowCounts.put(
+      writes.put(
           new WriteHistory.WriteId(table, writtenTables.add(table, 1)),
-          parts.stream().mapToLong(StagedRows::getRowCount).sum());
+          new WriteHistory.Write(parts.stream().mapToLong(StagedRows::getRowCount).sum(), List.copyOf(queryRowCounts)));
     }
   }
 

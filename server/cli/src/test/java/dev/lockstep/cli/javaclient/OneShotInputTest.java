@@ -10,6 +10,7 @@ import dev.lockstep.client.Query;
 import dev.lockstep.client.StagingHandle;
 import dev.lockstep.client.Transaction;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries with rows that can be iterated only once. */
 class OneShotInputTest extends JavaClientTestBase {
@@ -146,6 +148,52 @@ class OneShotInputTest extends JavaClientTestBase {
         });
 
     assertThat(readRows(table)).containsExactly(List.of(1L), List.of(9L));
+  }
+
+  @Test
+  void commitsRerunWhoseQueryHasBecomeEmpty() {
+    String table = createTable("id BIGINT");
+    Query missingIds = Query.of("SELECT 9::BIGINT EXCEPT FROM " + table);
+
+    runWithConflict(
+        table,
+        transaction -> {
+          List<Object[]> rows = transaction.query(missingIds).getRows().stream().map(row -> row.toArray()).toList();
+          transaction.append(table, MemoryRows.of(List.of("id"), rows));
+          transaction.executeSql("INSERT INTO " + table + " VALUES (1)");
+        });
+
+    assertThat(readRows(table)).containsExactly(List.of(1L), List.of(9L));
+  }
+
+  @Test
+  void refusesConsumedIteratorThatEmptiesALaterQuery() {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Consumer<Transaction> body =
+        transaction -> {
+          transaction.overwrite(table, "true", wrapIterator(ids));
+          transaction.query(Query.of("FROM " + table));
+        };
+
+    assertThatThrownBy(() -> runWithConflict(table, body)).hasMessageContaining("has no rows");
+    assertThat(readRows(table)).containsExactly(List.of(9L));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-consumed-iterator-after-read.md", withExceptions = AssertionError.class)
+  void neverOmitsWritesOfAConsumedIteratorAfterARead() {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Consumer<Transaction> body =
+        transaction -> {
+          transaction.query(Query.of("FROM " + table));
+          transaction.delete(table, "true");
+          ids.forEachRemaining(id -> transaction.append(table, createOneShotRows(id)));
+        };
+
+    assertThatThrownBy(() -> runWithConflict(table, body)).isInstanceOf(LockstepException.class);
+    assertThat(readRows(table)).containsExactly(List.of(9L));
   }
 
   @Test
