@@ -28,3 +28,5 @@ Such a column must be converted to a number before it is written.
 ## Tests
 
 `AlteredValuesTest.refusesParquetDurationWhoseUnitWouldBeLost` failed without the fix. `test_pyiceberg.py` no longer imports a duration.
+
+The first fix also refused an unnamed pandas index of durations, which is not loaded. `AlteredValuesTest.ignoresUnnamedPandasIndexOfDurations` failed with it.

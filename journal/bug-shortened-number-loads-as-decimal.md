@@ -28,3 +28,5 @@ An exact large number in that form must be written with all its digits.
 ## Tests
 
 Three new cases of `TextValuesTest.refusesInvalidAndAmbiguousForms` failed without the fix.
+
+The first fix missed an exponent of three digits, such as `E+017`; a fourth case shows that.

@@ -175,8 +175,8 @@ public final class Transaction implements BeginResult, AutoCloseable {
    * concurrent change to the rows or definitions that it reads is a conflict.
    */
   public QueryResult query(Query query) {
-    QueryResult result = runQuery(
-        query, queryRequest -> QueryResult.fromJson(transport.sendRequest(queryRequest)));
+    QueryResult result =
+        runQuery(query, queryRequest -> QueryResult.fromJson(transport.sendRequest(queryRequest)));
     result.results().forEach(statement -> queryRowCounts.add(statement.rows().size()));
     return result;
   }
@@ -329,7 +329,9 @@ public final class Transaction implements BeginResult, AutoCloseable {
       String table = operation.required("table").asText();
       writes.put(
           new WriteHistory.WriteId(table, writtenTables.add(table, 1)),
-          new WriteHistory.Write(parts.stream().mapToLong(StagedRows::getRowCount).sum(), List.copyOf(queryRowCounts)));
+          new WriteHistory.Write(
+              parts.stream().mapToLong(StagedRows::getRowCount).sum(),
+              List.copyOf(queryRowCounts)));
     }
   }
 

@@ -23,10 +23,14 @@ final class WriteHistory {
 
   /** The rows of a write, and of each result that its run had queried before it. */
   record Write(long rowCount, List<Integer> queryRowCounts) {
-    /** Returns whether a result that had rows in {@code earlier} has none, which explains an empty write. */
+    /**
+     * Returns whether a result that had rows in {@code earlier} has none, which explains an empty
+     * write.
+     */
     boolean followsEmptiedQuery(Write earlier) {
       return IntStream.range(0, Math.min(queryRowCounts.size(), earlier.queryRowCounts.size()))
-          .anyMatch(index -> queryRowCounts.get(index) == 0 && earlier.queryRowCounts.get(index) > 0);
+          .anyMatch(
+              index -> queryRowCounts.get(index) == 0 && earlier.queryRowCounts.get(index) > 0);
     }
   }
 
@@ -34,7 +38,8 @@ final class WriteHistory {
 
   synchronized void recordRun(String key, Transaction run) {
     Map<WriteId, Write> earlier = nonEmptyWrites.computeIfAbsent(key, _ -> new HashMap<>());
-    Map<WriteId, Write> nonEmpty = Maps.filterValues(run.getWrites(), write -> write.rowCount() > 0);
+    Map<WriteId, Write> nonEmpty =
+        Maps.filterValues(run.getWrites(), write -> write.rowCount() > 0);
     // Consumed input adds no write, so a new one means a changed job, such as a corrected table.
     if (!earlier.keySet().containsAll(nonEmpty.keySet())) {
       earlier.keySet().retainAll(run.getWrites().keySet());
@@ -50,10 +55,13 @@ final class WriteHistory {
     if (run.allowsEmptyWrites()) {
       return;
     }
-    for (Map.Entry<WriteId, Write> earlier : nonEmptyWrites.getOrDefault(key, Map.of()).entrySet()) {
+    for (Map.Entry<WriteId, Write> earlier :
+        nonEmptyWrites.getOrDefault(key, Map.of()).entrySet()) {
       Write write = run.getWrites().get(earlier.getKey());
       // A body that has read may have found its work done, and then omits the write.
-      if (write == null ? !run.hasRead() : write.rowCount() == 0 && !write.followsEmptiedQuery(earlier.getValue())) {
+      if (write == null
+          ? !run.hasRead()
+          : write.rowCount() == 0 && !write.followsEmptiedQuery(earlier.getValue())) {
         throw new LockstepException(
             ErrorCode.INVALID_DATA,
             "a write to %s has no rows, but an earlier run with key '%s' had some and may have consumed them; open the input again for each run, or if it is empty, call transaction.allowEmptyWrites()"

@@ -94,6 +94,29 @@ class AlteredValuesTest {
     assertThat(source.findLocalParquet(TestInput.SCHEMA)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void ignoresUnnamedPandasIndexOfDurations(int rowCount, @TempDir Path directory)
+      throws Exception {
+    Schema schema =
+        new Schema(
+            List.of(
+                Field.nullable("id", new ArrowType.Int(64, true)),
+                Field.nullable("__index_level_0__", new ArrowType.Duration(TimeUnit.MILLISECOND))));
+    RowSource source =
+        InputFiles.open(
+            TestInput.writeParquet(
+                directory,
+                "SELECT range AS id, 5::BIGINT AS __index_level_0__ FROM range(%d)"
+                    .formatted(rowCount),
+                ", KV_METADATA {'ARROW:schema': '%s'}"
+                    .formatted(Base64.getEncoder().encodeToString(schema.serializeAsMessage()))));
+
+    assertThat(TestInput.readRows(source, TestInput.createSchema("id BIGINT")))
+        .hasSize(rowCount)
+        .startsWith(List.of(0L));
+  }
+
   @Test
   void readsKeysOfWholeMicroseconds() {
     RowSource source =

@@ -129,6 +129,18 @@ class CsvReaderTest {
   }
 
   @Test
+  void doesNotTakeAByteOrderMarkBeforeUsualQuotesForAMark() {
+    byte[] minimalQuotes = "\uFEFF\"a,b\",c\n1,2\n,\n".getBytes(UTF_8);
+
+    assertThatThrownBy(
+            () ->
+                readRows(minimalQuotes, TestInput.createSchema("a,b BIGINT", "c BIGINT"), Map.of()))
+        .hasMessageContaining("empty_rows");
+    assertThatThrownBy(() -> readRows("\uFEFF\"id\",\"name\"\n1,a\n,\n"))
+        .hasMessageContaining("empty_rows");
+  }
+
+  @Test
   void doesNotTakeTheHeaderAboveNeedlessQuotesForAMark() throws IOException {
     assertThatThrownBy(() -> readRows("\"name\"\n\"a\"\n\n")).hasMessageContaining("empty_rows");
     assertThatThrownBy(() -> readRows("\uFEFF\"name\"\n\"a\"\n\n"))

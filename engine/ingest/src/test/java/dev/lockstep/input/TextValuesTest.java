@@ -83,6 +83,7 @@ class TextValuesTest {
           BIGINT    | 1.23457E+17               | omits digits           |
           BIGINT    | 1E+12                     | omits digits           |
           DECIMAL   | 1.23457E+17               | omits digits           |
+          DECIMAL   | 1.23456789012346E+017     | omits digits           |
           DECIMAL   | -1,23457E+11              | omits digits           | decimal_separator=,
           BIGINT    | 1e999999999               | out of range           |
           BIGINT    | N/A                       | null_value             |

@@ -13,7 +13,11 @@ import org.junit.jupiter.api.Test;
 /** Differences of one table that the caller names. */
 class NamedDiffTest extends WarehouseTestBase {
   private List<RelationDiff> compareRelation(String name, long version) {
-    return new VersionComparator(warehouse.getEngine(), warehouse.getSnapshot(initialVersion), warehouse.getSnapshot(version), AccessPolicy.ALLOW_ALL)
+    return new VersionComparator(
+            warehouse.getEngine(),
+            warehouse.getSnapshot(initialVersion),
+            warehouse.getSnapshot(version),
+            AccessPolicy.ALLOW_ALL)
         .compareRelations(TableName.parse(name));
   }
 
@@ -31,6 +35,8 @@ class NamedDiffTest extends WarehouseTestBase {
     long version = warehouse.execute("DROP TABLE fleet.vehicles");
 
     assertThat(compareRelation(EVENTS, version)).isEmpty();
-    assertThat(compareRelation(VEHICLES, version)).extracting(RelationDiff::kind).containsExactly(RelationDiff.Kind.DROPPED);
+    assertThat(compareRelation(VEHICLES, version))
+        .extracting(RelationDiff::kind)
+        .containsExactly(RelationDiff.Kind.DROPPED);
   }
 }

@@ -25,6 +25,7 @@ record CsvHeader(
     char delimiter, boolean isPadded, int recordIndex, long lineNumber, List<String> names) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_RECORD_COUNT = 50;
+  private static final CharMatcher QUOTED_CHARACTERS = CharMatcher.anyOf(",\"\r\n");
 
   /** A line that is one value in needless quotes, which {@code lockstep sql} never writes. */
   private static final Pattern QUOTED_PLAIN_LINE = Pattern.compile("[\r\n]\"[^\",\r\n]+\"[\r\n]");
@@ -115,20 +116,30 @@ record CsvHeader(
   /**
    * Returns whether the file starts with this header, with needless quotes around only its first
    * name. That is how {@code lockstep sql} marks a result that has a row of NULLs. Many writers
-   * quote a single name, so there the mark also needs a byte order mark and an LF.
+   * quote a single name, so there the mark also needs a byte order mark and an LF. So it does if
+   * the first or second name needs quotes, and then both have them.
    */
   boolean marksNullRows(CsvRecords records) {
     String text = records.getPrefix();
     String quotedName = '"' + names.getFirst() + '"';
     if (names.size() == 1) {
       return records.hasByteOrderMark()
-          && text.startsWith('"' + names.getFirst().replace("\"", "\"\"") + "\"\n")
+          && text.startsWith(quoteName(0) + "\n")
           && !QUOTED_PLAIN_LINE.matcher(text).find();
+    }
+    if (recordIndex == 0 && names.stream().limit(2).anyMatch(QUOTED_CHARACTERS::matchesAnyOf)) {
+      return records.hasByteOrderMark()
+          && text.startsWith(quoteName(0) + "," + quoteName(1))
+          && !records.hasCarriageReturns();
     }
     return recordIndex == 0
         && CharMatcher.anyOf(delimiter + "\r\n").matchesNoneOf(quotedName)
         && text.startsWith(quotedName)
         && !text.startsWith("\"", quotedName.length() + 1);
+  }
+
+  private String quoteName(int index) {
+    return '"' + names.get(index).replace("\"", "\"\"") + '"';
   }
 
   private long countMatches(ColumnMatcher matcher) {

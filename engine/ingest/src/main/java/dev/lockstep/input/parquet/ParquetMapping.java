@@ -21,8 +21,8 @@ import org.apache.arrow.flatbuf.Type;
  */
 record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn> impliedColumns) {
   static ParquetMapping create(InputFile file, ParquetFooter footer, TableSchema schema) {
-    checkNoDurations(footer);
     ColumnMatcher matcher = new ColumnMatcher(schema);
+    checkNoDurations(footer, matcher);
     List<String> names = footer.getColumnNames();
     List<ImpliedColumn> implied =
         ImpliedColumn.selectOmitted(listImpliedColumns(file, footer), names, matcher);
@@ -31,7 +31,7 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
   }
 
   /** Parquet stores a duration as a plain integer, whose unit differs between writers. */
-  static void checkNoDurations(ParquetFooter footer) {
+  static void checkNoDurations(ParquetFooter footer, ColumnMatcher matcher) {
     List<String> names = footer.getColumnNames();
     List<Byte> types;
     try {
@@ -40,11 +40,13 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
     } catch (RuntimeException _) {
       return; // A malformed schema records no unit.
     }
-    int index = types.indexOf(Type.Duration);
-    if (index >= 0) {
-      throw new InvalidInputException(
-          "column '%s' is a duration, whose unit would be lost; convert it to a number, such as its total seconds"
-              .formatted(names.get(index)));
+    for (int index = 0; index < types.size(); index++) {
+      // An unnamed pandas index is not loaded.
+      if (types.get(index) == Type.Duration && matcher.hasColumn(names.get(index))) {
+        throw new InvalidInputException(
+            "column '%s' is a duration, whose unit would be lost; convert it to a number, such as its total seconds"
+                .formatted(names.get(index)));
+      }
     }
   }
 

@@ -128,7 +128,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
         FileChannel channel =
             file.isCompressed() ? decompressFile() : register(FileChannel.open(file.getPath()));
         ParquetFooter footer = ParquetFooter.read(channel);
-        ParquetMapping.checkNoDurations(footer);
+        ParquetMapping.checkNoDurations(footer, getMatcher());
         addImpliedColumns(ParquetMapping.listImpliedColumns(file, footer));
         setColumnNames(footer.getColumnNames());
         decoder = new ParquetDecoder(channel, footer, footer.getColumns());

@@ -27,7 +27,7 @@ final class NumberParser {
   private static final Pattern AMBIGUOUS = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
 
   /** Spreadsheets shorten numbers of 12 or more digits to forms such as 1.23457E+17. */
-  private static final Pattern SHORTENED = Pattern.compile("E\\+(1[1-9]|[2-9]\\d)$");
+  private static final Pattern SHORTENED = Pattern.compile("E\\+0?(1[1-9]|[2-9]\\d)$");
 
   private final @Nullable Character decimalSeparator;
 

@@ -62,12 +62,15 @@ public record VersionComparator(
             .filter(view -> name == null || view.equals(name))
             .flatMap(
                 view -> compareView(view, oldRelations.get(view), newRelations.get(view)).stream());
-    List<RelationDiff> diffs = Stream.concat(tableDiffs, viewDiffs)
-        .sorted(Comparator.comparing(diff -> Identifiers.normalize(diff.name().toString())))
-        .toList();
+    List<RelationDiff> diffs =
+        Stream.concat(tableDiffs, viewDiffs)
+            .sorted(Comparator.comparing(diff -> Identifiers.normalize(diff.name().toString())))
+            .toList();
     // An empty result would report an unknown or renamed table as unchanged.
     if (name != null && diffs.isEmpty() && after.findRelation(name).isEmpty()) {
-      throw new LockstepException(ErrorCode.TABLE_NOT_FOUND, "table %s does not exist at version %d".formatted(name, after.getVersion()));
+      throw new LockstepException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "table %s does not exist at version %d".formatted(name, after.getVersion()));
     }
     return diffs;
   }

@@ -74,12 +74,7 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
   private void printCsv(PrintWriter output) {
     List<String> header = new ArrayList<>(columnNames.stream().map(ResultTable::quoteCsv).toList());
     if (needsNullRowMark()) {
-      String name = header.getFirst();
-      // Many writers quote a single name, so there the quotes alone are no mark.
-      header.set(
-          0,
-          (header.size() == 1 ? BYTE_ORDER_MARK : "")
-              + (name.startsWith("\"") ? name : '"' + name + '"'));
+      addNullRowMark(header);
     }
     output.println(String.join(",", header));
     for (List<JsonNode> row : rows) {
@@ -87,6 +82,21 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
           row.stream()
               .map(value -> isNull(value) ? "" : quoteCsv(formatText(value)))
               .collect(Collectors.joining(",")));
+    }
+  }
+
+  /**
+   * Quotes around the first name are no mark if it is the only one, or if it or the second needs
+   * them.
+   */
+  private static void addNullRowMark(List<String> header) {
+    boolean needsByteOrderMark =
+        header.size() == 1 || header.stream().limit(2).anyMatch(name -> name.startsWith("\""));
+    header
+        .subList(0, needsByteOrderMark ? Math.min(2, header.size()) : 1)
+        .replaceAll(name -> name.startsWith("\"") ? name : '"' + name + '"');
+    if (needsByteOrderMark) {
+      header.set(0, BYTE_ORDER_MARK + header.getFirst());
     }
   }
 

@@ -59,7 +59,9 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
       List<HostList.Line> lines = hosts.getLines(role);
       for (int index = 0; index < lines.size(); index++) {
         HostList.Line line = lines.get(index);
-        boolean usesTls = line.options().containsKey(TLS_OPTION) || (role == Role.NODE && settings.options().nodeOptions().containsKey(TLS_OPTION));
+        boolean usesTls =
+            line.options().containsKey(TLS_OPTION)
+                || (role == Role.NODE && settings.options().nodeOptions().containsKey(TLS_OPTION));
         processes.put(
             new ProcessSpec(dataRoot, role, index, getPort(line), _ -> line.host(), usesTls), line);
       }
@@ -87,7 +89,10 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
     }
     PrivateFiles.writeJson(
         directory.resolve(ClusterFile.FILE_NAME),
-        new ClusterFile(settings.token(), settings.findStoreCredentials(), processes.keySet().stream().map(process -> process.createInfo(0)).toList()));
+        new ClusterFile(
+            settings.token(),
+            settings.findStoreCredentials(),
+            processes.keySet().stream().map(process -> process.createInfo(0)).toList()));
     getOutput()
         .printf(
             "Wrote %d config files to %s. On each machine, run: lockstep ROLE --config HOST.ROLE.properties%n",

@@ -9,7 +9,12 @@ import java.util.stream.IntStream;
 
 /** The name, ports and files of one process. Clients connect to {@code port}. */
 record ProcessSpec(
-    Path clusterDirectory, Role role, int index, int port, ProcessPlacement placement, boolean usesTls) {
+    Path clusterDirectory,
+    Role role,
+    int index,
+    int port,
+    ProcessPlacement placement,
+    boolean usesTls) {
   private static final int PORTS_PER_PROCESS = 4;
   private static final int STORE_PORT_OFFSET = ClusterOptions.MAX_NODE_COUNT * PORTS_PER_PROCESS;
   private static final int CATALOG_PORT_OFFSET = STORE_PORT_OFFSET + ClusterOptions.MAX_STORE_COUNT;
@@ -21,7 +26,8 @@ record ProcessSpec(
         role,
         index,
         getLocalPort(role, index, basePort),
-        ProcessPlacement.LOOPBACK, /* usesTls= */ false);
+        ProcessPlacement.LOOPBACK,
+        /* usesTls= */ false);
   }
 
   static List<ProcessSpec> listProcesses(
@@ -41,7 +47,8 @@ record ProcessSpec(
                 role,
                 index,
                 getLocalPort(role, index, options.basePort()),
-                placement, /* usesTls= */ false));
+                placement,
+                /* usesTls= */ false));
       }
     }
     return processes.build();

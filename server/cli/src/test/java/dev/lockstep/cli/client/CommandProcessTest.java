@@ -117,6 +117,29 @@ class CommandProcessTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"\"a,b\" INT, c INT", "a INT, \"b\"\"c\" INT"})
+  void loadsItsOwnNullRowsBelowNamesThatNeedQuotes(String columns) throws Exception {
+    runSql(
+        """
+        CREATE OR REPLACE TABLE d.source (%1$s);
+        CREATE OR REPLACE TABLE d.target (%1$s);
+        INSERT INTO d.source VALUES (1, 2), (NULL, NULL)
+        """
+            .formatted(columns));
+
+    CommandResult result =
+        runScript(
+            """
+            lockstep sql --format csv 'FROM d.source' >quoted.csv
+            lockstep commit --append d.target quoted.csv
+            """);
+
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    assertThat(runSql("FROM d.target ORDER BY ALL"))
+        .isEqualTo(runSql("FROM d.source ORDER BY ALL"));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"csv", "json"})
   void loadsItsOwnExportOfEveryType(String format) throws Exception {
     runSql(

@@ -67,10 +67,14 @@ class ClusterConfigureCommandTest {
   @Test
   void addressesStoreWithCertificateByHttps() throws IOException {
     String store = "store %s tls-certificate=/store.pem\n";
-    assertThat(configure("catalog c1\nnode n1\n" + store.formatted("s1") + store.formatted("s2")).exitCode()).isZero();
+    assertThat(
+            configure("catalog c1\nnode n1\n" + store.formatted("s1") + store.formatted("s2"))
+                .exitCode())
+        .isZero();
 
     String urls = "https\\://s1\\:7500,https\\://s2\\:7500";
-    assertThat(readConfig("s1.store")).contains("advertised-url=https\\://s1\\:7500", "members=" + urls);
+    assertThat(readConfig("s1.store"))
+        .contains("advertised-url=https\\://s1\\:7500", "members=" + urls);
     assertThat(readConfig("n1.node")).contains("store-endpoints=" + urls);
     assertThat(ClusterFile.read(directory).processes())
         .extracting(process -> String.valueOf(process.url()))
@@ -120,5 +124,4 @@ class ClusterConfigureCommandTest {
         .filter(line -> !line.startsWith("#"))
         .toList();
   }
-
 }

@@ -158,7 +158,8 @@ class OneShotInputTest extends JavaClientTestBase {
     runWithConflict(
         table,
         transaction -> {
-          List<Object[]> rows = transaction.query(missingIds).getRows().stream().map(row -> row.toArray()).toList();
+          List<Object[]> rows =
+              transaction.query(missingIds).getRows().stream().map(row -> row.toArray()).toList();
           transaction.append(table, MemoryRows.of(List.of("id"), rows));
           transaction.executeSql("INSERT INTO " + table + " VALUES (1)");
         });
@@ -181,7 +182,9 @@ class OneShotInputTest extends JavaClientTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-consumed-iterator-after-read.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-consumed-iterator-after-read.md",
+      withExceptions = AssertionError.class)
   void neverOmitsWritesOfAConsumedIteratorAfterARead() {
     String table = createTable("id BIGINT");
     Iterator<Long> ids = List.of(1L, 2L).iterator();
