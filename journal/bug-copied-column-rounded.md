@@ -22,6 +22,7 @@ None.
 Statements that relied on the rounding of a copied column now get `INVALID_DATA`.
 So does a computed column that is selected by name from a union with a table's `*`, or renamed by a column list after `*`, `COLUMNS` or a pivot.
 A tester found such refusals behind `UNPIVOT`, `COLUMNS`, struct fields and generated names too. These and `PIVOT` are now traced.
+A second tester found that a computed `COLUMNS(...)` then made every name count as computed, so a table's column beside it was rounded. Beside a table, such names now count as copied (`refusesACopiedColumnBesideComputedColumnsOfUnknownNames` failed before).
 
 ## Tests
 `CopiedValueTest.refusesACopiedColumnBesideAComputedOne` failed without the fix; `roundsTheSameColumnIfItIsComputed` and `roundsAComputedColumnWithAGeneratedName` check the other direction. The reproduction holds.

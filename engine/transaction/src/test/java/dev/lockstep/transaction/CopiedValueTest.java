@@ -85,6 +85,19 @@ class CopiedValueTest extends WarehouseTestBase {
     assertThat(warehouse.query("SELECT max(n) FROM fleet.t")).containsExactly("8");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT v FROM (SELECT COLUMNS('id') + 1, * FROM fleet.s)",
+        "SELECT q.v FROM (SELECT COLUMNS('id') + 1, * FROM fleet.s) q",
+        "SELECT v FROM fleet.s, (SELECT max(COLUMNS('id')) FROM fleet.t)",
+        "SELECT s.v FROM fleet.s, (SELECT max(COLUMNS('id')) FROM fleet.t)"
+      })
+  void refusesACopiedColumnBesideComputedColumnsOfUnknownNames(String query) {
+    warehouse.assertRefused(
+        ErrorCode.INVALID_DATA, () -> warehouse.execute("INSERT INTO fleet.t (n) " + query));
+  }
+
   @Test
   void appliesAnExplicitCastOfALiteral() {
     assertStored("price", "CAST(7.5 AS INTEGER)", "8.00");

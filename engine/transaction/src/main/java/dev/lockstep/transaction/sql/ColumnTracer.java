@@ -6,9 +6,11 @@ import com.google.common.primitives.Ints;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -149,7 +151,7 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     if (columns.stream().anyMatch(column -> column.name.equals(name))) {
       return columns.stream().anyMatch(column -> column.isComputed && column.name.equals(name));
     }
-    return columns.stream()
+    return hideAmbiguousWildcards(columns).stream()
         .filter(Output::isComputed)
         .map(Output::name)
         .anyMatch(
@@ -157,6 +159,20 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
                 other.endsWith("*")
                     ? name.startsWith(other.substring(0, other.length() - 1))
                     : other.isEmpty() && GENERATED_NAME.matcher(name).matches());
+  }
+
+  /**
+   * Computed columns of unknown names come with one {@link #STORED_COLUMNS}. Beside a further one,
+   * any name may be a table's, so they are matched only by position.
+   */
+  private static List<Output> hideAmbiguousWildcards(List<Output> columns) {
+    Predicate<Output> isWildcard = column -> column.isComputed && column.name.equals("*");
+    if (Collections.frequency(columns, STORED_COLUMNS) <= columns.stream().filter(isWildcard).count()) {
+      return columns;
+    }
+    return columns.stream()
+        .map(column -> isWildcard.test(column) ? new Output(column.qualifier, "", true) : column)
+        .toList();
   }
 
   /** Returns {@code columns} in a form that is matched only by name. */
@@ -227,7 +243,7 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
         visibleColumns.add(output);
       }
     }
-    return outputs;
+    return hideAmbiguousWildcards(outputs);
   }
 
   /** Returns the index of a {@code COLUMNS(...)} that precedes any subquery, or -1. */
