@@ -16,7 +16,7 @@ A [typed parameter](bug-parameters-sent-as-text.md) keeps its scale. DuckDB cast
 ## Fix
 
 For a constant of 20 or more fractional digits, `LongDecimals` compares a value that is far from it as a DOUBLE, and any other value exactly. The value's magnitude then decides, so no result changes.
-This covers comparisons, BETWEEN and IN, for parameters and literals, in queries and DML.
+This covers comparisons, BETWEEN and IN, for parameters and literals, in queries and DML. A tester found that [BETWEEN lost its common type](bug-between-loses-common-type.md).
 
 ## Failed attempts
 

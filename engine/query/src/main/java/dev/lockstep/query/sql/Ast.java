@@ -137,6 +137,16 @@ final class Ast {
     return operator;
   }
 
+  static ObjectNode createCall(String functionName, List<? extends JsonNode> arguments) {
+    ObjectNode call = createExpression("FUNCTION", "FUNCTION").put("function_name", functionName);
+    call.putObject("qualified_name").putArray("path").add(functionName);
+    call.putObject("order_bys").put("type", "ORDER_MODIFIER");
+    for (JsonNode argument : arguments) {
+      call.withArray("arguments").addObject().put("name", "").set("expression", argument);
+    }
+    return call;
+  }
+
   static ObjectNode createCase(JsonNode condition, JsonNode result, JsonNode otherwise) {
     ObjectNode node = createExpression("CASE", "CASE_EXPR").set("else_expr", otherwise);
     ObjectNode check = node.putArray("case_checks").addObject();

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Compares any number with a decimal constant of many fractional digits. DuckDB casts both to a
@@ -52,19 +53,32 @@ final class LongDecimals {
     }
   }
 
-  /** A string would take its type from both other operands. */
+  /**
+   * A string would take its type from both other operands. A floating-point bound gives all three
+   * its type, in which nothing overflows, so the test then stays as it is.
+   */
   private static void splitBetween(ObjectNode node) {
     JsonNode input = node.path("input");
     List<JsonNode> operands = List.of(input, node.path("lower"), node.path("upper"));
     if (Ast.hasType(node, "COMPARE_BETWEEN")
         && operands.stream().anyMatch(LongDecimals::isLongDecimal)
         && operands.stream().noneMatch(bound -> bound.at("/literal/kind").asText().equals("STRING"))
-        && (isLongDecimal(input) || isRepeatable(input))) {
+        && operands.stream().allMatch(operand -> isLongDecimal(operand) || isRepeatable(operand))) {
+      JsonNode boundType =
+          Ast.createCall(
+              "typeof", List.of(Ast.createOperator("OPERATOR_COALESCE", operands.subList(1, 3))));
+      JsonNode isFloatingPoint =
+          Ast.createOperator(
+              ImpliedJoinKeys.OR,
+              Stream.of("FLOAT", "DOUBLE")
+                  .map(name -> Ast.createLiteral("STRING", name))
+                  .map(name -> Ast.createComparison(ImpliedJoinKeys.EQUAL, boundType, name))
+                  .toList());
       List<JsonNode> tests =
           List.of(
               Ast.createComparison("COMPARE_GREATERTHANOREQUALTO", input, operands.get(1)),
               Ast.createComparison("COMPARE_LESSTHANOREQUALTO", input.deepCopy(), operands.get(2)));
-      Ast.replaceExpression(node, Ast.createOperator(ImpliedJoinKeys.AND, tests));
+      Ast.replaceExpression(node, Ast.createCase(isFloatingPoint, node.deepCopy().put("alias", ""), Ast.createOperator(ImpliedJoinKeys.AND, tests)));
     }
   }
 

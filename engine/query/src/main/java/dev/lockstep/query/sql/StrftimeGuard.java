@@ -1,7 +1,6 @@
 package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 
@@ -32,19 +31,9 @@ final class StrftimeGuard {
   }
 
   private static ObjectNode createReplace(ObjectNode input, String target, String replacement) {
-    ObjectNode call = input.objectNode().put("class", "FUNCTION").put("type", "FUNCTION");
-    call.put("function_name", "replace")
-        .putObject("qualified_name")
-        .putArray("path")
-        .add("replace");
-    call.putObject("order_bys").put("type", "ORDER_MODIFIER");
-    ArrayNode arguments = call.putArray("arguments");
-    arguments.addObject().put("name", "").set("expression", input);
-    for (String text : List.of(target, replacement)) {
-      ObjectNode constant = arguments.addObject().put("name", "").putObject("expression");
-      constant.put("class", "CONSTANT").put("type", "VALUE_CONSTANT");
-      constant.putObject("literal").put("kind", "STRING").put("text", text);
-    }
-    return call;
+    return Ast.createCall(
+        "replace",
+        List.of(
+            input, Ast.createLiteral("STRING", target), Ast.createLiteral("STRING", replacement)));
   }
 }

@@ -34,7 +34,7 @@ public final class ValueRewriter {
     JsonNode original = query.deepCopy();
     IdentityHashMap<ObjectNode, JsonNode> unnamedItems = new IdentityHashMap<>();
     Ast.listNodes(query).stream()
-        .flatMap(select -> select.path("select_list").valueStream())
+        .flatMap(ValueRewriter::streamNamedItems)
         .filter(TemplateCompiler::isNamedByExpression)
         .forEach(item -> unnamedItems.put((ObjectNode) item, item.deepCopy()));
     if (hasLongDecimal) {
@@ -48,5 +48,11 @@ public final class ValueRewriter {
     unnamedItems.forEach(
         (item, originalItem) -> item.put("alias", Ast.formatExpression(execution, originalItem)));
     return slots.split(Ast.formatQuery(execution, query));
+  }
+
+  /** The aggregate of a PIVOT is part of a column's name only if there are several. */
+  private static Stream<JsonNode> streamNamedItems(JsonNode node) {
+    return node.path(node.path("aggregates").size() > 1 ? "aggregates" : "select_list")
+        .valueStream();
   }
 }

@@ -54,6 +54,23 @@ final class ConstantOperandTest extends EngineTestBase {
     assertThat(query(IDS + condition, ALMOST_ONE)).isEqualTo(expectedIds);
   }
 
+  /** One floating-point bound makes DuckDB compare all three operands in its type. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          n BETWEEN 1.00000000000000000001 AND 1e1 | 3
+          n NOT BETWEEN 1.00000000000000000001 AND 1e1 | 1 2 4
+          n BETWEEN -id::FLOAT AND 0.99999999999999999999 | 2 3
+          1.00000000000000000001 BETWEEN 0e0 AND n | 3 4
+          n BETWEEN 1.00000000000000000001 AND 9223372036854775807 | 4
+          0.9999999999999999999999999999 BETWEEN n AND id | 1 2
+          """)
+  void keepsTheCommonTypeOfBetween(String condition, String expectedIds) {
+    assertThat(query(IDS + "random() < 2 AND " + condition)).isEqualTo(expectedIds);
+  }
+
   @Test
   void keepsTheNameOfAComparisonWithALongDecimal() {
     QueryResult result = execute("SELECT max(n) > %s FROM f.t".formatted(ALMOST_ONE));
@@ -62,6 +79,17 @@ final class ConstantOperandTest extends EngineTestBase {
         .map(ResultColumn::name)
         .containsExactly("(max(n) > %s)".formatted(ALMOST_ONE));
     assertThat(result.readAllRows()).containsExactly(List.of(true));
+  }
+
+  @Test
+  void keepsTheNameOfAPivotAggregateWithALongDecimal() {
+    QueryResult result =
+        execute("FROM f.t PIVOT (max(n > %s), count(*) FOR id IN (2))".formatted(ALMOST_ONE));
+
+    assertThat(result.getColumns())
+        .map(ResultColumn::name)
+        .containsExactly("2_max((n > %s))".formatted(ALMOST_ONE), "2_count_star()");
+    assertThat(result.readAllRows()).containsExactly(List.of(false, 1L));
   }
 
   @Test
