@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
@@ -44,10 +45,31 @@ final class Slots {
     var _ = addIdentifier(SessionValue.SCHEMA.toVariable());
     return addIdentifier(
         (arguments, _) ->
-            (Ascii.equalsIgnoreCase(dataset, Objects.toString(arguments.defaultDataset(), ""))
+            (isDefaultDataset(dataset, arguments)
                     ? ""
                     : Identifiers.quote(dataset) + ".")
                 + Identifiers.quote(table));
+  }
+
+  /** Makes the rendering of {@code placeholder} fail if {@code table} is in the default dataset. */
+  void refuseInDefaultDataset(String placeholder, TableName table) {
+    // As a variable, the default dataset becomes part of the key of a cached plan.
+    var _ = addIdentifier(SessionValue.SCHEMA.toVariable());
+    Fragment.Part part = Objects.requireNonNull(partsByToken.get(placeholder));
+    partsByToken.put(
+        placeholder,
+        (arguments, relations) -> {
+          if (isDefaultDataset(table.dataset(), arguments)) {
+            throw Ast.createError(
+                "table %s is named both with and without its dataset, so its columns are ambiguous; give each use an alias"
+                    .formatted(table));
+          }
+          return part.render(arguments, relations);
+        });
+  }
+
+  private static boolean isDefaultDataset(String dataset, Arguments arguments) {
+    return Ascii.equalsIgnoreCase(dataset, Objects.toString(arguments.defaultDataset(), ""));
   }
 
   void addParameter(int number) {

@@ -44,6 +44,7 @@ final class TableReferences {
   TableReferences(ObjectNode query, Slots slots) {
     this.slots = slots;
     rewrite(query, Map.of());
+    checkShadowedTables(query);
     rewriteQualifiedColumns(query);
     IdentityHashMap<JsonNode, Integer> scanIndexes = new IdentityHashMap<>();
     references.forEach(reference -> scanIndexes.put(reference.node(), scanIndexes.size()));
@@ -165,6 +166,22 @@ final class TableReferences {
         List.of(
             slots.addIdentifier(
                 (_, subqueries) -> counts.addMarker(scanIndex, subqueries.apply(scanIndex)))));
+  }
+
+  /**
+   * In {@code FROM d.t WHERE x IN (SELECT d.t.y FROM t)}, {@code d.t.y} is rewritten for the outer
+   * table. If the default dataset is {@code d}, it denotes the inner one, so rendering fails.
+   */
+  private void checkShadowedTables(JsonNode query) {
+    Set<TableName> tables = Set.copyOf(qualifiedNames.values());
+    TableRenamer.visitQualifiedColumns(
+        query,
+        (table, item) -> unqualifiedTables.contains(item) || table.equals(qualifiedNames.get(item)),
+        (table, items) -> {
+          if (tables.contains(table) && unqualifiedTables.containsAll(items)) {
+            items.forEach(item -> slots.refuseInDefaultDataset(Ast.getText(item, "table_name"), table));
+          }
+        });
   }
 
   /** Rewrites {@code dataset.table.column}, since the table now has only an alias. */

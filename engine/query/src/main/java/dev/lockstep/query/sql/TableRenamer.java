@@ -9,12 +9,15 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,26 @@ final class TableRenamer {
     }
     new TableRenamer(allAliases).applyAliases(query);
     new TableRenamer(keptAliases).applyAliases(query);
+  }
+
+  /**
+   * Passes each {@code dataset.table.column} to {@code visitor}, with the FROM items of the
+   * innermost scope that has any for which {@code isCandidate} holds, given that table name.
+   */
+  static void visitQualifiedColumns(
+      JsonNode query,
+      BiPredicate<TableName, JsonNode> isCandidate,
+      BiConsumer<TableName, List<ObjectNode>> visitor) {
+    visitNode(
+        query,
+        new Scope(new ArrayList<>(), null),
+        (node, scope) -> {
+          List<String> path = Ast.getTexts(node.path("column_names"));
+          if (path.size() >= 3) {
+            TableName table = new TableName(path.get(0), path.get(1));
+            visitor.accept(table, findRelations(table.name(), scope, item -> isCandidate.test(table, item)));
+          }
+        });
   }
 
   /** Returns the FROM items that each lone name would denote if no column had that name. */
@@ -142,13 +165,19 @@ final class TableRenamer {
 
   /** Returns the items with {@code alias} in the innermost scope that has any. */
   private static List<ObjectNode> findRelations(String alias, @Nullable Scope scope) {
+    return findRelations(alias, scope, _ -> true);
+  }
+
+  private static List<ObjectNode> findRelations(
+      String alias, @Nullable Scope scope, Predicate<JsonNode> isCandidate) {
     if (scope == null || alias.isEmpty()) {
       return List.of();
     }
     List<ObjectNode> matches =
         scope.relations.stream()
             .filter(relation -> Ascii.equalsIgnoreCase(Ast.getText(relation, "alias"), alias))
+            .filter(isCandidate)
             .toList();
-    return matches.isEmpty() ? findRelations(alias, scope.parent) : matches;
+    return matches.isEmpty() ? findRelations(alias, scope.parent, isCandidate) : matches;
   }
 }

@@ -1,0 +1,63 @@
+package dev.lockstep.query.engine;
+
+import static dev.lockstep.query.engine.TestWarehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.query.QueryContext;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** References from a subquery that has a table or column with the name of an outer table. */
+final class ShadowedTableTest extends EngineTestBase {
+  @BeforeEach
+  void createTables() {
+    for (String table : new String[] {"a.t", "b.t"}) {
+      warehouse.createTable(table, "id INTEGER, parent INTEGER");
+      warehouse.insert(table, row(1, 1), row(2, 1), row(3, 9));
+    }
+  }
+
+  @Test
+  void refusesAQualifiedColumnOfAnInnerTableWithoutItsDataset() {
+    String sql = "SELECT id FROM a.t WHERE parent IN (SELECT a.t.id FROM t) ORDER BY id";
+    QueryContext context = createContext();
+
+    // Here the inner table is b.t, so a.t.id is a correlated column.
+    assertThat(query(context.withDefaultDataset("b"), sql)).isEqualTo("1");
+    assertThat(
+            assertFails(ErrorCode.INVALID_SQL, () -> query(context.withDefaultDataset("A"), sql)))
+        .hasMessageContaining("a.t is named both with and without its dataset");
+  }
+
+  @Test
+  void acceptsBothSpellingsIfTheQualifiedTableIsInnermost() {
+    assertThat(
+            query(
+                createContext().withDefaultDataset("a"),
+                "SELECT id FROM t WHERE parent IN (SELECT a.t.id FROM a.t) ORDER BY id"))
+        .isEqualTo("1;2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-column-named-like-table.md",
+      withExceptions = AssertionError.class)
+  void prefersAQualifiedTableToAnInnerStruct() {
+    assertThat(query("SELECT (SELECT a.t.id FROM (SELECT {id: 44} AS t)) FROM a.t ORDER BY 1"))
+        .isEqualTo("1;2;3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-column-named-like-table.md",
+      withExceptions = AssertionError.class)
+  void prefersAnInnerRowToAnOuterColumn() {
+    assertThat(
+            query(
+                "SELECT t, (SELECT t::VARCHAR FROM b.t WHERE b.t.id = a.t.id)"
+                    + " FROM a.t, (SELECT 7 AS t) WHERE id = 3"))
+        .isEqualTo("7,{'id': 3, 'parent': 9}");
+  }
+}
