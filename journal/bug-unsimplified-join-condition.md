@@ -33,6 +33,7 @@ None.
 ## Cost
 
 Four more calls of DuckDB each time that such a statement is bound for it. On a busy machine, three runs of a fallback with two optional filters took 20 to 40 ms, and 20 ms with `989b95bc`.
+A tester found that the branches of a simplified `CASE` are each cast to BOOLEAN, without their common type: mixing BIGINT and VARCHAR is accepted, and `THEN '0.4' ELSE n` is refused.
 A statement of over 256 KiB is not simplified. The Java executor's plans are unchanged, except for the shared range.
 
 ## Tests

@@ -78,7 +78,12 @@ final class LongDecimals {
           List.of(
               Ast.createComparison("COMPARE_GREATERTHANOREQUALTO", input, operands.get(1)),
               Ast.createComparison("COMPARE_LESSTHANOREQUALTO", input.deepCopy(), operands.get(2)));
-      Ast.replaceExpression(node, Ast.createCase(isFloatingPoint, node.deepCopy().put("alias", ""), Ast.createOperator(ImpliedJoinKeys.AND, tests)));
+      Ast.replaceExpression(
+          node,
+          Ast.createCase(
+              isFloatingPoint,
+              node.deepCopy().put("alias", ""),
+              Ast.createOperator(ImpliedJoinKeys.AND, tests)));
     }
   }
 

@@ -45,9 +45,7 @@ final class Slots {
     var _ = addIdentifier(SessionValue.SCHEMA.toVariable());
     return addIdentifier(
         (arguments, _) ->
-            (isDefaultDataset(dataset, arguments)
-                    ? ""
-                    : Identifiers.quote(dataset) + ".")
+            (isDefaultDataset(dataset, arguments) ? "" : Identifiers.quote(dataset) + ".")
                 + Identifiers.quote(table));
   }
 

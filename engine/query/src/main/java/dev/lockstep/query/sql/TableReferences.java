@@ -179,7 +179,8 @@ final class TableReferences {
         (table, item) -> unqualifiedTables.contains(item) || table.equals(qualifiedNames.get(item)),
         (table, items) -> {
           if (tables.contains(table) && unqualifiedTables.containsAll(items)) {
-            items.forEach(item -> slots.refuseInDefaultDataset(Ast.getText(item, "table_name"), table));
+            items.forEach(
+                item -> slots.refuseInDefaultDataset(Ast.getText(item, "table_name"), table));
           }
         });
   }

@@ -81,7 +81,8 @@ final class TableRenamer {
           List<String> path = Ast.getTexts(node.path("column_names"));
           if (path.size() >= 3) {
             TableName table = new TableName(path.get(0), path.get(1));
-            visitor.accept(table, findRelations(table.name(), scope, item -> isCandidate.test(table, item)));
+            visitor.accept(
+                table, findRelations(table.name(), scope, item -> isCandidate.test(table, item)));
           }
         });
   }

@@ -167,7 +167,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
    */
   private static List<Output> hideAmbiguousWildcards(List<Output> columns) {
     Predicate<Output> isWildcard = column -> column.isComputed && column.name.equals("*");
-    if (Collections.frequency(columns, STORED_COLUMNS) <= columns.stream().filter(isWildcard).count()) {
+    if (Collections.frequency(columns, STORED_COLUMNS)
+        <= columns.stream().filter(isWildcard).count()) {
       return columns;
     }
     return columns.stream()
