@@ -2,25 +2,33 @@
 
 - Ids: leads-7
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the leads of other testers
-- Known issue: A custom client that stages files directly in the store and describes them with false bounds, key hashes or decoded sizes can make filtered queries of that table miss those rows, hide a conflict, or exhaust the heap of a compacting node.
 
 ## Symptom
 
-Found by reading. If a client describes its staged file with bounds that exclude its rows, a filtered scan skips them
-until compaction rewrites the file. False key hashes can hide a conflict, and a false decoded size misleads compaction's
+Found by reading. If a client described its staged file with bounds that exclude its rows, a filtered scan skipped them
+until compaction rewrote the file. False key hashes could hide a conflict, and a false decoded size misled compaction's
 memory reservation. The Java client does not do this.
 
 ## Cause
 
-The commit checks the location, the schema and the row count of a staged file, but does not read its rows.
+The commit checked the location, the schema and the row count of a staged file, and stored the rest of the client's
+description as it came.
 
 ## Fix
 
-The node must decode each staged file and compute the description itself, as an import does. The footer's statistics are
-no proof, and packed files have none. That would move all staged bytes through a node, which direct staging exists to
-avoid.
+`ClientFiles` describes each file from the bytes that the commit already fetched for the row count, after a check of
+their checksum. It discards the client's bounds, key hashes, decoded size, level and import ids.
+
+- A file of up to 1 MiB and 524,288 values is decoded, and gets the description that the encoder would give it, unless
+  a column exceeds 8 MiB. The stager writes statistics in every larger file.
+- Any other file gets the bounds of its footer, no key hashes and no decoded size, like a large file of DML.
+
+Decoding all files was rejected without a trial: a load of any size would have to pass through one node within the
+client's request timeout. The rest is in bug-malformed-large-staged-file.md.
+
+Descriptions that are already stored stay until their file is rewritten. `CLUSTER BY` does that for a whole table.
 
 ## Failed attempts
 
@@ -28,8 +36,13 @@ None.
 
 ## Cost
 
-None so far.
+No further request to the store. The node decodes each small staged file, in a preview too.
+
+Until it is rewritten, a file that is not decoded has no upper bound for a floating-point column, no list of values, and
+no bounds for a column whose least or greatest value exceeds 128 bytes. A conflict check reads its keys, and compaction
+reads its strings once more to learn their size. These were not measured.
 
 ## Tests
 
-`ExternalFilesTest.refusesStagedFileWithFalseBounds` is expected to fail.
+`ExternalFilesTest.ignoresFalseBoundsOfStagedFile` failed without the fix. It replaces a test that expected a refusal.
+`ClientFilesTest` compares the node's description with the encoder's for every type.

@@ -16,9 +16,9 @@ The commit trusted the client's description, and compaction allocated its vector
 
 ## Fix
 
-`RowLoader` reads the footer of each staged file and refuses another count. For descriptions that are already stored, an
-in-memory merge allocates no more than the recorded decoded size, and its output has the true count. False bounds remain
-open, in bug-false-staged-bounds.md.
+`ClientFiles` reads the footer of each staged file and refuses another count. For descriptions that are already stored, an
+in-memory merge allocates no more than the recorded decoded size, and its output has the true count. For false bounds,
+see bug-false-staged-bounds.md.
 
 ## Failed attempts
 
@@ -32,3 +32,6 @@ One more GET for each file that a client stages, before its commit. Not measured
 
 `ExternalFilesTest.refusesStagedFileWithFalseRowCount` and `RewriteLimitsTest.rewritesFileWithFalseRowCount` failed
 without the fix. The reproduction holds.
+
+A warehouse on which the previous release had exited started after the upgrade. Its false counts of 3 and 25 lasted for
+6 minutes, until their packed files were rewritten. In a file with its own object, one can last until `CLUSTER BY`.

@@ -75,7 +75,7 @@ public final class ColumnBuffer {
   }
 
   /** Returns this chunk's share of {@link DataFile#decodedBytes}. */
-  long getDecodedBytes() {
+  public long getDecodedBytes() {
     return (long) getRowCount() * DataFile.BYTES_PER_VALUE + bytes.getSize();
   }
 

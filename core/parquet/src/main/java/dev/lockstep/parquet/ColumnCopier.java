@@ -65,23 +65,43 @@ public final class ColumnCopier {
       ParquetColumn fileColumn,
       Column column,
       UnaryOperator<Object> converter) {
-    this(file, rowGroups, fileColumn, column, converter, Integer.MAX_VALUE);
+    this(ByteSource.ofFile(file), rowGroups, fileColumn, column, converter, Integer.MAX_VALUE);
   }
 
-  /** Also streams the data pages that exceed {@code minStreamedBytes}. */
-  ColumnCopier(
-      FileChannel file,
+  private ColumnCopier(
+      ByteSource source,
       List<RowGroup> rowGroups,
       ParquetColumn fileColumn,
       Column column,
       UnaryOperator<Object> converter,
       int minStreamedBytes) {
     this.minStreamedBytes = minStreamedBytes;
-    this.source = ByteSource.ofFile(file);
+    this.source = source;
     this.rowGroups = rowGroups.iterator();
     this.fileColumn = fileColumn;
     this.column = column;
     this.converter = converter;
+  }
+
+  /**
+   * Copies a {@code fileColumn} that has the type of {@code column}, and streams the data pages
+   * that exceed {@code minStreamedBytes}.
+   */
+  static ColumnCopier createUnconverted(
+      ByteSource source,
+      ParquetFooter footer,
+      ParquetColumn fileColumn,
+      Column column,
+      int minStreamedBytes) {
+    return new ColumnCopier(
+        source,
+        footer.getRowGroups(),
+        fileColumn,
+        column,
+        column.type().kind() == TypeKind.SMALLINT
+            ? value -> ((Integer) value).shortValue()
+            : UnaryOperator.identity(),
+        minStreamedBytes);
   }
 
   /** Adds values until {@code target} is full or the file ends. */

@@ -5,7 +5,6 @@ import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.TypeKind;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
@@ -13,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.parquet.format.RowGroup;
@@ -31,7 +29,7 @@ public final class RowGroupLimits {
   public static final int MAX_VALUE_BYTES = 128 << 20;
 
   /** The encoder holds about six copies of a value. Scans stream the pages of longer ones. */
-  private static final int MAX_REENCODED_VALUE_BYTES = 16 << 20;
+  public static final int MAX_REENCODED_VALUE_BYTES = 16 << 20;
 
   private static final int MIN_STREAMED_PAGE_BYTES = 1 << 20;
 
@@ -69,7 +67,7 @@ public final class RowGroupLimits {
     file.verifyContent();
     try (FileChannel channel = FileChannel.open(file.path())) {
       ParquetFooter footer = ParquetFooter.read(channel);
-      if (footer.getRowGroups().stream().noneMatch(group -> exceedsLimit(footer, group))) {
+      if (!hasLargeRowGroup(footer)) {
         return file;
       }
       LocalFile result =
@@ -79,6 +77,11 @@ public final class RowGroupLimits {
       file.verifyContent();
       return result;
     }
+  }
+
+  /** Returns whether a row group of the file exceeds {@link #MAX_BYTES}. */
+  public static boolean hasLargeRowGroup(ParquetFooter footer) {
+    return footer.getRowGroups().stream().anyMatch(group -> exceedsLimit(footer, group));
   }
 
   private static boolean exceedsLimit(ParquetFooter footer, RowGroup rowGroup) {
@@ -121,15 +124,8 @@ public final class RowGroupLimits {
     for (ParquetColumn column : footer.getColumns()) {
       Column target = optionalColumns.get(column.getIndex());
       copiers.add(
-          new ColumnCopier(
-              channel,
-              footer.getRowGroups(),
-              column,
-              target,
-              target.type().kind() == TypeKind.SMALLINT
-                  ? value -> ((Integer) value).shortValue()
-                  : UnaryOperator.identity(),
-              MIN_STREAMED_PAGE_BYTES));
+          ColumnCopier.createUnconverted(
+              ByteSource.ofFile(channel), footer, column, target, MIN_STREAMED_PAGE_BYTES));
     }
     // The dictionaries of getMaxDictionaryBytes, and a part of a page for each column.
     LoadMemory.getCurrent().reserveBytes(LoadMemory.Purpose.INPUT, MAX_BYTES / 2);

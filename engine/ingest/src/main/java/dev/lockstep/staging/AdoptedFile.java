@@ -53,7 +53,7 @@ record AdoptedFile(
   }
 
   /** Compaction may write JSON as text. */
-  private static boolean canHold(ParquetColumn fileColumn, Column column) {
+  static boolean canHold(ParquetColumn fileColumn, Column column) {
     return fileColumn.canCastTo(
         column.type().kind() == TypeKind.JSON ? ColumnType.of(TypeKind.VARCHAR) : column.type());
   }

@@ -407,7 +407,7 @@ public final class Stager {
     return location.isPresent() ? location.get() : uploadContent(content);
   }
 
-  private FileLocation uploadContent(byte[] content) {
+  FileLocation uploadContent(byte[] content) {
     try {
       Path file = createScratchFile();
       try {

@@ -12,7 +12,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.staging.ClientFiles;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
@@ -21,7 +21,6 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,9 +35,6 @@ final class RowLoader {
   private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
 
   private static final int MAX_CONCURRENT_READS = 16;
-
-  /** Many times the footer of a file that the stager writes. */
-  private static final int MAX_TAIL_BYTES = 8 << 20;
 
   private final ObjectStore store;
   private final Workspace workspace;
@@ -61,8 +57,9 @@ final class RowLoader {
       case RowInput.Staged(long tableId, List<StagedFile> files) -> {
         files.forEach(file -> checkStagedFile(table, tableId, file.file()));
         files.forEach(file -> checkUploaded(table, file.file().location()));
-        Lists.partition(files, MAX_CONCURRENT_READS).forEach(batch -> checkRowCounts(table, batch));
-        yield files;
+        yield Lists.partition(files, MAX_CONCURRENT_READS).stream()
+            .flatMap(batch -> describeFiles(table, tableId, batch).stream())
+            .toList();
       }
     };
   }
@@ -109,38 +106,24 @@ final class RowLoader {
     }
   }
 
-  /** Scans take {@code count(*)} from the description of a file. */
-  private void checkRowCounts(BoundTable table, List<StagedFile> files) {
-    List<Long> rowCounts =
-        Futures.mapConcurrently(
-            files, file -> readRowCount(table, file.file().location()), Futures.VIRTUAL_THREADS);
-    for (int i = 0; i < files.size(); i++) {
-      DataFile file = files.get(i).file();
-      if (file.rowCount() != rowCounts.get(i)) {
-        throw new LockstepException(
-            ErrorCode.INVALID_REQUEST,
-            "table %s: staged file %s is described with rowCount=%d, but has %d rows"
-                .formatted(table.name(), file.location(), file.rowCount(), rowCounts.get(i)));
-      }
+  private List<StagedFile> describeFiles(BoundTable table, long tableId, List<StagedFile> files) {
+    return Futures.mapConcurrently(
+        files, file -> describeFile(table, tableId, file.file()), Futures.VIRTUAL_THREADS);
+  }
+
+  private StagedFile describeFile(BoundTable table, long tableId, DataFile file) {
+    try {
+      // The schema of an outdated file is unknown here, and the sequencer refuses its commit.
+      return isOutdated(table, tableId, file)
+          ? ClientFiles.describeWithoutSchema(store, file)
+          : ClientFiles.describeFile(store, table.schema(), file);
+    } catch (InvalidInputException e) {
+      throw e.withPosition("table %s, staged file %s".formatted(table.name(), file.location()));
     }
   }
 
-  private long readRowCount(BoundTable table, FileLocation location) {
-    long length = location.tail() == null ? location.length() : location.tail().length();
-    try {
-      if (length <= 0 || length > Math.min(location.length(), MAX_TAIL_BYTES)) {
-        throw new InvalidInputException("its tail has the invalid length=" + length);
-      }
-      byte[] tail =
-          store.getRange(
-              location.objectKey(), location.offset() + location.length() - length, (int) length);
-      int footerLength = ParquetFooter.getTailLength(tail, length);
-      return ParquetFooter.parse(
-              Arrays.copyOfRange(tail, tail.length - footerLength, tail.length), location.length())
-          .getRowCount();
-    } catch (InvalidInputException e) {
-      throw e.withPosition("table %s, staged file %s".formatted(table.name(), location));
-    }
+  private static boolean isOutdated(BoundTable table, long tableId, DataFile file) {
+    return tableId != table.id() || file.schemaId() < table.schema().minCompatibleId();
   }
 
   private void checkStagedFile(BoundTable table, long tableId, DataFile file) {
@@ -160,8 +143,7 @@ final class RowLoader {
             && schema.getColumnIds().containsAll(file.columnIds())
             && schema.columns().stream()
                 .allMatch(column -> column.nullable() || file.columnIds().contains(column.id()));
-    boolean isOutdated = tableId != table.id() || file.schemaId() < schema.minCompatibleId();
-    if (!fitsSchema && !isOutdated) {
+    if (!fitsSchema && !isOutdated(table, tableId, file)) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
           "table %s: file %s has schemaId=%d and columnIds=%s, which do not fit schemaId=%d"

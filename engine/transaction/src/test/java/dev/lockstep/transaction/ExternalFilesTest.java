@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits of files that a client staged, or that exist outside the warehouse. */
 class ExternalFilesTest extends WarehouseTestBase {
@@ -166,17 +165,15 @@ class ExternalFilesTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-false-staged-bounds.md",
-      withExceptions = AssertionError.class)
-  void refusesStagedFileWithFalseBounds() {
+  void ignoresFalseBoundsOfStagedFile() {
     Attempt attempt = openAttempt("key");
     Bounds bounds = new Bounds(Map.of(1, ColumnBounds.of(Value.ofLong(7), Value.ofLong(7), false)));
     Operation upsert = stageUpsert(attempt, 1, _ -> bounds);
 
-    warehouse.assertRefused(
-        ErrorCode.INVALID_REQUEST,
-        () -> warehouse.getManager().commit(createClientRequest(attempt, upsert)));
+    warehouse.getManager().commit(createClientRequest(attempt, upsert));
+
+    assertThat(warehouse.query("SELECT * FROM fleet.vehicles WHERE id = 2"))
+        .containsExactly("2|null|null");
   }
 
   /** Describes the staged file with {@code rowCount} and changed bounds. */

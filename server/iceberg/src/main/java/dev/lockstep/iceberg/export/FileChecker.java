@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.Futures;
-import dev.lockstep.format.Checksums;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
@@ -15,9 +14,8 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.staging.StoredTail;
 import dev.lockstep.storage.ObjectStore;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -135,12 +133,6 @@ final class FileChecker {
   }
 
   private ParquetFooter readFooter(FileLocation location) {
-    FileLocation.Tail tail = location.tail();
-    int length = tail == null ? Math.toIntExact(location.length()) : tail.length();
-    byte[] bytes = store.getRange(location.objectKey(), location.length() - length, length);
-    Checksums.verify(
-        ByteBuffer.wrap(bytes), tail == null ? location.checksum() : tail.checksum(), location);
-    int footerOffset = length - ParquetFooter.getTailLength(bytes, location.length());
-    return ParquetFooter.parse(Arrays.copyOfRange(bytes, footerOffset, length), location.length());
+    return StoredTail.read(store, location).parseFooter();
   }
 }
