@@ -130,8 +130,12 @@ class RandomScanTest extends ScanTestBase {
 
   /** Other readers see later manifests with the same content version as the transaction's base. */
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 0", "3, 1", "4, 1", "5, 2"})
-  void matchesModelInTransactionsDuringMaintenance(long seed, int keyColumnCount) {
+  @CsvSource({
+    "1, 0, false", "2, 0, false", "3, 1, false", "4, 1, false", "5, 2, false",
+    "6, 0, true", "7, 1, true", "8, 2, true"
+  })
+  void matchesModelInTransactionsDuringMaintenance(
+      long seed, int keyColumnCount, boolean maintainsBetweenStatements) {
     random = new Random(seed);
     keyCount = keyColumnCount;
     history.createTable(keyCount, TYPES);
@@ -142,21 +146,28 @@ class RandomScanTest extends ScanTestBase {
       }
       Snapshot snapshot = history.getSnapshot();
       List<Object[]> rows = new ArrayList<>(model);
-      for (int i = random.nextInt(40); i > 0; i--) {
-        long packSequence = history.getSnapshot().getRootRef().pack().sequence();
-        Change compaction = random.nextInt(8) == 0 ? createCompaction(model) : null;
-        history.commit(
-            compaction == null ? new Change.Checkpoint(packSequence, packSequence) : compaction);
-      }
+      commitMaintenance(model, random.nextInt(40));
       checkScan(scanner, new Version(history.getTable(), model));
       for (int i = random.nextInt(8, 24); i > 0; i--) {
         snapshot = ProvisionalSnapshots.apply(snapshot, List.of(createWrite(rows)));
         history.uploadStagedFiles();
         checkScan(scanner, new Version(snapshot.getTable(TableHistory.NAME), rows));
         if (random.nextInt(4) == 0) {
+          if (maintainsBetweenStatements) {
+            commitMaintenance(model, random.nextInt(8));
+          }
           checkScan(scanner, new Version(history.getTable(), model));
         }
       }
+    }
+  }
+
+  private void commitMaintenance(List<Object[]> model, int commitCount) {
+    for (int i = 0; i < commitCount; i++) {
+      long packSequence = history.getSnapshot().getRootRef().pack().sequence();
+      Change compaction = random.nextInt(8) == 0 ? createCompaction(model) : null;
+      history.commit(
+          compaction == null ? new Change.Checkpoint(packSequence, packSequence) : compaction);
     }
   }
 
