@@ -1,29 +1,25 @@
-# A deleted value stays in the store after its rewrite and the retention period
+# A deleted value stays in a checkpoint after its rewrite and the retention period
 
 - Ids: storage-8
 - Rank: 3
 - Status: open
 - Finder: an independent tester (a model), testing stored rows
-- Known issue: A deleted value can stay in the store beyond the stated erasure time: for up to 7 days if its commit shared a pack with a by-key or by-value delete of a large table, and, if it is short enough to be in column bounds, in a checkpoint until enough other metadata has become garbage.
+- Known issue: A deleted value that is short enough to be in column bounds can stay in a checkpoint beyond the stated erasure time, until enough other metadata has become garbage.
 
 ## Symptom
 
-Six retention periods after a row was deleted and its table rewritten, its value was still in a pack or in a checkpoint.
+Six retention periods after a row was deleted and its table rewritten, its value was still in a checkpoint. For a value
+in a pack, see bug-pending-delete-keeps-pack.md.
 
 ## Cause
 
-A pack lives as long as any file in it. Compaction moves aged data files out of packs, but not equality deletes, and one
-that affects a large table stays for up to 7 days. It keeps the files of all other tables of its batch.
-
-Separately, column bounds hold short values. A checkpoint that copied them is rewritten only with 8 old packs in a
-small, quiet warehouse, or once half of all checkpoint bytes are garbage.
+Column bounds hold short values. A checkpoint that copied them is rewritten only with 8 old packs in a small, quiet
+warehouse, or once half of all checkpoint bytes are garbage.
 
 ## Fix
 
-An aged delete file must move to its own object with its sequence, its age and its place in the backlog unchanged.
-`Change.Compact` cannot express that: it gives the copy a later sequence, which would delete later rows of the same
-commit. It needs a new kind of change that older sequencers refuse. Checkpoints need a maximum age for dead file
-entries, which the ledger does not record.
+Checkpoints need a maximum age for dead file entries, and the ledger does not record which checkpoint has one. Without
+that, meeting the stated time means copying all live metadata several times in each retention period.
 
 ## Failed attempts
 
@@ -35,4 +31,4 @@ None so far.
 
 ## Tests
 
-`ErasureTest.erasesValueWhosePackHoldsPendingDelete` and `erasesValueThatCheckpointCopiedInBounds` are expected to fail.
+`ErasureTest.erasesValueThatCheckpointCopiedInBounds` is expected to fail.

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of stored rows
-- Known issue: Compaction of a file of mostly short rows with about 200 MB of adjacent long values can exceed `query-memory` (seen with 1536 MiB), and the file's deletes then stay pending and unerased.
 
 ## Symptom
 
@@ -13,14 +12,13 @@ rewrites in a row exceeded DuckDB's memory limit. Queries gave the right rows.
 
 ## Cause
 
-From the code: `TableRewriter` takes the row count of DuckDB's row groups from the average row size, so all long values
-are buffered as one row group, in addition to the sort and to input batches that are bounded by rows only. A retry
-repeats the same statement.
+A file's weight and the row count of DuckDB's row groups come from the average row size, so all long values were sorted
+and buffered for one output. A retry repeated the same statement.
 
 ## Fix
 
-Such a rewrite needs an encoder that ends row groups by bytes, or smaller ranges after a failure. Smaller outputs must
-not be merged again at once.
+After `LIMIT_EXCEEDED`, `TableRewriter` writes the rows again in ranges of 64 MiB of decoded bytes, which are up to four
+times smaller. It seals these outputs, so that they are not merged again for their size.
 
 ## Failed attempts
 
@@ -28,8 +26,9 @@ None.
 
 ## Cost
 
-None so far.
+Such a rewrite fails once first. A rewrite that exceeds the memory limit for another reason also leaves smaller files.
+Not measured.
 
 ## Tests
 
-`RewriteLimitsTest.rewritesManyAdjacentLongValuesWithinQueryMemory` is aborted while the rewrite fails.
+`RewriteLimitsTest.rewritesManyAdjacentLongValuesWithinQueryMemory` failed without the fix.

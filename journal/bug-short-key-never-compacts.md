@@ -28,5 +28,6 @@ None.
 
 ## Tests
 
+A warehouse in which the previous release kept failing gave the right rows after the upgrade, and was rewritten.
 `RewriteLimitsTest.dividesRewriteByColumnOfAnyType` covers each type as key, clustering column and first column. It
 failed without the fix for SMALLINT, INTEGER, FLOAT, DECIMAL(9,2) and DATE. The reproduction holds.

@@ -28,6 +28,8 @@ value above 128 MiB.
 
 `OutputRanges` divides a rewrite in DuckDB by bytes, with a sample in which a row's probability follows its size.
 
+`OversizedFiles` finds the older files with a row group above 128 MiB by their footers, and a major step rewrites them.
+
 ## Failed attempts
 
 With ranges of equal row counts, an older file with 420 MB of adjacent long values was readable, but its rewrite kept failing.
@@ -35,14 +37,16 @@ With ranges of equal row counts, an older file with 420 MB of adjacent long valu
 ## Cost
 
 Not measured. A file of DuckDB is read once more for its checksum, and one with a large row group is encoded twice.
-Opening a file with a chunk above 128 MiB reads that chunk once. Such a chunk remains in an older file until compaction
-has another reason to rewrite it, and in a new file of DuckDB that has a value above 16 MiB. A stored value above 128
+Opening a file with a chunk above 128 MiB reads that chunk once. Such a chunk remains in a file with a row above 16 MiB,
+whose rewrite could be as large. Each hour, compaction lists a table's files, and once per process it reads the footer
+of each one whose decoded size is unknown or above 128 MiB. A stored value above 128
 MiB needs a heap of eight times its size, and blocks the rewrite of its file until its row is deleted or updated.
 
 ## Tests
 
 `RewriteLimitsTest.dividesRewriteByBytes` failed before the ranges were divided by bytes.
-`LargeRowGroupTest`, and in `RewriteLimitsTest` `boundsRowGroupsOfAdjacentLongValues`,
+`LargeRowGroupTest`, and in `RewriteLimitsTest` `rewritesOversizedFileOfEarlierRelease`,
+`boundsRowGroupsOfAdjacentLongValues`,
 `splitsLargeRowGroupWithEveryType` and `refusesValueThatNoNodeCouldRead`, failed without the fix. The three
 reproductions hold in all their cases. Warehouses that the previous release had left with an oversized page, dictionary or chunk gave the right rows, and were compacted.
 

@@ -88,7 +88,8 @@ class ClientFilesTest extends StagingTestBase {
 
     assertThatThrownBy(
             () ->
-                ClientFiles.describeFile(store, TestRows.createSchema(List.of(BIGINT, BIGINT)), file))
+                ClientFiles.describeFile(
+                    store, TestRows.createSchema(List.of(BIGINT, BIGINT)), file))
         .hasMessage("it has no column 'c2' of type BIGINT");
   }
 

@@ -131,8 +131,14 @@ class RandomScanTest extends ScanTestBase {
   /** Other readers see later manifests with the same content version as the transaction's base. */
   @ParameterizedTest
   @CsvSource({
-    "1, 0, false", "2, 0, false", "3, 1, false", "4, 1, false", "5, 2, false",
-    "6, 0, true", "7, 1, true", "8, 2, true"
+    "1, 0, false",
+    "2, 0, false",
+    "3, 1, false",
+    "4, 1, false",
+    "5, 2, false",
+    "6, 0, true",
+    "7, 1, true",
+    "8, 2, true"
   })
   void matchesModelInTransactionsDuringMaintenance(
       long seed, int keyColumnCount, boolean maintainsBetweenStatements) {

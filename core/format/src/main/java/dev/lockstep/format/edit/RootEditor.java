@@ -260,6 +260,13 @@ final class RootEditor {
     }
     long position = removed.stream().mapToLong(FileEntry::position).min().orElseThrow();
     long sequence = Sequences.getEndOfVersion(compact.snapshotVersion());
+    if (first.isDelete()
+        && removed.size() == 1
+        && compact.contents().size() == 1
+        && compact.contents().getFirst() instanceof EntryContent.EqualityDelete copy) {
+      addedEntries.add(editor.addMovedDelete(first, copy, sequence));
+      return;
+    }
     for (EntryContent content : compact.contents()) {
       // A file without a deleted row is kept, and the ledger knows its object by its first version.
       long objectVersion =

@@ -151,6 +151,15 @@ public final class TableEditor {
     return entry;
   }
 
+  /** Adds the {@code copy} of a removed {@code delete}, which is due at the same time. */
+  public FileEntry addMovedDelete(FileEntry delete, EntryContent copy, long sequence) {
+    FileEntry entry =
+        new FileEntry(
+            allocateId(), sequence, delete.position(), version, copy, delete.epochSecond());
+    addEntry(entry);
+    return entry;
+  }
+
   private long getEntryTime(EntryContent content) {
     return content instanceof EntryContent.Rows(DataFile file) && file.location().isPacked()
         ? 0

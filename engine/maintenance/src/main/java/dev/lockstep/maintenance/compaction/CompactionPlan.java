@@ -9,8 +9,10 @@ import java.util.stream.Stream;
  * One step in the compaction of a table.
  *
  * @param retiredDeletes deletes that no file needs after this step
+ * @param movedDeletes packed deletes that get their own objects
  */
-record CompactionPlan(Table table, List<Merge> merges, List<FileEntry> retiredDeletes) {
+record CompactionPlan(
+    Table table, List<Merge> merges, List<FileEntry> retiredDeletes, List<FileEntry> movedDeletes) {
   /** Keeps the change set, and the sequencer's time to apply it, small. */
   static final int MAX_INPUT_COUNT = 1_024;
 
@@ -34,11 +36,20 @@ record CompactionPlan(Table table, List<Merge> merges, List<FileEntry> retiredDe
   record Merge(List<FileEntry> inputs, Output output, int level) {}
 
   CompactionPlan(Table table, List<FileEntry> inputs, Output output, int level) {
-    this(table, List.of(new Merge(inputs, output, level)), List.of());
+    this(table, List.of(new Merge(inputs, output, level)));
+  }
+
+  CompactionPlan(Table table, List<Merge> merges) {
+    this(table, merges, List.of(), List.of());
   }
 
   List<FileEntry> listInputs() {
     return merges.stream().flatMap(merge -> merge.inputs.stream()).toList();
+  }
+
+  /** Returns the entries whose files this plan reads, and of which any can make it fail. */
+  List<FileEntry> listClaimedEntries() {
+    return Stream.concat(listInputs().stream(), movedDeletes.stream()).toList();
   }
 
   boolean readsInputs() {
@@ -46,6 +57,6 @@ record CompactionPlan(Table table, List<Merge> merges, List<FileEntry> retiredDe
   }
 
   List<FileEntry> listRemovedEntries() {
-    return Stream.concat(listInputs().stream(), retiredDeletes.stream()).toList();
+    return Stream.of(listInputs(), retiredDeletes, movedDeletes).flatMap(List::stream).toList();
   }
 }

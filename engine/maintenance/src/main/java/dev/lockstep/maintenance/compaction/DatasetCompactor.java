@@ -54,6 +54,7 @@ public final class DatasetCompactor {
   private final FileWeights weights;
   private final InputClaims claims;
   private final PlanRunner runner;
+  private final OversizedFiles oversizedFiles;
   private final Executor minorPool = createPool("compaction-", /* coresPerThread= */ 2);
 
   /** The ids of the tables in which a recent check found no replaced rows due. */
@@ -61,6 +62,9 @@ public final class DatasetCompactor {
 
   /** The ids of the tables in which a recent search found no file without block checksums. */
   private final Cache<Long, Boolean> checksumChecks;
+
+  /** The ids of the tables in which a recent search found no oversized file, or failed. */
+  private final Cache<Long, Boolean> sizeChecks;
 
   public DatasetCompactor(
       MaintenanceContext context,
@@ -88,6 +92,8 @@ public final class DatasetCompactor {
             .expireAfterWrite(ERASURE_CHECK_INTERVAL);
     this.erasureChecks = cacheBuilder.build();
     this.checksumChecks = cacheBuilder.build();
+    this.sizeChecks = cacheBuilder.build();
+    this.oversizedFiles = new OversizedFiles(context.store(), engine);
     this.claims = new InputClaims(scheduler);
     SortOrders sortOrders =
         new SortOrders(
@@ -218,7 +224,8 @@ public final class DatasetCompactor {
                 planner
                     .findPlan(agedVersion, scheduler.getWallTime())
                     .or(() -> findChecksumPlan(planner))
-                    .or(() -> findErasurePlan(planner)));
+                    .or(() -> findErasurePlan(planner))
+                    .or(() -> findSplitPlan(snapshot, planner)));
     if (plan.isEmpty()) {
       return false;
     }
@@ -256,6 +263,16 @@ public final class DatasetCompactor {
       erasureChecks.put(tableId, true);
     }
     return plan;
+  }
+
+  private Optional<CompactionPlan> findSplitPlan(Snapshot snapshot, MajorPlanner planner) {
+    Table table = planner.table();
+    if (sizeChecks.asMap().putIfAbsent(table.getId(), true) != null) {
+      return Optional.empty();
+    }
+    Optional<FileEntry> file = oversizedFiles.findFile(snapshot, table, planner.isAvailable());
+    file.ifPresent(_ -> sizeChecks.invalidate(table.getId()));
+    return file.map(planner::planRewrite);
   }
 
   /** Returns those of {@code tables} whose large deletes are about to be throttled. */

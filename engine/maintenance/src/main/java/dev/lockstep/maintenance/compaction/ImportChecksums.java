@@ -46,7 +46,7 @@ final class ImportChecksums {
         weights.takePrefix(files, weights.getMaxOutputWeight()).stream()
             .map(file -> new Merge(List.of(file), Output.INPUT_IF_LIVE, /* level= */ 1))
             .toList();
-    return Optional.of(new CompactionPlan(table, merges, List.of()));
+    return Optional.of(new CompactionPlan(table, merges));
   }
 
   /** Returns {@code output}, with block checksums if it is an import that lacks them. */

@@ -53,7 +53,7 @@ final class InputClaims {
 
   /** Claims all inputs of {@code plan}, or returns false if another plan has one of them. */
   synchronized boolean tryClaim(CompactionPlan plan) {
-    List<Input> inputs = listInputs(plan.table(), plan.listInputs());
+    List<Input> inputs = listInputs(plan.table(), plan.listClaimedEntries());
     if (inputs.stream().anyMatch(claimedInputs::contains)) {
       return false;
     }
@@ -62,12 +62,12 @@ final class InputClaims {
   }
 
   void releaseClaim(CompactionPlan plan) {
-    listInputs(plan.table(), plan.listInputs()).forEach(claimedInputs::remove);
+    listInputs(plan.table(), plan.listClaimedEntries()).forEach(claimedInputs::remove);
   }
 
   void recordSuccess(CompactionPlan plan) {
     failures.remove(new Input(plan.table().getId(), NO_ENTRY_ID));
-    listInputs(plan.table(), plan.listInputs()).forEach(failures::remove);
+    listInputs(plan.table(), plan.listClaimedEntries()).forEach(failures::remove);
   }
 
   void recordFailure(Table table, List<FileEntry> entries) {

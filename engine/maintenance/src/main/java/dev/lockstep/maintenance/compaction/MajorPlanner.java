@@ -99,6 +99,11 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
                     && hasNewerOverlap(file)));
   }
 
+  /** Plans the rewrite of {@code file} alone, even if all its rows are live. */
+  CompactionPlan planRewrite(FileEntry file) {
+    return new CompactionPlan(table, List.of(file), Output.STANDALONE, getOutputLevel(file));
+  }
+
   private boolean hasNewerOverlap(FileEntry file) {
     Filter keys = KeyLevels.createKeyFilter(table.getSchema(), List.of(file));
     return !table

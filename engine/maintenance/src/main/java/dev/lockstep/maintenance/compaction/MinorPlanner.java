@@ -49,11 +49,17 @@ record MinorPlanner(
             .filter(inputs -> !inputs.isEmpty())
             .map(this::createMerge)
             .toList();
-    List<FileEntry> retiredDeletes =
-        deletes.listRetiredBy(Stream.concat(olderInputs.stream(), runInputs.stream()).toList());
-    return merges.isEmpty() && retiredDeletes.isEmpty()
+    List<FileEntry> inputs = Stream.concat(olderInputs.stream(), runInputs.stream()).toList();
+    List<FileEntry> retiredDeletes = deletes.listRetiredBy(inputs);
+    List<FileEntry> movedDeletes =
+        PackedDeletes.listMovableDeletes(
+            deletes,
+            Stream.concat(inputs.stream(), retiredDeletes.stream()).toList(),
+            agedVersion,
+            isAvailable);
+    return merges.isEmpty() && retiredDeletes.isEmpty() && movedDeletes.isEmpty()
         ? Optional.empty()
-        : Optional.of(new CompactionPlan(table, merges, retiredDeletes));
+        : Optional.of(new CompactionPlan(table, merges, retiredDeletes, movedDeletes));
   }
 
   private Merge createMerge(List<FileEntry> inputs) {
@@ -69,7 +75,8 @@ record MinorPlanner(
   static boolean isFull(CompactionPlan plan, FileWeights weights) {
     // The oldest listed files may be too large to join the merge.
     return plan.listRemovedEntries().size() >= CompactionPlan.MAX_INPUT_COUNT / 2
-        || weights.sumWeights(plan.listInputs()) >= getFullWeight(weights);
+        || weights.sumWeights(plan.listInputs()) >= getFullWeight(weights)
+        || PackedDeletes.isFull(plan.movedDeletes());
   }
 
   private static long getFullWeight(FileWeights weights) {

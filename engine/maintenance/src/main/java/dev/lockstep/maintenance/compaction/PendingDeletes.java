@@ -105,6 +105,24 @@ final class PendingDeletes {
         delete::mayAffect, file -> filter.test(file) && delete.mayAffect(file), limit);
   }
 
+  /** Returns whether rows that its own commit wrote after {@code delete} may satisfy it. */
+  boolean mayMatchLaterRowsOfVersion(Delete delete, Predicate<FileEntry> filter) {
+    long sequence = delete.entry.sequence();
+    long endSequence = Sequences.getEndOfVersion(Sequences.getVersion(sequence));
+    return !table
+        .listEntries(
+            summary ->
+                summary.minRowSequence() < endSequence && delete.filter.mayMatch(summary.bounds()),
+            file ->
+                !file.isDelete()
+                    && file.sequence() >= sequence
+                    && file.sequence() < endSequence
+                    && filter.test(file)
+                    && delete.filter.mayMatch(file.content().getBounds()),
+            1)
+        .isEmpty();
+  }
+
   /** Returns the deletes that affect no file other than {@code inputs}. */
   List<FileEntry> listRetiredBy(List<FileEntry> inputs) {
     Predicate<FileEntry> remains = excludeEntries(inputs);
@@ -158,7 +176,7 @@ final class PendingDeletes {
         && !primaryKey.containsAll(predicate.columnTypes().keySet());
   }
 
-  private static Predicate<FileEntry> excludeEntries(List<FileEntry> entries) {
+  static Predicate<FileEntry> excludeEntries(List<FileEntry> entries) {
     Set<Long> ids = entries.stream().map(FileEntry::id).collect(Collectors.toSet());
     return entry -> !ids.contains(entry.id());
   }

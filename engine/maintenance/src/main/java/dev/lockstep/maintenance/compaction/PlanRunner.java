@@ -137,7 +137,7 @@ record PlanRunner(
         context.scheduler());
   }
 
-  private static QueryContext createQueryContext(Snapshot snapshot) {
+  static QueryContext createQueryContext(Snapshot snapshot) {
     return QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL).withTimeout(TABLE_TIMEOUT);
   }
 
@@ -164,9 +164,12 @@ record PlanRunner(
       if (!plan.retiredDeletes().isEmpty()) {
         changes.add(createChange(plan.table(), version, plan.retiredDeletes(), List.of()));
       }
+      for (FileEntry delete : plan.movedDeletes()) {
+        changes.add(PackedDeletes.stageCopy(plan.table(), delete, context.store(), stager));
+      }
       return Optional.of(new Rewrite(plan, changes));
     } catch (RuntimeException e) {
-      reportFailure(plan.table(), plan.listInputs(), e);
+      reportFailure(plan.table(), plan.listClaimedEntries(), e);
       return Optional.empty();
     }
   }

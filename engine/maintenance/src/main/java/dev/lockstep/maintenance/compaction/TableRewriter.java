@@ -90,7 +90,8 @@ final class TableRewriter {
     }
     List<Long> importIds = ImportIds.listIds(merge.inputs());
     for (DataFile file : writeLiveRows()) {
-      int minLevel = file.location().length() < weights.getSealWeight() ? 0 : 1;
+      int minLevel =
+          file.location().length() < weights.getSealWeight() ? Math.min(1, file.level()) : 1;
       outputs.add(
           new EntryContent.Rows(
               file.withImportIds(importIds).withLevel(Math.max(minLevel, merge.level()))));
@@ -131,8 +132,8 @@ final class TableRewriter {
         session, "SELECT count(*) FROM " + session.bindLiveRows(table, merge.inputs()));
   }
 
-  private int countRanges(long liveRowCount) {
-    double liveWeight = (double) inputWeight * liveRowCount / inputRowCount;
+  private int countRanges(long weight, long liveRowCount) {
+    double liveWeight = (double) weight * liveRowCount / inputRowCount;
     return (int) Math.ceil(liveWeight / weights.getMaxOutputWeight());
   }
 
@@ -156,12 +157,30 @@ final class TableRewriter {
   }
 
   private List<DataFile> writeWithDuckDb(List<Column> columns) {
-    String liveRows = session.bindLiveRows(table, columns, merge.inputs());
-    if (countRanges(inputRowCount) <= 1) {
-      return writeRanges(liveRows, columns, inputRowCount);
+    try {
+      return writeRanges(columns, inputWeight);
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED
+          || countRanges(inputDecodedBytes, inputRowCount)
+              <= countRanges(inputWeight, inputRowCount)) {
+        throw e;
+      }
+      // A weight assumes rows of similar length, but adjacent long ones fill a few row groups.
+      // The smaller outputs are sealed, or they would be merged again at once.
+      return writeRanges(columns, inputDecodedBytes).stream()
+          .map(file -> file.withLevel(1))
+          .toList();
+    }
+  }
+
+  private List<DataFile> writeRanges(List<Column> columns, long weight) {
+    String liveRows = RewriteInputs.bindLiveRows(session, table, columns, merge.inputs());
+    if (countRanges(weight, inputRowCount) <= 1) {
+      return writeRanges(liveRows, columns, inputRowCount, /* rangeCount= */ 1);
     }
     long liveRowCount = countLiveRows();
-    List<DataFile> files = writeRanges(liveRows, columns, liveRowCount);
+    List<DataFile> files =
+        writeRanges(liveRows, columns, liveRowCount, countRanges(weight, liveRowCount));
     long writtenRowCount = files.stream().mapToLong(DataFile::rowCount).sum();
     checkState(
         writtenRowCount == liveRowCount,
@@ -172,13 +191,13 @@ final class TableRewriter {
   }
 
   // One pass for each range sorts only one output at a time.
-  private List<DataFile> writeRanges(String liveRows, List<Column> columns, long rowCount) {
+  private List<DataFile> writeRanges(
+      String liveRows, List<Column> columns, long rowCount, int rangeCount) {
     long decodedBytes = (long) ((double) inputDecodedBytes * rowCount / inputRowCount);
     String order = sortColumns.isEmpty() ? "" : " ORDER BY " + joinNames(sortColumns);
     List<DataFile> files = new ArrayList<>();
     for (String condition :
-        OutputRanges.listConditions(
-            session, schema, liveRows, decodedBytes, countRanges(rowCount))) {
+        OutputRanges.listConditions(session, schema, liveRows, decodedBytes, rangeCount)) {
       String sql =
           "SELECT %s FROM %s WHERE %s%s"
               .formatted(joinNames(schema.columns()), liveRows, condition, order);
@@ -198,7 +217,7 @@ final class TableRewriter {
 
     Stager target =
         merge.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
-    int rangeCount = countRanges(batches.getRowCount());
+    int rangeCount = countRanges(inputWeight, batches.getRowCount());
     return batches.sortRows(OutputRanges.listRangeColumns(schema), rangeCount, sortColumns).stream()
         .map(
             range ->

@@ -6,13 +6,18 @@ import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
 import com.google.common.primitives.Bytes;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.staging.Stager;
@@ -23,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No object keeps a deleted value after its rewrite and the retention period. */
@@ -55,19 +62,68 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void erasesValueWhosePackHoldsPendingDelete() {
-    TableName sessions = warehouse.createTable("sessions", true);
-    warehouse.writeRows(
-        sessions, LongStream.range(0, 100_000).mapToObj(id -> createRow(id, id * id, "")).toList());
-    warehouse.compactFully();
+    TableName sessions = createLargeTable(/* keyed= */ true);
     warehouse.commit(
         stager ->
             List.of(
                 warehouse.stageRows(stager, drivers, List.of(createRow(1, 1L, LONG_VALUE))),
                 stageKeyDelete(stager, warehouse.getTable(sessions))));
+    FileEntry delete = getOnlyDelete(sessions);
 
     assertErased();
+
+    assertThat(getOnlyDelete(sessions).epochSecond()).isEqualTo(delete.epochSecond());
+    assertThat(warehouse.readRowsCold(new VersionSelector.AtLeast(0), sessions))
+        .hasSize(99_999)
+        .doesNotContain(createRow(7, 49L, ""));
+  }
+
+  /** Minor compaction rewrites one later row, but leaves many to a major step. */
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 1", "true, 50000", "false, 50000"})
+  void keepsRowThatFollowsMovedDeleteInItsCommit(boolean keyed, int laterRowCount) {
+    TableName sessions = createLargeTable(keyed);
+    List<List<Object>> laterRows =
+        LongStream.range(0, laterRowCount)
+            .mapToObj(index -> createRow(7 - index * 10, index * index, "later"))
+            .toList();
+    warehouse.commit(
+        stager ->
+            List.of(
+                stageKeyDelete(stager, warehouse.getTable(sessions)),
+                warehouse.stageRows(
+                    laterRowCount == 1 ? stager : stager.withoutPacking(), sessions, laterRows)));
+
+    Snapshot snapshot = warehouse.getLatest();
+    var _ =
+        warehouse.compactor.compactTables(
+            snapshot, List.of(snapshot.getTable(sessions)), Long.MAX_VALUE - 1);
+
+    do {
+      // A cached deletion vector would conceal a copy that deletes too much.
+      assertThat(warehouse.readRowsCold(new VersionSelector.AtLeast(0), sessions))
+          .hasSize(99_999 + laterRowCount)
+          .filteredOn(row -> row.getFirst().equals(7L))
+          .containsExactly(laterRows.getFirst());
+    } while (warehouse.compact(warehouse.getLatest(), Long.MAX_VALUE - 1));
+
+    assertThat(warehouse.getTable(sessions).listEntries(Filter.all()))
+        .noneMatch(entry -> entry.content().findFile().orElseThrow().location().isPacked());
+  }
+
+  private TableName createLargeTable(boolean keyed) {
+    TableName table = warehouse.createTable("sessions", keyed);
+    warehouse.writeRows(
+        table, LongStream.range(0, 100_000).mapToObj(id -> createRow(id, id * id, "")).toList());
+    warehouse.compactFully();
+    return table;
+  }
+
+  private FileEntry getOnlyDelete(TableName table) {
+    return warehouse.getTable(table).listEntries(Filter.all()).stream()
+        .filter(FileEntry::isDelete)
+        .collect(MoreCollectors.onlyElement());
   }
 
   @Test
@@ -87,7 +143,7 @@ class ErasureTest {
 
   private static Change stageKeyDelete(Stager stager, Table table) {
     TableSchema keySchema =
-        TableSchema.create(table.getSchema().getKeyColumns(), List.of(1), List.of());
+        TableSchema.create(List.of(table.getSchema().getColumn(1)), List.of(1), List.of());
     DataFile keys =
         stager.stageFile(
             keySchema, 1, encoder -> encoder.writeRowGroup(List.<Object[]>of(new Object[] {7L})));

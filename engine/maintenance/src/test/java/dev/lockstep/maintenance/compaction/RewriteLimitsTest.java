@@ -3,6 +3,7 @@ package dev.lockstep.maintenance.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
@@ -17,6 +18,7 @@ import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
@@ -26,11 +28,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.RowGroup;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,7 +142,6 @@ class RewriteLimitsTest {
     assertThat(computeDigest(table)).isEqualTo(expected);
   }
 
-  /** DuckDB's peak memory depends on its threads, so a failure only aborts this test. */
   @Test
   void rewritesManyAdjacentLongValuesWithinQueryMemory() {
     warehouse =
@@ -164,13 +165,63 @@ class RewriteLimitsTest {
     List<List<Object>> expected = computeDigest(table);
     alterTable(table, schema -> schema.requestClustering(List.of(1)));
 
-    try {
-      warehouse.compactFully();
-    } catch (AssertionError e) {
-      Assumptions.abort("journal/bug-long-values-fail-rewrite.md");
-    }
+    warehouse.compactFully();
 
+    assertThat(listFiles(table))
+        .allMatch(file -> file.schemaId() == warehouse.getTable(table).getSchema().id());
     assertThat(computeDigest(table)).isEqualTo(expected);
+  }
+
+  @Test
+  void rewritesOversizedFileOfEarlierRelease() {
+    TableName table =
+        createTableWithOneRowGroup(/* valueCount= */ 140, /* valueLength= */ 1_000_000);
+    List<List<Object>> expected = computeDigest(table);
+
+    warehouse.compactFully();
+
+    assertThat(listRowGroups(table)).allMatch(group -> group.getTotal_byte_size() <= 128 << 20);
+    assertThat(computeDigest(table)).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsOversizedFileWhoseRewriteCouldBeOversized() {
+    TableName table =
+        createTableWithOneRowGroup(/* valueCount= */ 8, /* valueLength= */ 17_000_000);
+    List<DataFile> files = listFiles(table);
+
+    warehouse.compactFully();
+
+    assertThat(listFiles(table)).isEqualTo(files);
+  }
+
+  /** The table has one sealed file. */
+  private TableName createTableWithOneRowGroup(int valueCount, int valueLength) {
+    warehouse = new MaintainedWarehouse(directory);
+    TableSchema schema =
+        TableSchema.create(List.of(new Column(1, "payload", VARCHAR, true)), List.of(), List.of());
+    TableName name = warehouse.createTable("documents", schema);
+    ObjIntConsumer<ColumnBuffer> filler =
+        (values, _) ->
+            IntStream.range(0, valueCount)
+                .forEach(i -> values.addString(i + "x".repeat(valueLength)));
+    warehouse.commit(
+        stager -> {
+          DataFile file =
+              stager
+                  .withoutPacking()
+                  .stageFile(
+                      schema, valueCount, encoder -> encoder.writeRowGroup(valueCount, filler));
+          return List.of(
+              new Change.WriteRows(
+                  TableTarget.of(warehouse.getTable(name)),
+                  List.of(new EntryContent.Rows(file)),
+                  null));
+        });
+    warehouse.compact(warehouse.getLatest(), -1);
+    assertThat(listFiles(name)).extracting(DataFile::level).containsExactly(1);
+    assertThat(listRowGroups(name)).allMatch(group -> group.getTotal_byte_size() > 128 << 20);
+    return name;
   }
 
   /** The long values are adjacent in the range column, or equal on it. */
@@ -340,6 +391,43 @@ class RewriteLimitsTest {
         .allMatch(file -> file.columnIds().size() == 73)
         .allMatch(file -> file.decodedBytes() <= 5 * maxOutputBytes);
     assertThat(warehouse.readRows(table)).hasSize(10_000);
+  }
+
+  @Test
+  void scansNoColumnsThatNarrowInputsLack() {
+    warehouse = new MaintainedWarehouse(directory, /* maxOutputBytes= */ 32 << 10);
+    TableName name = warehouse.createTable("events", true);
+    insertRows(name, "SELECT i AS c1, 1 AS c2, i AS c3 FROM range(4000) r(i)");
+    List<Column> columns = new ArrayList<>(warehouse.getTable(name).getSchema().columns());
+    StringBuilder sql = new StringBuilder("SELECT i * 10 AS c1, 2 AS c2, '' AS c3");
+    for (Arguments arguments : listTypes()) {
+      int id = columns.size() + 1;
+      columns.add(new Column(id, "added" + id, (ColumnType) arguments.get()[0], true));
+      sql.append(", %s AS c%d".formatted(arguments.get()[1], id));
+    }
+    alterTable(name, schema -> schema.evolve(columns, List.of()));
+    insertRows(name, sql + " FROM range(500) r(i)");
+    Table table = warehouse.getTable(name);
+    List<List<Object>> expected = computeDigest(name);
+
+    List<Integer> scannedCounts = new ArrayList<>();
+    try (InternalSession session = openSession()) {
+      InternalSession recorder =
+          Reflection.newProxy(
+              InternalSession.class,
+              (_, method, arguments) -> {
+                scannedCounts.add(((List<?>) arguments[1]).size());
+                return method.invoke(session, arguments);
+              });
+      String relation =
+          RewriteInputs.bindLiveRows(recorder, table, columns, table.listEntries(Filter.all()));
+      assertThat(computeDigest(session, relation)).isEqualTo(expected);
+    }
+    assertThat(scannedCounts).containsExactlyInAnyOrder(3, columns.size());
+
+    alterTable(name, schema -> schema.requestClustering(List.of(3)));
+    warehouse.compactUntilIdle(Long.MAX_VALUE - 1, /* maxRoundCount= */ 50);
+    assertThat(computeDigest(name)).isEqualTo(expected);
   }
 
   private void alterTable(TableName name, UnaryOperator<TableSchema> change) {
