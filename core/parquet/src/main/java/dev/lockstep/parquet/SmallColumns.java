@@ -22,7 +22,7 @@ public final class SmallColumns {
     ByteSource source = ByteSource.ofRange(content, 0);
     if (footer.getRowGroups().stream()
         .map(rowGroup -> new PageReader(source, rowGroup, fileColumn))
-        .anyMatch(pages -> pages.measurePageBytes(/* entryOverhead= */ 0) > MAX_BYTES)) {
+        .anyMatch(pages -> pages.measurePageBytes(/* bytesPerDictionaryEntry= */ 0) > MAX_BYTES)) {
       return Optional.empty();
     }
     ColumnBuffer values =
