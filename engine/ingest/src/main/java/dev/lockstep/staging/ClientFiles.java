@@ -52,7 +52,9 @@ public final class ClientFiles {
                 .allMatch(entry -> entry.getValue().hasTypeOf(entry.getKey()));
     Optional<StagedFile> decoded =
         isDecodable ? decodeFile(schema, file, tail, footer, columns) : Optional.empty();
-    return decoded.orElseGet(() -> describeByBounds(file, footer.computeBounds(columns)));
+    return decoded.isPresent()
+        ? decoded.get()
+        : describeByBounds(file, footer.computeBounds(columns));
   }
 
   /** Like {@link #describeFile}, but nothing is known about the values. */
