@@ -61,6 +61,7 @@ final class ArrowExporter implements WritableByteChannel {
       try (ArrowStreamWriter writer =
           new ArrowStreamWriter(reader.getVectorSchemaRoot(), reader, this)) {
         for (; hasBatch; hasBatch = reader.loadNextBatch()) {
+          reader.getVectorSchemaRoot().getFieldVectors().forEach(ArrowNulls::clearNullValues);
           writer.writeBatch();
           // Closing the writer after a failure adds the end marker, which must not fill the part.
           if (part.getSize() > PART_BYTES / 2
