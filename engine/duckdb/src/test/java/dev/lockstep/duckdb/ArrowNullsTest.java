@@ -47,7 +47,8 @@ final class ArrowNullsTest {
         "SELECT %s AS v FROM range(40000)"
             .formatted(
                 expression.formatted(
-                    "(CASE WHEN range < 4096 THEN %d + range // 4096 WHEN range %% 100 = 0 THEN 1 END)".formatted(value)));
+                    "(CASE WHEN range < 4096 THEN %d + range // 4096 WHEN range %% 100 = 0 THEN 1 END)"
+                        .formatted(value)));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (Execution execution = database.openExecution(Duration.ofMinutes(1))) {
       execution.startArrowQuery(sql).writeTo(output);

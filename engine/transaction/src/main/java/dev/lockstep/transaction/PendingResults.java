@@ -64,7 +64,10 @@ final class PendingResults {
         Hashing.sha256()
             .newHasher()
             .putBytes(historyHash.asBytes())
-            .putLong(RequestFingerprints.computeForWrites(List.of(operation)).value())
+            .putLong(
+                workspace
+                    .runLoad(() -> RequestFingerprints.computeForWrites(List.of(operation)))
+                    .value())
             .hash();
   }
 

@@ -58,7 +58,7 @@ public final class ArrowFingerprints {
     return new EncodedRows(output.toByteString(), rowCount);
   }
 
-  private static void addRows(ArrowCursor cursor, int rowCount, RowFingerprint fingerprint) {
+  static void addRows(ArrowCursor cursor, int rowCount, RowFingerprint fingerprint) {
     for (int i = 0; i < rowCount; i++) {
       fingerprint.addRow(requireNonNull(cursor.readRow()));
     }

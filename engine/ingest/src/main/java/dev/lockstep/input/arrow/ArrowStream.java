@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 public final class ArrowStream implements ArrowColumnReader.Batches {
   private static final long MAX_BATCH_BYTES = 1L << 30;
 
+  /** Longer rows are hashed on one thread, because the load reserves the heap of only one. */
+  private static final long MAX_PARALLEL_ROW_BYTES = 1 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(ArrowStream.class);
 
   private final InputFile file;
@@ -31,6 +34,7 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
   private @Nullable ArrowStreamReader reader;
   private @Nullable ArrowCursor cursor;
   private long earlierRowCount;
+  private long maxRowBytes;
 
   public ArrowStream(InputFile file) {
     this.file = file;
@@ -64,8 +68,8 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
           earlierRowCount = getRowNumber();
           cursor = null;
           ValueVectorUtility.validate(reader.getVectorSchemaRoot());
-          BatchMemory.reserveBatch(
-              reader.getVectorSchemaRoot(), reader, allocator.getAllocatedMemory());
+          maxRowBytes = BatchMemory.measureLongestValues(reader.getVectorSchemaRoot(), reader);
+          BatchMemory.reserveBatch(allocator.getAllocatedMemory(), maxRowBytes);
           cursor = new ArrowCursor(reader.getVectorSchemaRoot(), reader);
           return cursor;
         });
@@ -87,7 +91,11 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
     translateErrors(
         () -> {
           for (ArrowCursor batch = readBatch(); batch != null; batch = readBatch()) {
-            ArrowFingerprints.addBatch(batch, fingerprint);
+            if (maxRowBytes <= MAX_PARALLEL_ROW_BYTES) {
+              ArrowFingerprints.addBatch(batch, fingerprint);
+            } else {
+              ArrowFingerprints.addRows(batch, batch.getRowCount(), fingerprint);
+            }
           }
           return null;
         });

@@ -2,6 +2,7 @@ package dev.lockstep.input.arrow;
 
 import dev.lockstep.common.LoadMemory;
 import java.util.stream.IntStream;
+import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FixedSizeBinaryVector;
 import org.apache.arrow.vector.ValueVector;
@@ -16,20 +17,13 @@ final class BatchMemory {
   /** Batches lie outside the heap. They count up to this size, which bounds their number. */
   private static final long MAX_COUNTED_BATCH_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-  /** A dictionary serves many batches, so a small one is not scanned for each of them. */
-  private static final int MAX_UNSCANNED_DICTIONARY_BYTES = 4 << 20;
-
   /** A value is copied from its vector, and then decoded or buffered. */
   private static final int VALUE_COPY_COUNT = 2;
 
   private BatchMemory() {}
 
-  static void reserveBatch(
-      VectorSchemaRoot batch, DictionaryProvider dictionaries, long batchBytes) {
-    long maxRowBytes =
-        batch.getFieldVectors().stream()
-            .mapToLong(vector -> measureLongestValue(vector, dictionaries))
-            .sum();
+  /** {@code maxRowBytes} is the result of {@link #measureLongestValues}. */
+  static void reserveBatch(long batchBytes, long maxRowBytes) {
     LoadMemory.getCurrent()
         .reserveBytes(
             LoadMemory.Purpose.INPUT,
@@ -37,25 +31,38 @@ final class BatchMemory {
                 Math.min(batchBytes, MAX_COUNTED_BATCH_BYTES), VALUE_COPY_COUNT * maxRowBytes));
   }
 
-  private static long measureLongestValue(ValueVector vector, DictionaryProvider dictionaries) {
-    DictionaryEncoding encoding = vector.getField().getDictionary();
-    Dictionary dictionary = encoding == null ? null : dictionaries.lookup(encoding.getId());
-    if (dictionary == null) {
-      return measureLongestValue(vector);
-    }
-    int dictionaryBytes = dictionary.getVector().getBufferSize();
-    return dictionaryBytes <= MAX_UNSCANNED_DICTIONARY_BYTES
-        ? dictionaryBytes
-        : measureLongestValue(dictionary.getVector());
+  /** Returns the sum of the columns' longest values, which a column reader can hold at once. */
+  static long measureLongestValues(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
+    return batch.getFieldVectors().stream()
+        .mapToLong(vector -> measureLongestValue(vector, dictionaries))
+        .sum();
   }
 
-  private static long measureLongestValue(ValueVector vector) {
+  private static long measureLongestValue(ValueVector vector, DictionaryProvider dictionaries) {
+    IntStream rows = IntStream.range(0, vector.getValueCount());
+    DictionaryEncoding encoding = vector.getField().getDictionary();
+    Dictionary dictionary = encoding == null ? null : dictionaries.lookup(encoding.getId());
+    if (dictionary == null || !(vector instanceof BaseIntVector indexes)) {
+      return measureLongestValue(vector, rows);
+    }
+    ValueVector entries = dictionary.getVector();
+    // The cursor reports an index outside the dictionary.
+    return measureLongestValue(
+        entries,
+        rows.filter(row -> !vector.isNull(row))
+            .mapToLong(indexes::getValueAsLong)
+            .filter(index -> index >= 0 && index < entries.getValueCount())
+            .mapToInt(Math::toIntExact));
+  }
+
+  private static long measureLongestValue(ValueVector vector, IntStream indexes) {
     return switch (vector) {
-      case ExtensionTypeVector<?> extension -> measureLongestValue(extension.getUnderlyingVector());
+      case ExtensionTypeVector<?> extension ->
+          measureLongestValue(extension.getUnderlyingVector(), indexes);
       case FixedSizeBinaryVector binaries -> binaries.getByteWidth();
       // A longer value is refused before it is copied.
       case VariableWidthFieldVector values ->
-          IntStream.range(0, values.getValueCount())
+          indexes
               .map(values::getValueLength)
               .filter(length -> length <= ArrowCursor.MAX_VALUE_BYTES)
               .max()

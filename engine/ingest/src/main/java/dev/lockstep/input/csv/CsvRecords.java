@@ -160,7 +160,10 @@ final class CsvRecords implements Closeable {
       if (readCount > 0 && recordChars > MIN_RESERVED_CHARS) {
         recordHeapBytes += (long) HEAP_BYTES_PER_CHAR * readCount;
         for (int index = offset; index < offset + readCount; index++) {
-          recordHeapBytes += buffer[index] == delimiter ? HEAP_BYTES_PER_FIELD : 0;
+          // An empty field is no object.
+          boolean endsField =
+              buffer[index] == delimiter && (index == offset || buffer[index - 1] != delimiter);
+          recordHeapBytes += endsField ? HEAP_BYTES_PER_FIELD : 0;
         }
         memory.reserveBytes(LoadMemory.Purpose.INPUT, recordHeapBytes);
       }

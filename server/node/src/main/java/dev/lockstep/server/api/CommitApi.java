@@ -7,6 +7,7 @@ import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LoadQueue;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
@@ -70,8 +71,14 @@ final class CommitApi {
               .toRequest(key, principal, parts, services.snapshots())
               .withUploads(parts.getFiles());
       ClientConnection connection = exchange.monitorConnection();
+      LoadQueue loads = services.admission().getMemoryBudget().getLoadQueue();
       Supplier<CommitResult> commit =
-          () -> services.transactions().commit(request, connection, cancellation);
+          () -> {
+            CommitRequest compared =
+                loads.runLoad(
+                    cancellation::checkActive, () -> fields.addWritesFingerprint(request));
+            return services.transactions().commit(compared, connection, cancellation);
+          };
       List<String> statements = listStatements(request);
       long sqlLength = statements.stream().mapToLong(String::length).sum();
       try (var _ = SqlCost.openLease(services.admission().getMemoryBudget(), sqlLength)) {

@@ -62,15 +62,21 @@ final class CommitFields {
     if (isPending) {
       request.checkPreview();
     }
+    return request;
+  }
+
+  /** Applies {@code "compare"} or {@code content_digest}. The former reads all uploaded rows. */
+  CommitRequest addWritesFingerprint(CommitRequest request) {
     if (contentDigest != null) {
       return request.withWritesFingerprint(RequestFingerprints.computeForDigest(contentDigest));
     }
     if (isComparisonImplied) {
       return request.withWritesFingerprint(
-          RequestFingerprints.markImplied(RequestFingerprints.computeForWrites(boundOperations)));
+          RequestFingerprints.markImplied(
+              RequestFingerprints.computeForWrites(request.operations())));
     }
     return comparesOnlyOperations
-        ? request.withWritesFingerprint(RequestFingerprints.computeForWrites(boundOperations))
+        ? request.withWritesFingerprint(RequestFingerprints.computeForWrites(request.operations()))
         : request;
   }
 

@@ -1,0 +1,136 @@
+package dev.lockstep.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.staging.RowSource;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.dictionary.Dictionary;
+import org.apache.arrow.vector.dictionary.DictionaryProvider.MapDictionaryProvider;
+import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What readers declare to the memory budget of a node with the least supported heap. */
+class InputMemoryTest {
+  private final MemoryBudget budget = new MemoryBudget(1L << 30);
+
+  @Test
+  void loadsShortValuesOfManyLargeDictionaries() throws IOException {
+    List<String> entries = IntStream.range(0, 100_000).mapToObj("%032d"::formatted).toList();
+    RowSource source = encodeIndexes(entries, 120, 1, (_, _) -> 0);
+
+    assertThat(budget.getLoadQueue().runLoad(() -> {}, () -> TestInput.computeFingerprint(source)))
+        .isEqualTo(
+            TestInput.computeFingerprint(
+                encodeIndexes(entries.subList(0, 1), 120, 1, (_, _) -> 0)));
+  }
+
+  @Test
+  void copiesLongRowsOnlyOnTheThreadThatReservedThem() throws IOException {
+    int valueBytes = 8 << 20;
+    int longRowCount = 8;
+    RowSource source =
+        encodeIndexes(
+            List.of("a".repeat(valueBytes), "b"),
+            1,
+            longRowCount * 2_048,
+            (_, row) -> Math.min(row % 2_048, 1));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    var _ = TestInput.computeFingerprint(source);
+
+    // Each long value is copied from its vector, and then decoded.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isGreaterThan(2L * longRowCount * valueBytes);
+  }
+
+  @Test
+  void loadsALongCsvValueOfDelimiters() {
+    String value = ",".repeat(14 << 20);
+    RowSource source =
+        InputFiles.open(
+            "v\n\"%s\"\n".formatted(value).getBytes(UTF_8),
+            InputFormat.CSV,
+            "input",
+            InputOptions.DEFAULT);
+
+    List<List<Object>> rows =
+        budget
+            .getLoadQueue()
+            .runLoad(
+                () -> {}, () -> TestInput.readRows(source, TestInput.createSchema("v VARCHAR")));
+
+    assertThat(rows.equals(List.of(List.of(value)))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-long-values-of-many-columns-refused.md",
+      withExceptions = LockstepException.class)
+  void readsLongValuesInDifferentRowsOfManyColumns() throws IOException {
+    int count = 40;
+    RowSource source =
+        encodeIndexes(
+            List.of("a".repeat(10 << 20), "b"),
+            count,
+            count,
+            (column, row) -> column == row ? 0 : 1);
+
+    assertThat(budget.getLoadQueue().runLoad(() -> {}, () -> TestInput.computeFingerprint(source)))
+        .isEqualTo(TestInput.computeFingerprint(source));
+  }
+
+  /** Returns one Arrow batch whose columns share a dictionary of {@code entries}. */
+  private static RowSource encodeIndexes(
+      List<String> entries, int columnCount, int rowCount, IntBinaryOperator indexByCell)
+      throws IOException {
+    DictionaryEncoding encoding = new DictionaryEncoding(1, false, null);
+    FieldType type = new FieldType(true, new ArrowType.Int(32, true), encoding);
+    Schema schema =
+        new Schema(
+            IntStream.range(0, columnCount)
+                .mapToObj(index -> new Field("c" + index, type, List.of()))
+                .toList());
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (BufferAllocator allocator = new RootAllocator();
+        VarCharVector values = new VarCharVector("values", allocator);
+        VectorSchemaRoot batch = VectorSchemaRoot.create(schema, allocator)) {
+      for (int index = 0; index < entries.size(); index++) {
+        values.setSafe(index, entries.get(index).getBytes(UTF_8));
+      }
+      values.setValueCount(entries.size());
+      for (int column = 0; column < columnCount; column++) {
+        for (int row = 0; row < rowCount; row++) {
+          ((IntVector) batch.getVector(column)).setSafe(row, indexByCell.applyAsInt(column, row));
+        }
+      }
+      batch.setRowCount(rowCount);
+      try (ArrowStreamWriter writer =
+          new ArrowStreamWriter(
+              batch, new MapDictionaryProvider(new Dictionary(values, encoding)), output)) {
+        writer.writeBatch();
+      }
+    }
+    return InputFiles.open(output.toByteArray(), InputFormat.ARROW, "input", InputOptions.DEFAULT);
+  }
+}
