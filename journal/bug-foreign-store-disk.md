@@ -18,7 +18,7 @@ replica generates the id. An empty replica first checks that its peers agree wit
 
 Every existing directory has no id, and a foreign one is as likely among those. Two such directories are compared by content:
 a common version id proves a common history, and without one, different first versions of a key prove two. Two warehouses under one prefix always differ
-on `warehouse-id`.
+on `warehouse-id`. An empty member missed this comparison; see `bug-empty-member-merges-two-stores.md`.
 
 ## Failed attempts
 Two designs were rejected before they were built. Content alone would refuse a valid old disk whose keys have all been

@@ -10,10 +10,12 @@ import dev.lockstep.storage.ObjectSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member that starts on the data directory of another store. */
 class ForeignDiskTest {
@@ -53,6 +55,33 @@ class ForeignDiskTest {
       cluster.startMember(index);
       cluster.waitUntilReady();
       assertThat(store.streamObjects("")).extracting(ObjectSummary::key).containsExactly("a");
+      assertThat(store.getObject("a")).isEqualTo(OWN_CONTENT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isNotMergedByEmptyMemberWithDiskWithoutId(boolean isForeignOld) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory.resolve("own"), 3);
+        ObjectStore store = cluster.openStore("s3://bucket")) {
+      store.putIfAbsent("a", OWN_CONTENT);
+      cluster.restartMembersInTurn();
+      Path foreignDisk = createForeignDisk(1, "a");
+      IntStream.range(0, 3).forEach(cluster::stopMember);
+      cluster.downgradeDisk(0);
+      replaceWithCopy(cluster.getDataDirectory(1), foreignDisk);
+      if (isForeignOld) {
+        cluster.downgradeDisk(1);
+      }
+      deleteDirectory(cluster.getDataDirectory(2));
+
+      IntStream.range(0, 3).forEach(cluster::startMember);
+      Uninterruptibles.sleepUninterruptibly(OBSERVATION_TIME);
+      cluster.stopMember(1);
+      deleteDirectory(cluster.getDataDirectory(1));
+      cluster.startMember(1);
+      cluster.waitUntilReady();
+
       assertThat(store.getObject("a")).isEqualTo(OWN_CONTENT);
     }
   }

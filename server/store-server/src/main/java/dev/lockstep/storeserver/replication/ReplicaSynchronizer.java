@@ -77,8 +77,7 @@ final class ReplicaSynchronizer implements Runnable {
     for (Member peer : replica.getPeers()) {
       retryStep(List.of(peer), () -> sendRequest(peer, ReplicaRequest.newBuilder().setFence(true)));
     }
-    // An empty replica would otherwise become a copy of whichever store it reads first.
-    retryStep(replica.getPeers(), () -> replica.getIdentity().findCommonId(probePeers()));
+    retryStep(replica.getPeers(), this::comparePeers);
     for (Member peer : replica.getPeers()) {
       EntryPage page = null;
       do {
@@ -89,6 +88,22 @@ final class ReplicaSynchronizer implements Runnable {
     retryStep(replica.getPeers(), this::adoptStoreId);
     replica.markCaughtUp();
     LOG.info("Shard {} has caught up", replica.getShardIndex());
+  }
+
+  /** An empty replica would otherwise merge two stores, and seem to belong to both. */
+  private String comparePeers() throws IOException {
+    List<Member> peers = replica.getPeers();
+    List<ReplicaResponse> responses = probePeers();
+    if (peers.size() > 1
+        && responses.stream().anyMatch(response -> response.getStoreId().isEmpty())) {
+      StoreIdentity.checkHistory(
+          createPageSource(peers.getFirst()), createPageSource(peers.getLast()));
+    }
+    return replica.getIdentity().findCommonId(responses);
+  }
+
+  private StoreIdentity.PageSource createPageSource(Member peer) {
+    return startKey -> sendScan(peer, startKey, PAGE_SIZE).getPage();
   }
 
   private void repairFromPeers(ExecutorService copiers) {
@@ -152,7 +167,8 @@ final class ReplicaSynchronizer implements Runnable {
     identity.findCommonId(List.of(response));
     boolean hasBothIds = !identity.getStoreId().isEmpty() && !response.getStoreId().isEmpty();
     if (!hasBothIds && !Objects.equals(checkedSessionIds.get(peer), response.getSessionId())) {
-      identity.checkHistory(startKey -> sendScan(peer, startKey, PAGE_SIZE).getPage());
+      StoreIdentity.checkHistory(
+          startKey -> identity.scanOwnDisk(startKey, PAGE_SIZE), createPageSource(peer));
       checkedSessionIds.put(peer, response.getSessionId());
     }
     return response;
@@ -191,7 +207,7 @@ final class ReplicaSynchronizer implements Runnable {
     }
   }
 
-  static ByteString getNextStartKey(EntryPage page) {
+  private static ByteString getNextStartKey(EntryPage page) {
     return Keys.getSuccessor(page.getEntriesList().getLast().getKey());
   }
 }

@@ -2,7 +2,7 @@ package dev.lockstep.storeserver.replication;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.storeserver.disk.Disk;
-import dev.lockstep.storeserver.proto.Entry;
+import dev.lockstep.storeserver.disk.Keys;
 import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
@@ -17,7 +17,7 @@ import java.util.UUID;
  * caught up. A disk without an id is empty, or was written before ids were stored.
  */
 final class StoreIdentity {
-  /** Reads a peer's entries from a key on. */
+  /** Reads a disk's entries from a key on. */
   @FunctionalInterface
   interface PageSource {
     EntryPage fetchPage(ByteString startKey) throws IOException;
@@ -74,37 +74,41 @@ final class StoreIdentity {
     }
   }
 
+  EntryPage scanOwnDisk(ByteString startKey, int limit) {
+    return disk.scanRegisters(shardIndex, ByteString.EMPTY, startKey, limit);
+  }
+
   /**
    * Compares two disks of which one has no id. Version ids are random, so one in common proves a
    * common history. Without any, two first versions of one key are two histories.
    */
-  void checkHistory(PageSource peer) throws IOException {
-    if (disk.scanRegisters(shardIndex, ByteString.EMPTY, ByteString.EMPTY, 1).getEntriesCount()
-        == 0) {
-      return;
-    }
+  static void checkHistory(PageSource firstDisk, PageSource secondDisk) throws IOException {
     String conflictingKey = null;
-    EntryPage page = null;
-    do {
-      page =
-          peer.fetchPage(
-              page == null ? ByteString.EMPTY : ReplicaSynchronizer.getNextStartKey(page));
-      for (Entry entry : page.getEntriesList()) {
-        ObjectVersion remote = entry.getRegister().getVersion();
-        ObjectVersion local = disk.getRegister(shardIndex, entry.getKey()).getVersion();
-        if (local.getId().isEmpty() || remote.getId().isEmpty()) {
+    ByteString startKey = ByteString.EMPTY;
+    while (true) {
+      List<EntryPage> pages =
+          List.of(firstDisk.fetchPage(startKey), secondDisk.fetchPage(startKey));
+      MergedPages merged = MergedPages.merge(pages);
+      for (var entry : merged.registersByKey().entrySet()) {
+        ObjectVersion first = entry.getValue().getFirst().getVersion();
+        ObjectVersion second = entry.getValue().getLast().getVersion();
+        if (entry.getValue().size() < 2 || first.getId().isEmpty() || second.getId().isEmpty()) {
           continue;
         }
-        if (local.getId().equals(remote.getId())
-            || local.getId().equals(remote.getParentId())
-            || remote.getId().equals(local.getParentId())) {
+        if (first.getId().equals(second.getId())
+            || first.getId().equals(second.getParentId())
+            || second.getId().equals(first.getParentId())) {
           return;
         }
-        if (local.getParentId().isEmpty() && remote.getParentId().isEmpty()) {
+        if (first.getParentId().isEmpty() && second.getParentId().isEmpty()) {
           conflictingKey = entry.getKey().toStringUtf8();
         }
       }
-    } while (page.getTruncated());
+      if (!merged.truncated() || pages.stream().anyMatch(page -> page.getEntriesCount() == 0)) {
+        break;
+      }
+      startKey = Keys.getSuccessor(merged.registersByKey().lastKey());
+    }
     if (conflictingKey != null) {
       throw createForeignDiskError(
           "two replicas have no version in common, and differ on key '%s'"
