@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** The start-up check that a store enforces {@code If-None-Match: *}, which some ignore. */
 public final class ConditionalPutProbe {
-  /** Objects under this prefix are left only by a crashed probe and are safe to delete. */
+  /** Objects under this prefix are left only by an unfinished probe and are safe to delete. */
   public static final String KEY_PREFIX = "probes/";
 
   private static final Logger LOG = LoggerFactory.getLogger(ConditionalPutProbe.class);

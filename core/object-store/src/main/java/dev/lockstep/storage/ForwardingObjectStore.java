@@ -82,6 +82,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void verifyEndpoints() {
+    delegate.verifyEndpoints();
+  }
+
+  @Override
   public void close() {
     delegate.close();
   }

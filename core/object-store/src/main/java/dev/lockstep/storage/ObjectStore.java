@@ -93,6 +93,14 @@ public interface ObjectStore extends AutoCloseable {
     return Optional.empty();
   }
 
+  /**
+   * Checks that all endpoints belong to one store. An endpoint that does not respond now is checked
+   * before its first request, and is not used if it fails. Call it before any other method.
+   *
+   * @throws dev.lockstep.common.LockstepException with {@code INVALID_REQUEST} if two differ
+   */
+  default void verifyEndpoints() {}
+
   @Override
   void close();
 }

@@ -30,6 +30,7 @@ final class StartupChecks {
   private StartupChecks() {}
 
   static void waitUntilPassed(NodeConfig config, Backends backends) {
+    repeatWhileRetryable(backends.store()::verifyEndpoints);
     repeatWhileRetryable(() -> ConditionalPutProbe.checkStore(backends.store()));
     // It waits instead of exiting, so that nodes can be restarted one by one with a new secret.
     try (RpcClient client = new RpcClient(config.network().security(), MonotonicClock.SYSTEM)) {

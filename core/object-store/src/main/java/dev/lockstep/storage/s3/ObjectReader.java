@@ -138,7 +138,7 @@ final class ObjectReader {
     return runner.runHedgedRequest(hedger, "HEAD " + key, client -> sendHead(client, address));
   }
 
-  private static OptionalLong sendHead(S3Client client, Address address) {
+  static OptionalLong sendHead(S3Client client, Address address) {
     try {
       return OptionalLong.of(
           client

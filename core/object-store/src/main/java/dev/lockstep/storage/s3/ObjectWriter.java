@@ -7,6 +7,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectSuffix;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,6 +30,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
@@ -98,6 +101,19 @@ final class ObjectWriter {
     }
   }
 
+  /** Each attempt has its own key, so that no retry stores the probe at a second endpoint. */
+  EndpointVerifier.Probe putProbe() {
+    ByteSource content = ByteSource.wrap(new byte[1]);
+    return runner.runRequest(
+        "PUT " + ConditionalPutProbe.KEY_PREFIX,
+        client -> {
+          Address address =
+              location.resolveOwnedKey(ConditionalPutProbe.KEY_PREFIX + UUID.randomUUID());
+          sendPut(client, address, content, content.size(), computeMd5(content));
+          return new EndpointVerifier.Probe(address, client);
+        });
+  }
+
   void abortUpload(String key, String uploadId) {
     Address address = location.resolveOwnedKey(key);
     runner.runRequest(
@@ -136,18 +152,7 @@ final class ObjectWriter {
         client -> {
           activeCopyCount.incrementAndGet();
           try {
-            client.putObject(
-                request ->
-                    request
-                        .bucket(address.bucket())
-                        .key(address.key())
-                        .ifNoneMatch("*")
-                        .contentMD5(checksum)
-                        .serverSideEncryption(encryption)
-                        .ssekmsKeyId(kmsKeyId)
-                        .overrideConfiguration(
-                            override -> override.apiCallAttemptTimeout(getUploadTimeout(size))),
-                createBody(content, size));
+            sendPut(client, address, content, size, checksum);
             created.countDown();
           } catch (S3Exception e) {
             if (!S3Errors.isPreconditionFailure(e)) {
@@ -166,6 +171,22 @@ final class ObjectWriter {
             "PUT " + key,
             attempt)
         : runner.runRequest("PUT " + key, attempt);
+  }
+
+  private void sendPut(
+      S3Client client, Address address, ByteSource content, long size, String checksum) {
+    client.putObject(
+        request ->
+            request
+                .bucket(address.bucket())
+                .key(address.key())
+                .ifNoneMatch("*")
+                .contentMD5(checksum)
+                .serverSideEncryption(encryption)
+                .ssekmsKeyId(kmsKeyId)
+                .overrideConfiguration(
+                    override -> override.apiCallAttemptTimeout(getUploadTimeout(size))),
+        createBody(content, size));
   }
 
   private boolean putMultipart(String key, Address address, ByteSource content, long size) {

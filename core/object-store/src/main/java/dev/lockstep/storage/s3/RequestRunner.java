@@ -35,10 +35,16 @@ final class RequestRunner {
   private final RequestBudget budget =
       new RequestBudget(MAX_FAST_RETRIES_PER_REQUEST, MAX_FAST_RETRY_BURST);
   private final EndpointPool<S3Client> endpoints;
+  private final EndpointVerifier verifier;
   private final Duration retryTimeout;
   private final MonotonicClock clock;
 
-  RequestRunner(List<S3Client> clients, Duration retryTimeout, MonotonicClock clock) {
+  RequestRunner(
+      List<S3Client> clients,
+      EndpointVerifier verifier,
+      Duration retryTimeout,
+      MonotonicClock clock) {
+    this.verifier = verifier;
     this.endpoints = new EndpointPool<>(clients, clock);
     this.retryTimeout = retryTimeout;
     this.clock = clock;
@@ -79,6 +85,7 @@ final class RequestRunner {
   private <T> T sendAttempt(Attempt<T> attempt) {
     var endpoint = endpoints.acquireEndpoint();
     try {
+      verifier.verifyEndpoint(endpoint.getClient());
       return attempt.send(endpoint.getClient());
     } catch (IOException | UncheckedIOException e) {
       // The SDK throws the latter if a response ends before its first byte.

@@ -1,6 +1,8 @@
 package dev.lockstep.storage.s3;
 
 import com.google.common.collect.Iterables;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.MultipartUpload;
@@ -37,6 +39,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   private final StoreLocation location;
   private final List<S3Client> clients;
+  private final EndpointVerifier endpointVerifier = new EndpointVerifier();
   private final RequestRunner runner;
   private final ObjectReader reader;
   private final ObjectWriter writer;
@@ -47,7 +50,7 @@ public final class S3ObjectStore implements ObjectStore {
       S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
     location = config.location();
     clients = S3Clients.createClients(config);
-    runner = new RequestRunner(clients, retryTimeout, clock);
+    runner = new RequestRunner(clients, endpointVerifier, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
     writer = new ObjectWriter(config, runner, reader, clock, isSentTwice);
     listHedger = new Hedger(clock);
@@ -188,6 +191,25 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public Optional<Instant> estimateServerTime() {
     return serverClock.estimateTime();
+  }
+
+  @Override
+  public void verifyEndpoints() {
+    if (clients.size() == 1) {
+      return;
+    }
+    EndpointVerifier.Probe probe = writer.putProbe();
+    endpointVerifier.requireProbe(probe, clients);
+    String key = toRelativeKey(probe.address().key());
+    // Consecutive requests rotate over the endpoints that respond.
+    for (int index = 1; index < clients.size(); index++) {
+      var _ = findSize(key);
+    }
+    Optional<String> mismatchMessage = endpointVerifier.findMismatchMessage();
+    if (mismatchMessage.isPresent()) {
+      var _ = deleteObjects(List.of(key));
+      throw new LockstepException(ErrorCode.INVALID_REQUEST, mismatchMessage.get());
+    }
   }
 
   @Override
