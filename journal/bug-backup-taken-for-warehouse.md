@@ -19,6 +19,7 @@ The RPC handshake depended on the secret alone. A node compared its store with t
    sequencer answers then, the check precedes the node's first request to one.
 
 A peer of the previous release sends no id and lacks the method. It is accepted, so that a rolling upgrade works.
+Gaps of the second fix: `bug-nodes-on-copy-confirm-each-other.md`, `bug-endpoints-of-two-stores.md` and `bug-first-sequencer-on-current-copy.md`.
 
 ## Failed attempts
 Checking that the store holds the root pointer's pack was rejected before it was built: the copy of an idle warehouse holds it.

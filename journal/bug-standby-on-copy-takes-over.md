@@ -18,7 +18,7 @@ A new term read the published root through the node cache, which the last sequen
 ## Fix
 
 `Adoption` refuses to start a term unless the node's own store has the published root's pack. Every epoch begins with a new pack, so a copy
-that was made before the sequencer started lacks it. A copy that is replicated continuously can pass this check.
+that was made before the sequencer started lacks it. A copy that is replicated continuously can pass this check; see `bug-standby-on-replicated-copy.md`.
 
 ## Failed attempts
 

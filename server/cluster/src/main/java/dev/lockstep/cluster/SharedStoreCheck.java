@@ -1,7 +1,5 @@
 package dev.lockstep.cluster;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
 import dev.lockstep.cluster.rpc.PeerUnavailableException;
@@ -17,6 +15,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,10 +35,7 @@ public final class SharedStoreCheck {
   private final RpcClient client;
   private final String selfAddress;
 
-  /** In a rolling upgrade, the sequencer can be of a release that lacks the method. */
-  private final Cache<String, Boolean> rejectingAddresses =
-      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
-
+  private volatile BooleanSupplier isSequencer = () -> false;
   private volatile boolean isProven;
 
   public SharedStoreCheck(
@@ -47,24 +43,26 @@ public final class SharedStoreCheck {
     this.store = store;
     this.client = client;
     this.selfAddress = selfAddress;
-    server.registerMethod(
-        HAS_PROBE,
-        id ->
-            BoolValue.of(
-                store.findSize(ConditionalPutProbe.KEY_PREFIX + id.getValue()).isPresent()));
+    server.registerMethod(HAS_PROBE, this::handleProbe);
+  }
+
+  /** Until {@code isSequencer} is true, this node confirms no other node's store. */
+  public void setSequencerStatus(BooleanSupplier isSequencer) {
+    this.isSequencer = isSequencer;
   }
 
   /**
-   * Throws {@code INVALID_REQUEST} if the node at {@code address} answers, and has another store.
+   * Throws {@code INVALID_REQUEST} if a sequencer at {@code address} answers, and has another
+   * store.
    */
-  public void checkAtStart(String address) {
+  public void checkIfReachable(String address) {
     try {
       checkPeer(address);
     } catch (LockstepException e) {
       if (!e.getCode().isRetryable()) {
         throw e;
       }
-      LOG.debug("the store is compared before the first sequencer request instead", e);
+      LOG.debug("the store is compared later, and before any sequencer request", e);
     }
   }
 
@@ -85,15 +83,21 @@ public final class SharedStoreCheck {
     };
   }
 
+  /** A node on a copy can hold the lease too, but cannot start a term. */
+  private BoolValue handleProbe(StringValue id) {
+    if (!isSequencer.getAsBoolean()) {
+      throw new LockstepException(ErrorCode.UNAVAILABLE, "the node is not the sequencer");
+    }
+    return BoolValue.of(store.findSize(ConditionalPutProbe.KEY_PREFIX + id.getValue()).isPresent());
+  }
+
   private void checkPeer(String address) {
-    if (isProven
-        || address.equals(selfAddress)
-        || rejectingAddresses.getIfPresent(address) != null) {
+    if (isProven || address.equals(selfAddress)) {
       return;
     }
     try {
-      // Spares the store a write for each retry against a dead sequencer.
-      client.checkReachable(address, SILENCE_TIMEOUT);
+      // Spares the store a write for each request to a node that cannot confirm it.
+      var _ = sendProbeId(address, UUID.randomUUID().toString());
       if (!findsProbe(address)) {
         throw new LockstepException(
             ErrorCode.INVALID_REQUEST,
@@ -102,11 +106,15 @@ public final class SharedStoreCheck {
       }
       isProven = true;
     } catch (PeerUnavailableException e) {
+      // In a rolling upgrade, the sequencer can be of a release that lacks the method.
       if (!e.isRejected()) {
         throw e;
       }
-      rejectingAddresses.put(address, true);
     }
+  }
+
+  private boolean sendProbeId(String address, String id) {
+    return client.call(address, HAS_PROBE, StringValue.of(id), TIMEOUT, SILENCE_TIMEOUT).getValue();
   }
 
   private boolean findsProbe(String address) {
@@ -114,9 +122,7 @@ public final class SharedStoreCheck {
     String key = ConditionalPutProbe.KEY_PREFIX + id;
     store.putIfAbsent(key, new byte[1]);
     try {
-      return client
-          .call(address, HAS_PROBE, StringValue.of(id), TIMEOUT, SILENCE_TIMEOUT)
-          .getValue();
+      return sendProbeId(address, id);
     } finally {
       var _ = store.deleteObjects(List.of(key));
     }

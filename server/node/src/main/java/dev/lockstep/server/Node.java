@@ -34,9 +34,9 @@ public final class Node implements AutoCloseable {
     HttpServer httpServer =
         shutdown.add(
             HttpServer.start(network.bindPort(network.httpPort()), network.security().tls()));
-    services =
-        new NodeAssembly(config, backends, network.getUrl(httpServer.getPort()), shutdown)
-            .startServices();
+    NodeAssembly assembly =
+        new NodeAssembly(config, backends, network.getUrl(httpServer.getPort()), shutdown);
+    services = assembly.startServices();
     routes = HttpApi.createRoutes(services);
     httpServer.serveRoutes(
         routes,
@@ -59,6 +59,7 @@ public final class Node implements AutoCloseable {
       shutdown.add(WarmUp.start(config, services, MonotonicClock.SYSTEM));
       shutdown.add(HeapPrefault.start());
     }
+    shutdown.add(assembly.createStoreWatch(this::close)).start();
   }
 
   /**

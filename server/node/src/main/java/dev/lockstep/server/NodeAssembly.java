@@ -97,6 +97,7 @@ final class NodeAssembly {
   private final RpcClient rpcClient;
   private final Pusher pusher;
   private final Membership membership;
+  private final SharedStoreCheck storeCheck;
   private final FilePusher filePusher;
   private final FeedPublisher feedPublisher;
   private final ObjectStore store;
@@ -129,6 +130,7 @@ final class NodeAssembly {
             config.duties(),
             config.resources().queryThreadCount());
     membership = new Membership(self, backends.catalog(), rpcServer, rpcClient, CLOCK);
+    storeCheck = new SharedStoreCheck(backends.store(), rpcServer, rpcClient, self.rpcAddress());
     filePusher = new FilePusher(getViewFor(Optimization.FILE_PUSH), pusher);
     feedPublisher = new FeedPublisher(getViewFor(Optimization.CHANGE_FEED), pusher, filePusher);
     feedPublisher.register(rpcServer);
@@ -232,6 +234,10 @@ final class NodeAssembly {
         uploadDirectory);
   }
 
+  StoreWatch createStoreWatch(Runnable stopAction) {
+    return new StoreWatch(storeCheck, membership, stopAction);
+  }
+
   private QueryService startQueryService(
       SnapshotSource snapshots, StatementRegistry statements, Admission admission) {
     LocalExecutor executor =
@@ -281,9 +287,7 @@ final class NodeAssembly {
             new BacklogThrottle(),
             feedPublisher);
     String address = membership.getSelf().rpcAddress();
-    SharedStoreCheck storeCheck =
-        new SharedStoreCheck(backends.store(), rpcServer, rpcClient, address);
-    Membership.readCoordinatorAddress(backends.catalog()).ifPresent(storeCheck::checkAtStart);
+    Membership.readCoordinatorAddress(backends.catalog()).ifPresent(storeCheck::checkIfReachable);
     NodeIdentity identity = new NodeIdentity(config.name(), address);
     CommitConfig commitConfig =
         CommitConfig.of(
@@ -292,6 +296,7 @@ final class NodeAssembly {
             .withHooks(hooks)
             .withSequencerDuty(config.duties().contains(Duty.SEQUENCER));
     CommitService commits = CommitService.start(commitConfig, backends.catalog(), store, nodeCache);
+    storeCheck.setSequencerStatus(commits::isSequencer);
     SequencerRpc.registerService(rpcServer, commits.getSequencerService());
     return commits;
   }

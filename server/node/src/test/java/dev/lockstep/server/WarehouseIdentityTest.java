@@ -9,8 +9,11 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
+import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A warehouse and its backup, which have the same id, location and cluster secret. */
 class WarehouseIdentityTest {
@@ -73,14 +77,37 @@ class WarehouseIdentityTest {
   }
 
   @Test
-  void doesNotCommitFromACopyOfTheStoreIfItStartedBeforeTheSequencer() {
+  void stopsOnACopyOfTheStoreIfItStartedBeforeTheSequencer() {
     sequencer.close();
     try (Node writer = startNode(createConfig("writer", INGEST), catalog, copyStore())) {
       sequencer = startNode(createConfig("sequencer", SEQUENCER), catalog, store);
       createClient(sequencer).commitSql("CREATE SCHEMA e").expectOk();
 
-      assertThat(createClient(writer).commitSql("CREATE SCHEMA f").getText())
-          .contains("UNAVAILABLE", "store endpoint");
+      TestCluster.waitUntil(() -> !isListening(writer));
+      createClient(sequencer).commitSql("CREATE SCHEMA f").expectOk();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-first-sequencer-on-current-copy.md",
+      withExceptions = AssertionError.class)
+  void storesNoCommitOnlyInCurrentCopyAfterFullStop() {
+    sequencer.close();
+
+    try (Node first = startNode(createConfig("first", SEQUENCER), catalog, copyStore())) {
+      var _ = createClient(first).commitSql("CREATE SCHEMA e");
+    }
+
+    String rootKey = RootEntry.readLatest(catalog).pointer().head().pack().getObjectKey();
+    assertThat(store.findSize(rootKey)).isPresent();
+  }
+
+  private static boolean isListening(Node node) {
+    try (var _ = new Socket(node.getUrl().getHost(), node.getUrl().getPort())) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 
