@@ -36,3 +36,4 @@ A transaction decodes its own imports again in each statement. Not measured.
 
 `RandomScanTest.matchesModelInTransactionsDuringMaintenance` and
 `ScanCacheTest.sharesNothingDecodedForUncommittedImport` failed without the fix. The reproduction holds.
+On the previous release, the first of them gives wrong rows with each of its 8 seeds.
