@@ -36,7 +36,14 @@ None.
 
 ## Cost
 
-No further request to the store. The node decodes each small staged file, in a preview too.
+No further request to the store. The node decodes each small staged file, in a preview too. The table has
+the times of three successive commits of 2 million rows of 6 columns from the Java client. Each version ran once, on one
+node of a busy machine. Spark was not measured.
+
+| Staged as | Before | After |
+|---|--:|--:|
+| 400 small files | 1,137, 548 and 356 ms | 2,217, 786 and 424 ms |
+| 4 large files | 75, 65 and 68 ms | 138, 66 and 52 ms |
 
 Until it is rewritten, a file that is not decoded has no upper bound for a floating-point column, no list of values, and
 no bounds for a column whose least or greatest value exceeds 128 bytes. A conflict check reads its keys, and compaction
