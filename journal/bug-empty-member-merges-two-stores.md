@@ -29,4 +29,4 @@ One more page of each peer's index at the start of a member, until all have an i
 ## Tests
 
 `ForeignDiskTest.isNotMergedByEmptyMemberWithDiskWithoutId`, which fails without the fix: there, the store never becomes ready again.
-With real processes, the object was replaced before the fix, and is kept after it.
+With real processes, the object was replaced in two of two runs before the fix, and is kept after it.

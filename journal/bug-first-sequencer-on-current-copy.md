@@ -9,7 +9,7 @@
 ## Symptom
 
 All nodes were stopped, and the prefix was copied to a backup. The first node to start had the backup's endpoint, and acknowledged a commit.
-A node with the original endpoint then failed with `DATA_CORRUPTED`.
+A node with the original endpoint then never became ready, because the root's pack was missing. Copying the new objects back restored the commit.
 
 ## Cause
 

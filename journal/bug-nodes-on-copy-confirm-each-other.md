@@ -30,4 +30,4 @@ One more RPC and HEAD per comparison. Beside a sequencer of an earlier release, 
 ## Tests
 
 `SharedStoreCheckTest.sendsNoRequestToSequencerAfterContactWithStandbyOnSameCopy`, which fails without the fix, and `skipsCheckOnlyWhileSequencerLacksMethod`.
-With real processes, the commit was lost before the fix, and is refused after it.
+With real processes, the commit was lost in two of two runs before the fix; after it, the writer stops.
