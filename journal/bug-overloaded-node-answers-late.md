@@ -20,7 +20,7 @@ forwarding. The entry node waited without a deadline for a replica that answered
 queries are refused before their body is read, without a lock or a forward. A replica's event loop refuses a page whose handler has not started
 within 2 s, which needs no change of the protocol.
 
-Commits are not refused this way. A node that gets more requests than it can refuse still falls behind.
+Commits are not refused this way. A node that gets more requests than it can refuse [still falls behind](bug-flooded-node-refuses-late.md).
 
 ## Failed attempts
 

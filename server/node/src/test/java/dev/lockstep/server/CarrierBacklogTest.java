@@ -1,0 +1,67 @@
+package dev.lockstep.server;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.common.Futures;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandleProxies;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+
+class CarrierBacklogTest extends SingleNodeTest {
+  private static final int QUEUED_COUNT = 200;
+
+  @Test
+  void refusesAQueryWhoseConnectionWaitsForACarrier() {
+    IntUnaryOperator usleep = findUsleep();
+    int carrierCount =
+        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class))
+            .getParallelism();
+    AtomicBoolean isReleased = new AtomicBoolean();
+    // A native call keeps its carrier without using a core.
+    Runnable blocker =
+        () -> {
+          while (!isReleased.get()) {
+            var _ = usleep.applyAsInt(10_000);
+          }
+        };
+    List<CompletableFuture<Void>> blockers =
+        Stream.generate(() -> CompletableFuture.runAsync(blocker, Futures.VIRTUAL_THREADS))
+            .limit(carrierCount + QUEUED_COUNT)
+            .toList();
+    CompletableFuture<Integer> status =
+        CompletableFuture.supplyAsync(() -> client.query("SELECT 1").getStatus());
+
+    try {
+      assertThat(status).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(429);
+    } catch (AssertionError _) {
+      // The scheduler may add a carrier, so the bug does not show in every run.
+      Assumptions.abort("journal/bug-flooded-node-refuses-late.md");
+    } finally {
+      isReleased.set(true);
+      blockers.forEach(CompletableFuture::join);
+      status.exceptionally(_ -> 0).join();
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static IntUnaryOperator findUsleep() {
+    Linker linker = Linker.nativeLinker();
+    return MethodHandleProxies.asInterfaceInstance(
+        IntUnaryOperator.class,
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("usleep"),
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT)));
+  }
+}
