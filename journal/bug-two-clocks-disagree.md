@@ -17,7 +17,7 @@ the future would stay in every later version.
 ## Fix
 
 The store's clock breaks the tie. `S3ObjectStore` follows it through the `Date` header of listings, which every node sends when it starts and
-when it begins a term. It only chooses between the nodes' clocks, so a wrong store clock labels no version.
+when it begins a term. It only chooses between the nodes' clocks, so a wrong store clock labels no version but [version 0](bug-first-version-dated-ahead.md).
 
 ## Failed attempts
 
@@ -26,7 +26,8 @@ None.
 ## Cost
 
 No request. The header has a resolution of 1 s, so of two clocks that are less than about 2 s apart, the wrong one can win. The lower one still
-wins if the store sends no `Date`, or until it has answered a listing within 1 s.
+wins if the store sends no `Date`, or until it has answered a listing within 1 s. If the store shares the wrong clock of one node, that clock wins,
+even if it is ahead: with both 20 s ahead, every version was 20 s ahead.
 
 ## Tests
 

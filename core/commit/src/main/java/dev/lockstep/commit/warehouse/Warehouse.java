@@ -21,6 +21,7 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,9 @@ public final class Warehouse {
   static final String PATH = "/warehouse";
 
   private static final int MAX_STEP_COUNT = 10;
+
+  /** The precision of {@link ObjectStore#estimateServerTime}. */
+  private static final Duration STORE_CLOCK_TOLERANCE = Duration.ofSeconds(1);
 
   private Warehouse() {}
 
@@ -118,7 +122,7 @@ public final class Warehouse {
       WarehouseRecord record =
           WarehouseRecord.newBuilder()
               .setId(id.toString())
-              .setCreatedAtMillis(scheduler.getWallTime().toEpochMilli())
+              .setCreatedAtMillis(chooseCreationTime(store, scheduler).toEpochMilli())
               .build();
       catalog.transact(new Operation.Create(PATH, record.toByteString()));
     } else if (catalog.read(PATH).isEmpty()) {
@@ -128,6 +132,19 @@ public final class Warehouse {
                   .formatted(store.getLocation())
               + " `lockstep catalog restore` if the catalog of that warehouse was lost");
     }
+  }
+
+  /**
+   * Returns the time of version 0, before any other node has reported its clock. Version times
+   * never decrease, so a time in the future would label every version until then. An early time
+   * affects only the empty version 0.
+   */
+  private static Instant chooseCreationTime(ObjectStore store, Scheduler scheduler) {
+    Instant ownTime = scheduler.getWallTime();
+    return store
+        .estimateServerTime()
+        .filter(storeTime -> storeTime.plus(STORE_CLOCK_TOLERANCE).isBefore(ownTime))
+        .orElse(ownTime);
   }
 
   private static void bindStore(

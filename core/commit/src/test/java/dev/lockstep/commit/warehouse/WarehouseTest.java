@@ -5,6 +5,7 @@ import static dev.lockstep.commit.testing.TestCommits.createTables;
 import static dev.lockstep.commit.warehouse.CatalogRestore.restoreCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.Attempt;
@@ -28,8 +29,10 @@ import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
@@ -41,9 +44,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WarehouseTest {
@@ -62,6 +67,24 @@ class WarehouseTest {
                 _ -> openWarehouse(catalog, store),
                 Futures.VIRTUAL_THREADS))
         .containsOnly(RootEntry.readLatest(catalog).pointer());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-24, -24", "24, 0"})
+  void datesFirstVersionByEarlierOfNodeAndStoreClocks(long storeOffsetHours, long expectedHours) {
+    ObjectStore datingStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public Optional<Instant> estimateServerTime() {
+            return Optional.of(Instant.now().plus(Duration.ofHours(storeOffsetHours)));
+          }
+        };
+
+    Head head = Head.read(cache, openWarehouse(catalog, datingStore));
+
+    assertThat(Timestamps.toInstant(head.timestampMicros()))
+        .isCloseTo(
+            Instant.now().plus(Duration.ofHours(expectedHours)), within(Duration.ofHours(1)));
   }
 
   @Test
