@@ -93,7 +93,8 @@ class OldBaseTest {
         () -> {
           commitChangesAndRestartNodes();
           int sequencerIndex = world.findNode(true);
-          readDelay = Duration.ofMillis(500);
+          // With faster reads, the load ends by itself before the count starts.
+          readDelay = Duration.ofSeconds(1);
           var _ = startWriters(20);
           controller.sleep(Duration.ofSeconds(4));
           world.cluster().getProcess(sequencerIndex).pauseProcess(Duration.ofSeconds(3));
