@@ -19,6 +19,9 @@ DuckDB treats each of them as lateral, and so did the scopes of the translator.
 `Scope.findShadowedColumn` skips those items and qualifies the outer column. If both tables have the same
 alias, the statement is refused. A name that only an earlier item has still resolves to it.
 
+A second tester found that `GROUP BY` took an output name for such an outer column, and refused it. It now uses the output's position (a case of
+`NameResolutionTest.resolvesNamesAsPostgresDoes`, which failed first).
+
 ## Failed attempts
 
 None.

@@ -19,6 +19,9 @@ A retry executes its writes again on the version before the commit, so that its 
 The workspace records the tables whose writes used a volatile value, also through a view or another such table. A retry's query of one of them
 reads the committed version. With a system function it fails with `22L01`.
 
+A second tester found two gaps: `statement_timestamp()` was a literal, and so not volatile (now a case of the first test below), and
+[later statements of the first run](bug-postgres-retry-fails-after-later-ddl.md).
+
 ## Failed attempts
 
 None.

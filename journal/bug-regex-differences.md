@@ -20,6 +20,9 @@ classes of `SIMILAR TO` were ASCII. `<.*?>|x` matched less than in PostgreSQL.
 or replacing with a non-greedy quantifier and `|` is refused. Two differences are
 [open](bug-regex-match-extent.md).
 
+A second tester found that this also refused `x=(.*?)(&|$)`, which `989b95bc` answered correctly. A group after the non-greedy quantifier is accepted again if its
+alternatives have one length or are `$` (`RefusedStatementTest.extractsLazilyUpToAlternativesOfOneLength`, which failed first).
+
 ## Failed attempts
 
 None.

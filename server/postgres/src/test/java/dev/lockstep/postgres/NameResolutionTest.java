@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Aliases that collide with columns and tables. The expected rows are those of PostgreSQL 15. */
 class NameResolutionTest extends EndpointTestBase {
@@ -24,6 +25,7 @@ class NameResolutionTest extends EndpointTestBase {
           """
           SELECT n / 20 AS "N", count(*) FROM t GROUP BY "N" ORDER BY "N" ==> 0|2 1|1
           SELECT n / 20 AS "N", count(*) FROM t GROUP BY ROLLUP (("N", k / 9)) ORDER BY 1 ==> 0|2 1|1 null|3
+          SELECT (SELECT count(*) FROM t, (SELECT x / 2 AS k FROM (VALUES (2), (3)) v(x) GROUP BY k) g) FROM t ==> 3 3 3
           SELECT n::text AS "N" FROM t ORDER BY n ==> 9 10 25
           SELECT n::text AS "N", n FROM t ORDER BY ("N") ==> 10|10 25|25 9|9
           SELECT n, -n AS "N" FROM t UNION SELECT 1, -1 ORDER BY "N" LIMIT 1 ==> 25|-25
@@ -51,6 +53,50 @@ class NameResolutionTest extends EndpointTestBase {
       })
   void refusesANameThatAnInnerOneHidesByLetterCase(String sql) {
     assertSqlState("42702", () -> query(sql));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT label FROM (SELECT * FROM t JOIN labels ON t.k = labels.k) j",
+        "SELECT label FROM (t JOIN labels ON t.k = labels.k) j",
+        "SELECT label FROM (FROM t JOIN labels ON t.k = labels.k) j",
+        "SELECT label FROM (SELECT * EXCLUDE (n) FROM t JOIN labels ON t.k = labels.k) j",
+        "WITH j AS (SELECT * FROM t JOIN labels ON t.k = labels.k) SELECT label FROM j"
+      })
+  void keepsTheColumnsOfAViewOverRepeatedNamesAfterAddColumn(String sql) throws SQLException {
+    execute("CREATE TABLE labels (k int, label text); INSERT INTO labels VALUES (2, 'two')");
+    execute("CREATE VIEW labeled AS " + sql);
+
+    execute("ALTER TABLE t ADD COLUMN added int");
+
+    assertThat(query("TABLE labeled")).containsExactly("two");
+  }
+
+  @Test
+  void neverShiftsTheColumnAliasesOfAViewAfterDropColumn() throws SQLException {
+    execute("CREATE TABLE wide (a int, b int, c int, d int); INSERT INTO wide VALUES (1, 2, 3, 4)");
+    execute("CREATE VIEW second AS SELECT y, c FROM wide w(x, y)");
+    execute("CREATE VIEW first AS SELECT x FROM wide w(x, y, z, last)");
+    assertThat(query("TABLE first")).containsExactly("1");
+
+    execute("DROP VIEW first; ALTER TABLE wide DROP COLUMN d");
+    assertThat(query("TABLE second")).containsExactly("2|3");
+
+    execute("CREATE VIEW only_y AS SELECT y FROM wide w(x, y); ALTER TABLE wide DROP COLUMN a");
+    assertSqlState("42000", () -> query("TABLE only_y"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-view-with-alias-fails-after-drop-column.md",
+      withExceptions = SQLException.class)
+  void keepsAViewOfAnAliasedJoinAfterAnUnusedColumnIsDropped() throws SQLException {
+    execute("CREATE VIEW joined AS SELECT k FROM (t JOIN (VALUES (2)) v(x) ON k = x) j");
+
+    execute("ALTER TABLE t DROP COLUMN n");
+
+    assertThat(query("TABLE joined")).containsExactly("2");
   }
 
   @Test

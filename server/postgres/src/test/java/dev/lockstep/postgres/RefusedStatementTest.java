@@ -32,11 +32,25 @@ class RefusedStatementTest extends EndpointTestBase {
         "ALTER TABLE \"Orders\" ADD COLUMN owner name",
         "SELECT * FROM (SELECT round(avg(total)) AS total FROM orders) a FULL JOIN orders USING (total)",
         "SELECT (SELECT b.id FROM orders o, (SELECT o.id) b) FROM orders o",
-        "SELECT regexp_replace('(a) (b)', '\\(.*?\\)|x', '')"
+        "SELECT regexp_replace('(a) (b)', '\\(.*?\\)|x', '')",
+        "SELECT regexp_match('xabc', '(.*?)(abc|b)')",
+        "SELECT regexp_match('ab,c,', '(a|x).*?,')",
+        "SELECT regexp_match(E'a\\nb', 'a.*?(\\n|$)', 'n')"
       })
   void refusesAndChangesNothing(String sql) throws SQLException {
     assertSqlState("0A000", () -> execute(sql));
     assertThat(query("SELECT * FROM \"Orders\"")).containsExactly("1|2.25");
+  }
+
+  @Test
+  void extractsLazilyUpToAlternativesOfOneLength() throws SQLException {
+    assertThat(
+            query(
+                """
+                SELECT substring('x=1&y=2' FROM 'x=(.*?)(&|$)'),
+                  substring('x=1&y=2' FROM 'y=(.*?)(?:&|$)'),
+                  regexp_replace('a.jpg,b.png', '(.+?)[.](jpg|png)', '<\\1>', 'g')"""))
+        .containsExactly("1|2|<a><,b>");
   }
 
   @Test

@@ -93,6 +93,7 @@ class RetryTest extends EndpointTestBase {
       strings = {
         "INSERT INTO names VALUES (gen_random_uuid()::text)",
         "INSERT INTO names VALUES (now()::text)",
+        "INSERT INTO names VALUES (statement_timestamp()::text)",
         "INSERT INTO names TABLE clock",
         "INSERT INTO times VALUES (now()); INSERT INTO names SELECT ts::text FROM times",
         "DROP TABLE names; CREATE TABLE names AS SELECT random()::text AS name"
@@ -133,6 +134,21 @@ class RetryTest extends EndpointTestBase {
     Job job =
         createJob(
             "BEGIN; INSERT INTO times VALUES (now()); SELECT ts, pg_backend_pid() FROM times; COMMIT");
+    runWithKey(job);
+
+    assertSqlState("22L01", () -> runWithKey(job));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE staged AS SELECT now(); TABLE staged; DROP TABLE times; ALTER TABLE staged RENAME TO times",
+        "INSERT INTO times VALUES (now()); SELECT ts FROM times; ALTER TABLE times RENAME ts TO created",
+        "CREATE TABLE pairs AS SELECT 1 AS id, now(); TABLE pairs; ALTER TABLE pairs DROP COLUMN id",
+        "INSERT INTO log SELECT 1 + random(); SELECT 10 / id FROM log; UPDATE log SET id = 0"
+      })
+  void namesTheCommitIfLaterWritesBreakAQueryOfAVolatileWrite(String script) throws Exception {
+    Job job = createJob("BEGIN; " + script + "; COMMIT");
     runWithKey(job);
 
     assertSqlState("22L01", () -> runWithKey(job));

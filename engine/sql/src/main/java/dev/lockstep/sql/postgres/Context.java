@@ -66,8 +66,12 @@ public final class Context {
     if (isInView) {
       throw DialectException.createUnsupported("statement_timestamp in a view", "use now()");
     }
+    // The call of now() tells the engine that a retry computes another value.
     return Expression.of(
-        environment.findStatementTime().map(SqlLiterals::render).orElse("now()"),
+        environment
+            .findStatementTime()
+            .map(time -> "coalesce(" + SqlLiterals.render(time) + ", now())")
+            .orElse("now()"),
         SqlType.TIMESTAMPTZ);
   }
 

@@ -219,9 +219,13 @@ final class FromParser {
     return function;
   }
 
-  /** A list of column aliases applies by position, so the columns need PostgreSQL's order. */
+  /**
+   * A list of column aliases applies by position, so the columns need PostgreSQL's order, and in a
+   * view the positions that they have at its creation.
+   */
   private String renderAliasedJoin(Source join) {
-    if (!scope.hasMergedColumns() || join.columns().get().contains(Scope.OPAQUE_COLUMNS)) {
+    if (!(scope.hasMergedColumns() || context.isInView())
+        || join.columns().get().contains(Scope.OPAQUE_COLUMNS)) {
       return "(" + join.sql() + ")";
     }
     return join.columns().get().stream()
@@ -254,6 +258,23 @@ final class FromParser {
         "(" + query.render() + ")", new Scope.Relation(name, query::listColumns), _ -> true);
   }
 
+  /** In a view, names the first {@code count} columns of a table, which DROP COLUMN would shift. */
+  private String pinColumns(String source, Scope.Relation relation, int count) {
+    if (!context.isInView()
+        || count == 0
+        || source.endsWith(")")
+        || relation.columns().get().contains(Scope.OPAQUE_COLUMNS)
+        || scope.findCommonTable(relation.name()).isPresent()) {
+      return source;
+    }
+    String names =
+        relation.listEngineNames().stream()
+            .limit(count)
+            .map(Cursor::quoteName)
+            .collect(joining(", "));
+    return "(SELECT %1$s, * EXCLUDE (%1$s) FROM %2$s)".formatted(names, source);
+  }
+
   /** {@code needsColumnList} tells whether the SQL must name every column of the relation. */
   private Source readAlias(
       String source, Scope.Relation original, Predicate<Scope.Relation> needsColumnList) {
@@ -267,7 +288,10 @@ final class FromParser {
     }
     String sql =
         hasAlias || !columnNames.isEmpty()
-            ? source + " AS " + Cursor.quoteName(alias) + Cursor.quoteNames(columnNames)
+            ? pinColumns(source, original, columnNames.size())
+                + " AS "
+                + Cursor.quoteName(alias)
+                + Cursor.quoteNames(columnNames)
             : source;
     if (cursor.isAt("pivot") || cursor.isAt("unpivot")) {
       context.markOpaqueSyntax();

@@ -45,12 +45,21 @@ record KeyParser(Cursor cursor, Scope scope, ExpressionParser expressions) {
     String name = readBareName().orElse("");
     if (findIndex(outputs, name) >= 0) {
       List<Expression> inputs = scope.listLocalColumns(name);
-      if (findIndex(inputs, name) < 0 && (!inputs.isEmpty() || hasCaseVariant(outputs, name))) {
+      if (findIndex(inputs, name) < 0
+          && (!inputs.isEmpty() || hasCaseVariant(outputs, name) || hasOuterColumn(name))) {
         return createPosition(outputs, name);
       }
     }
     cursor.setPosition(start);
     return expressions.readKey();
+  }
+
+  /** An output precedes a column of an outer query. {@code name} is no local input column. */
+  private boolean hasOuterColumn(String name) {
+    return scope
+        .findInputColumn(name)
+        .filter(column -> !column.equals(Scope.OPAQUE_COLUMNS))
+        .isPresent();
   }
 
   /** Returns the name at the cursor, if the key has nothing else but parentheses. */

@@ -39,7 +39,7 @@ final class SelectParser {
   Query readSelect() {
     String from = readFrom();
     if (!from.isEmpty() && !cursor.isAt("select")) {
-      String sql = "SELECT *" + from + readClauses();
+      String sql = "SELECT " + renderEngineStar("*", inputColumns) + from + readClauses();
       return new Query(_ -> sql, inputColumns, false);
     }
     cursor.expect("select");
@@ -210,13 +210,10 @@ final class SelectParser {
                 .orElse(opaque);
     cursor.setPosition(start + distance + 1);
     // A view keeps the columns that it has at its creation.
-    if (((distance == 0 && scope.hasMergedColumns())
-            || (context.isInView() && hasDistinctNames(columns.get())))
+    if (((distance == 0 && scope.hasMergedColumns()) || context.isInView())
         && !cursor.isAtAny(STAR_MODIFIERS)
         && !columns.get().contains(Scope.OPAQUE_COLUMNS)) {
-      List<Item> expanded = Lists.transform(columns.get(), column -> new Item(column, null));
-      return new Item(
-          Expression.of(renderItems(expanded, Query.Conversion.NONE), SqlType.OPAQUE), columns);
+      return new Item(Expression.of(renderColumns(columns.get()), SqlType.OPAQUE), columns);
     }
     StringBuilder sql = new StringBuilder(cursor.copyFrom(start).strip());
     int excludeStart = cursor.getPosition();
@@ -251,7 +248,22 @@ final class SelectParser {
             .append(cursor.copyItem());
       }
     }
-    return new Item(Expression.of(sql.toString(), SqlType.OPAQUE), columns);
+    return new Item(
+        Expression.of(renderEngineStar(sql.toString(), columns), SqlType.OPAQUE), columns);
+  }
+
+  /** An outer query renames repeated columns by position, which {@code star} may not preserve. */
+  private String renderEngineStar(String star, Supplier<List<Expression>> columns) {
+    return (context.isInView() || scope.hasMergedColumns())
+            && !columns.get().contains(Scope.OPAQUE_COLUMNS)
+            && !hasDistinctNames(columns.get())
+        ? renderColumns(columns.get())
+        : star;
+  }
+
+  private static String renderColumns(List<Expression> columns) {
+    return renderItems(
+        Lists.transform(columns, column -> new Item(column, null)), Query.Conversion.NONE);
   }
 
   private static boolean hasDistinctNames(List<Expression> columns) {

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.session;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.wire.Errors;
 import dev.lockstep.postgres.wire.PostgresException;
@@ -41,6 +42,9 @@ final class KeyedWrites {
 
   private int operationCount;
   private boolean executesWrites = true;
+
+  /** Whether the last query or write was a query of the committed version. */
+  private boolean readsCommittedVersion;
 
   /** Claims {@code key}. If this throws, {@code transaction} is unchanged. */
   KeyedWrites(String key, Transaction transaction, Settings settings) {
@@ -88,14 +92,18 @@ final class KeyedWrites {
    */
   OptionalLong findVersionOfVolatileRows(
       Supplier<List<TableScan>> scans, boolean hasSnapshotReads) {
-    return earlierCommit == null || transaction.isRepeatable(scans.get(), hasSnapshotReads)
-        ? OptionalLong.empty()
-        : OptionalLong.of(getVersion(earlierCommit));
+    OptionalLong version =
+        earlierCommit == null || transaction.isRepeatable(scans.get(), hasSnapshotReads)
+            ? OptionalLong.empty()
+            : OptionalLong.of(getVersion(earlierCommit));
+    readsCommittedVersion = version.isPresent();
+    return version;
   }
 
   /** Returns the row count of {@code write}, which is empty in a replay. */
   OptionalLong applyWrite(Write write, boolean hasSavepoint) {
     operationCount++;
+    readsCommittedVersion = false;
     OptionalLong rowCount = OptionalLong.empty();
     if (!isReplay()) {
       rowCount = write.executor().apply(transaction);
@@ -129,9 +137,17 @@ final class KeyedWrites {
         && Errors.translate(failure).getState().isStatementError();
   }
 
-  /** A statement can fail merely because the writes before it were not executed. */
+  /**
+   * A statement can fail merely because the writes before it were not executed, or because the
+   * committed version also has the writes after it.
+   */
   RuntimeException translateFailure(RuntimeException failure) {
-    return earlierCommit != null && !executesWrites && isStatementError(failure)
+    boolean hasOtherColumns =
+        readsCommittedVersion
+            && failure instanceof LockstepException cause
+            && cause.getCode() == ErrorCode.CONFLICT;
+    boolean hasOtherRows = (readsCommittedVersion || !executesWrites) && isStatementError(failure);
+    return earlierCommit != null && (hasOtherColumns || hasOtherRows)
         ? createCommittedError(key, getVersion(earlierCommit), String.valueOf(failure.getMessage()))
         : failure;
   }

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.session;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.LockstepException;
@@ -15,6 +16,7 @@ import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.StatementDescription;
+import dev.lockstep.query.TableScan;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.ResultFormat;
@@ -252,15 +254,20 @@ final class QueryRunner {
       // Uncommitted schemas must stay out of the cache that all sessions share.
       QueryContext context = openContext(cancellation);
       Translation translation = dialect.translate(statement, context);
-      OptionalLong committedVersion =
-          block.findVersionOfVolatileRows(
-              () -> services.engine().listScans(context, translation.sql(), List.of()));
+      Supplier<List<TableScan>> scans =
+          () -> services.engine().listScans(context, translation.sql(), List.of());
+      OptionalLong committedVersion = block.findVersionOfVolatileRows(scans);
+      if (committedVersion.isEmpty()) {
+        return openPage(translation, source, ExpectedSchemas.NONE, cancellation);
+      }
+      // Later statements of the first run may have altered the tables.
       return openPage(
           translation,
-          committedVersion.isPresent()
-              ? new ReadSource.Selected(new VersionSelector.Exact(committedVersion.getAsLong()))
-              : source,
-          ExpectedSchemas.NONE,
+          new ReadSource.Selected(new VersionSelector.Exact(committedVersion.getAsLong())),
+          ExpectedSchemas.of(
+              Maps.toMap(
+                  Lists.transform(scans.get(), TableScan::name),
+                  name -> services.engine().describeRelation(context, name))),
           cancellation);
     }
     List<Rows> opened = new ArrayList<>(1);

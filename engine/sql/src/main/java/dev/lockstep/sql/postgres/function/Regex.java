@@ -10,7 +10,9 @@ import dev.lockstep.sql.postgres.Expression;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -167,12 +169,10 @@ record Regex(String flags, List<String> tokens) {
    * alternatives that can match at the same index, or with both greedy and lazy quantifiers.
    */
   void checkMatchLength() {
-    // An alternation is always greedy.
     long preferenceCount =
-        tokens.stream()
-            .filter(
-                token -> token.equals("|") || (isQuantifier(token) && !token.matches("\\{\\d+}")))
-            .map(token -> token.length() > 1 && token.endsWith("?"))
+        IntStream.range(0, tokens.size())
+            .filter(this::hasLengthPreference)
+            .mapToObj(index -> isLazy(tokens.get(index)))
             .distinct()
             .count();
     if (preferenceCount > 1) {
@@ -198,6 +198,49 @@ record Regex(String flags, List<String> tokens) {
         branchStarts.getFirst().add(next);
       }
     }
+  }
+
+  private static boolean isLazy(String token) {
+    return isQuantifier(token) && token.length() > 1 && token.endsWith("?");
+  }
+
+  /** An alternation is greedy, but after a lazy quantifier that matters only if lengths differ. */
+  private boolean hasLengthPreference(int index) {
+    String token = tokens.get(index);
+    return token.equals("|")
+        ? tokens.stream().limit(index).noneMatch(Regex::isLazy) || !hasEqualBranchLengths(index)
+        : isQuantifier(token) && !token.matches("\\{\\d+}");
+  }
+
+  /**
+   * Returns whether the {@code |} at {@code index} is in a group whose branches match one fixed
+   * number of characters. A branch may also be the end of the text, where no match is shorter.
+   */
+  private boolean hasEqualBranchLengths(int index) {
+    int start = index;
+    while (start >= 0 && !tokens.get(start).startsWith("(")) {
+      start--;
+    }
+    if (start < 0) {
+      return false;
+    }
+    Set<Integer> lengths = new HashSet<>();
+    int end = start;
+    do {
+      int branchStart = ++end;
+      while (!getToken(end).matches("[|)]")) {
+        end++;
+      }
+      List<String> branch = tokens.subList(branchStart, end);
+      if (!branch.equals(List.of("$")) || flags.contains("m")) {
+        if (branch.stream()
+            .anyMatch(token -> isQuantifier(token) || token.matches("[$^]|\\(.*|\\\\[bBAz]"))) {
+          return false;
+        }
+        lengths.add(branch.size());
+      }
+    } while (getToken(end).equals("|"));
+    return end > index && lengths.size() <= 1;
   }
 
   /** Returns whether the branches exclude each other, or the later one is no longer. */
