@@ -1,7 +1,7 @@
 # The footer and the keys of a large staged file are trusted
 
 - Ids: leads-7
-- Rank: 3
+- Rank: 2
 - Status: open
 - Finder: an independent tester (a model), testing the leads of other testers
 - Known issue: A custom client that writes a large Parquet file directly to the store, with false statistics in its footer or with one primary key in several rows, can make queries of that table miss rows or return a key twice.
