@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of SQL answers
-- Known issue: If a query writes `dataset.t.column` and also has a column named `t`, a subquery can read that column instead of the table `t`; give the table an alias.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ In the second query, [a lone name could denote two tables](bug-duplicate-table-r
 
 ## Fix
 
-Both need the names of the columns in each scope, which a template does not have.
-Always renaming the table would cure the first, but would change generated column names and expose more statements to the second.
+- `ColumnShadowing` finds the column names that the text of an inner FROM item, or of its CTEs, may define. If one is the name of the outer table, that table is renamed.
+- The columns of tables and views are known only when binding. There, `Scan.checkShadowing` refuses a column of that name if its type has fields, such as a struct or JSON.
+- If a lone name could denote several tables, those of subqueries keep it, so it cannot reach an outer column.
+- `TableRenamer` refuses a qualifier that an inner name could capture before or after renaming. A lambda parameter with the table's name is refused too.
 
 ## Failed attempts
 
@@ -27,8 +28,10 @@ None.
 
 ## Cost
 
-None.
+The refused statements need an alias. The checks overestimate: a subquery that only mentions a column `t` cannot also write `t.id` for a renamed outer table, nor read its whole row.
+A generated column name shows the new alias of a renamed table. Compile time was not measured.
 
 ## Tests
 
-`ShadowedTableTest.prefersAQualifiedTableToAnInnerStruct` and `prefersAnInnerRowToAnOuterColumn` are expected failures. Both forms also showed on a node.
+`ShadowedTableTest.prefersAQualifiedTableToAnInnerStruct` and `prefersAnInnerRowToAnOuterColumn` were the expected failures.
+`ColumnNamedLikeTableTest` compares further forms with DuckDB, including tables with a column of their own name; 11 of its cases failed without the fix.

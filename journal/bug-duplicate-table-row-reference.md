@@ -17,7 +17,7 @@
 ## Fix
 
 If a lone name could denote a renamed table, `TableRenamer` renames every other item of that name instead, so the name binds as in DuckDB, to a column or to the row.
-If it could denote two different tables, none keeps the name: a column still binds, and a whole row is refused as not found, unless [an outer column has that name](bug-column-named-like-table.md).
+If it could denote two different tables, only [those of subqueries keep the name](bug-column-named-like-table.md). For the others, a column still binds, and a whole row is refused as not found.
 
 ## Failed attempts
 

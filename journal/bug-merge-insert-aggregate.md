@@ -15,7 +15,7 @@
 
 ## Fix
 
-The select list of an INSERT clause also reads a column of the source, so DuckDB refuses an aggregate beside it, as it already did in an UPDATE clause. A window function is still accepted: it adds no row.
+The select list of an INSERT clause also reads a column of the source, so DuckDB refuses an aggregate beside it, as it already did in an UPDATE clause. [Window functions](bug-merge-unnest-and-window.md) are refused separately.
 
 ## Failed attempts
 

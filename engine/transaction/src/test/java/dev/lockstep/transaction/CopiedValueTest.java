@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Assignments of values that the statement does not compute. */
 class CopiedValueTest extends WarehouseTestBase {
@@ -144,6 +145,32 @@ class CopiedValueTest extends WarehouseTestBase {
           .as(statement)
           .containsExactly("DEADBEEF");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-copied-struct-field-rounded.md",
+      withExceptions = AssertionError.class)
+  void refusesACopiedFieldBesideAComputedField() {
+    warehouse.assertRefused(
+        ErrorCode.INVALID_DATA,
+        () ->
+            warehouse.execute(
+                "INSERT INTO fleet.t (n) SELECT p.x FROM (SELECT {'x': v, 'y': id + 1} AS p FROM fleet.s)"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-column-named-like-pivot-element-rounded.md",
+      withExceptions = AssertionError.class)
+  void refusesACopiedColumnNamedLikeAPivotElement() {
+    warehouse.execute("CREATE TABLE fleet.p AS SELECT 'a' AS k, 7.5 AS a_price");
+
+    warehouse.assertRefused(
+        ErrorCode.INVALID_DATA,
+        () ->
+            warehouse.execute(
+                "INSERT INTO fleet.t (n) SELECT a_price FROM fleet.p PIVOT (count(*) FOR k IN ('a'))"));
   }
 
   private void assertStored(String column, String value, String expected) {

@@ -123,6 +123,23 @@ class DuplicateTableNameTest extends WarehouseTestBase {
         .hasMessageContaining("\"t\" not found");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE INTO a.t USING (SELECT 9 AS id, 1 AS x) t USING (id) WHEN NOT MATCHED THEN INSERT VALUES (id, x, 0)",
+        "MERGE INTO a.t USING (SELECT 9 AS x) t ON a.t.id = x WHEN NOT MATCHED THEN INSERT VALUES (x, x, 0)",
+        "MERGE INTO a.t USING (SELECT 9 AS x) t ON id = x WHEN NOT MATCHED THEN INSERT VALUES (t.x, x, 0)",
+        "MERGE INTO a.t USING b.t AS t USING (id) WHEN NOT MATCHED THEN INSERT"
+      })
+  void insertsFromASourceWithTheNameOfTheTarget(String sql) throws SQLException {
+    try (Statement statement = reference.createStatement()) {
+      statement.execute(sql);
+    }
+    warehouse.execute(sql);
+
+    assertEqualRows("FROM a.t ORDER BY ALL");
+  }
+
   private void executeOnBoth(String sql) throws SQLException {
     warehouse.execute(sql);
     try (Statement statement = reference.createStatement()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.LockstepException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StatementSyntaxTest extends WarehouseTestBase {
@@ -52,6 +53,32 @@ class StatementSyntaxTest extends WarehouseTestBase {
     warehouse.execute(
         "MERGE INTO fleet.vehicles v USING (SELECT 99 AS id) s ON v.id = s.id WHEN NOT MATCHED"
             + " THEN INSERT (id, trips) VALUES (s.id, (SELECT max(range) FROM range(5)))");
+
+    assertThat(warehouse.query("SELECT trips FROM fleet.vehicles WHERE id = 99"))
+        .containsExactly("4");
+  }
+
+  @Test
+  void refusesUnnestAndWindowFunctionsInTheValuesOfAMerge() {
+    String merge = "MERGE INTO fleet.vehicles v USING (SELECT 99 AS id) s ON v.id = s.id";
+    for (String statement :
+        List.of(
+            merge + " WHEN NOT MATCHED THEN INSERT (id) VALUES (%s)",
+            merge + " WHEN MATCHED THEN UPDATE SET trips = %s")) {
+      for (String value : List.of("unnest([98, 99])", "(97 + row_number() OVER ())")) {
+        String sql = statement.formatted(value);
+        assertThatThrownBy(() -> warehouse.execute(sql), sql)
+            .hasMessageContaining("only in a subquery");
+      }
+    }
+  }
+
+  @Test
+  void acceptsUnnestAndWindowFunctionsInASubqueryOfAMerge() {
+    warehouse.execute(
+        "MERGE INTO fleet.vehicles v USING (SELECT unnest([99]) AS id) s ON v.id = s.id"
+            + " WHEN NOT MATCHED THEN INSERT (id, trips)"
+            + " VALUES (s.id, (SELECT row_number() OVER ()) + (FROM unnest([3])))");
 
     assertThat(warehouse.query("SELECT trips FROM fleet.vehicles WHERE id = 99"))
         .containsExactly("4");

@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +61,11 @@ public final class StatementBinder {
     final List<BoundScan> scans = new ArrayList<>();
     final Set<TableName> names = new LinkedHashSet<>();
     final Deque<TableName> openViews;
+
+    /** The relations that each scan stands for: itself, and those inside a view. */
+    final IdentityHashMap<BoundStatement.Renderer, Integer> relationCounts =
+        new IdentityHashMap<>();
+
     boolean deterministic = true;
     boolean hasVolatileValue;
     boolean hasRandomFilter;
@@ -181,8 +187,31 @@ public final class StatementBinder {
                       createRenderer(probe, escaped, relations).render(BoundScan::renderEmpty),
                       RepeatedTotals::checkProbeError);
             });
-    return createRenderer(
-        ValueRewriter.rewriteBody(execution, template, escaped), escaped, relations);
+    Fragment body = ValueRewriter.rewriteBody(execution, template, escaped);
+    if (!body.equals(template.body())) {
+      reserveRepeatedRelations(body, escaped, relations, findings);
+    }
+    return createRenderer(body, escaped, relations);
+  }
+
+  /** A rewrite may repeat a subquery, which nested views would multiply at each level. */
+  private void reserveRepeatedRelations(
+      Fragment body,
+      Arguments arguments,
+      List<BoundStatement.Renderer> relations,
+      Findings findings) {
+    Set<Integer> seenIndexes = new HashSet<>();
+    var _ =
+        body.render(
+            arguments,
+            index -> {
+              if (!seenIndexes.add(index)) {
+                BoundStatement.Renderer relation = relations.get(index);
+                countRelations(findings.relationCounts.getOrDefault(relation, 1), findings);
+                reserveExpansion(relation.render(BoundScan::renderEmpty).length(), findings);
+              }
+              return "";
+            });
   }
 
   private static BoundStatement.Renderer createRenderer(
@@ -235,19 +264,26 @@ public final class StatementBinder {
     prefetchTables(template, defaultDataset, context);
     List<BoundStatement.Renderer> relations = new ArrayList<>();
     for (Scan scan : template.scans()) {
-      if (++findings.relationCount > MAX_RELATION_COUNT) {
-        throw new LockstepException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "the statement and its views name more than %d tables".formatted(MAX_RELATION_COUNT));
-      }
+      int previousCount = findings.relationCount;
+      countRelations(1, findings);
       relations.add(
           bindScan(
               scan,
               defaultDataset,
               filters.bind(scan.condition(), arguments, inherited),
               findings));
+      findings.relationCounts.put(relations.getLast(), findings.relationCount - previousCount);
     }
     return relations;
+  }
+
+  private static void countRelations(int count, Findings findings) {
+    findings.relationCount += count;
+    if (findings.relationCount > MAX_RELATION_COUNT) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the statement and its views name more than %d tables".formatted(MAX_RELATION_COUNT));
+    }
   }
 
   private void reserveExpansion(long length, Findings findings) {
@@ -351,9 +387,13 @@ public final class StatementBinder {
     findings.names.add(name);
     Table table = context.snapshot().findTable(name).orElse(null);
     if (table == null) {
-      return bindView(name, restriction, findings);
+      BoundStatement.Renderer view = bindView(name, restriction, findings);
+      scan.checkShadowing(
+          () -> compiler.describeView(execution, view.render(BoundScan::renderEmpty)));
+      return view;
     }
     TableSchema schema = table.getSchema();
+    scan.checkShadowing(() -> ResultColumn.listColumns(schema));
     Filter filter =
         compiler.pruningEnabled ? restriction.toFilter(schema::findColumn) : Filter.all();
     BoundScan bound = new BoundScan(table, scan.selectColumns(schema), filter);

@@ -205,6 +205,10 @@ final class Ast {
     return node.has("sample") && !node.has("cte_map");
   }
 
+  static boolean isSemiOrAntiJoin(JsonNode node) {
+    return hasType(node, "JOIN") && Set.of("SEMI", "ANTI").contains(getText(node, "join_type"));
+  }
+
   /** Returns whether {@code node} names a column in the EXCLUDE or RENAME list of a star. */
   static boolean isStarOption(JsonNode node) {
     return node.has("table") && node.has("column");

@@ -3,8 +3,11 @@ package dev.lockstep.query.sql;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.sql.ResultColumn;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param dataset null if the name is unqualified
  * @param describe whether the statement wants the list of columns instead of the rows
  * @param columnNames the normalized names that the statement may read; null if it may read any
+ * @param outerQualifiers the normalized names that must denote an outer table where this one's
+ *     columns are visible
  */
 public record Scan(
     @Nullable String dataset,
     String name,
     boolean describe,
     @Nullable Set<String> columnNames,
-    Condition condition) {
+    Condition condition,
+    Set<String> outerQualifiers) {
   public static final String CATALOG_NAME = "lockstep";
 
   /**
@@ -27,6 +33,23 @@ public record Scan(
    * is read in place of that table, so {@code dataset.table.column} denotes its columns.
    */
   public static final String EXPOSED_PREFIX = "lockstep_relation_";
+
+  private static final Pattern TYPE_WITH_FIELDS = Pattern.compile("STRUCT|MAP|UNION|JSON|VARIANT");
+
+  /** Refuses a column whose fields would be read instead of the columns of an outer table. */
+  public void checkShadowing(Supplier<List<ResultColumn>> columns) {
+    if (outerQualifiers.isEmpty()) {
+      return;
+    }
+    for (ResultColumn column : columns.get()) {
+      if (outerQualifiers.contains(Identifiers.normalize(column.name()))
+          && TYPE_WITH_FIELDS.matcher(column.type()).lookingAt()) {
+        throw Ast.createError(
+            "the name %s is ambiguous between an outer table and a column of %s; give the outer table an alias"
+                .formatted(column.name(), name));
+      }
+    }
+  }
 
   /** Returns the columns that the statement may read, and at least one. */
   public List<Column> selectColumns(TableSchema schema) {

@@ -148,7 +148,8 @@ final class TablePlaceholders {
                   restoreName(scan.name()),
                   scan.describe(),
                   scan.columnNames(),
-                  scan.condition()));
+                  scan.condition(),
+                  scan.outerQualifiers()));
     }
     return new Template(
         shared.body(),

@@ -1,6 +1,7 @@
 package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
@@ -39,6 +40,8 @@ final class TableReferences {
   private final IdentityHashMap<JsonNode, TableName> qualifiedNames = new IdentityHashMap<>();
   private final Set<JsonNode> unqualifiedTables = Sets.newIdentityHashSet();
   private final RowCounts rowCounts = new RowCounts();
+  private final Set<JsonNode> shadowedItems = Sets.newIdentityHashSet();
+  private final ColumnShadowing shadowing = new ColumnShadowing(this::findCteDefinition);
   private int cteCount;
 
   TableReferences(ObjectNode query, Slots slots) {
@@ -62,7 +65,18 @@ final class TableReferences {
         .map(cte -> cte.definition().path("query_node"));
   }
 
+  /** Returns the qualifiers of outer tables that no column of {@code table} may capture. */
+  Set<String> getOuterQualifiers(JsonNode table) {
+    return shadowing.getOuterQualifiers(table);
+  }
+
+  private JsonNode findCteDefinition(JsonNode table) {
+    Cte cte = ctesByUse.get(table);
+    return cte == null ? MissingNode.getInstance() : cte.definition();
+  }
+
   private void rewrite(JsonNode node, Map<String, Cte> outerScope) {
+    ColumnShadowing.checkLambda(node);
     Map<String, Cte> scope = defineCtes(node, outerScope);
     if (node instanceof ObjectNode object && Ast.isRelation(node)) {
       relations.add(object);
@@ -170,15 +184,22 @@ final class TableReferences {
 
   /**
    * In {@code FROM d.t WHERE x IN (SELECT d.t.y FROM t)}, {@code d.t.y} is rewritten for the outer
-   * table. If the default dataset is {@code d}, it denotes the inner one, so rendering fails.
+   * table. If the default dataset is {@code d}, it denotes the inner one, so rendering fails. Also
+   * finds the tables whose name a column of a subquery may shadow.
    */
   private void checkShadowedTables(JsonNode query) {
     Set<TableName> tables = Set.copyOf(qualifiedNames.values());
     TableRenamer.visitQualifiedColumns(
         query,
         (table, item) -> unqualifiedTables.contains(item) || table.equals(qualifiedNames.get(item)),
-        (table, items) -> {
-          if (tables.contains(table) && unqualifiedTables.containsAll(items)) {
+        (table, items, innerItems) -> {
+          if (shadowing.mayDefineColumn(innerItems, table.name())) {
+            shadowedItems.addAll(items);
+          }
+          shadowing.addOuterQualifier(innerItems, table.name());
+          // A table without its dataset is never renamed, so a column could capture its name.
+          if (unqualifiedTables.containsAll(items)
+              && (tables.contains(table) || shadowing.mayDefineColumn(innerItems, table.name()))) {
             items.forEach(
                 item -> slots.refuseInDefaultDataset(Ast.getText(item, "table_name"), table));
           }
@@ -192,7 +213,10 @@ final class TableReferences {
     for (ObjectNode node : Ast.listNodes(query)) {
       List<String> path = Ast.getTexts(node.path("column_names"));
       String dataset = Ast.getText(node, "schema");
-      if (Ast.isStarOption(node) && !dataset.isEmpty()) {
+      if (hidesLeftAlias(node)) {
+        Optional.ofNullable(qualifiedNames.get(node.path("right")))
+            .ifPresent(table -> aliases.computeIfAbsent(table, this::chooseAlias));
+      } else if (Ast.isStarOption(node) && !dataset.isEmpty()) {
         TableName table = new TableName(dataset, Ast.getText(node, "table"));
         if (tables.contains(table)) {
           node.put("schema", "").put("table", aliases.computeIfAbsent(table, this::chooseAlias));
@@ -215,7 +239,14 @@ final class TableReferences {
         newAliases.put(relation, alias);
       }
     }
-    TableRenamer.renameTables(query, newAliases);
+    TableRenamer.renameTables(query, newAliases, shadowedItems, shadowing);
+  }
+
+  /** After a semi or anti join, DuckDB hides every item that has the alias of the right side. */
+  private static boolean hidesLeftAlias(JsonNode node) {
+    return Ast.isSemiOrAntiJoin(node)
+        && Ascii.equalsIgnoreCase(
+            Ast.getText(node.path("left"), "alias"), Ast.getText(node.path("right"), "alias"));
   }
 
   private boolean namesOnlyUnqualifiedTables(String name) {
@@ -226,14 +257,15 @@ final class TableReferences {
     return !named.isEmpty() && unqualifiedTables.containsAll(named);
   }
 
-  /** Returns the table's own name, unless that could denote another relation of the statement. */
+  /** Returns the table's own name, unless that could denote another relation or a column. */
   private String chooseAlias(TableName table) {
     boolean ambiguous =
         relations.stream()
             .anyMatch(
                 relation ->
                     Ascii.equalsIgnoreCase(Ast.getText(relation, "alias"), table.name())
-                        && !table.equals(qualifiedNames.get(relation)));
+                        && (!table.equals(qualifiedNames.get(relation))
+                            || shadowedItems.contains(relation)));
     return ambiguous ? table.toString() : table.name();
   }
 }

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Equivalence;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -26,24 +29,53 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableRenamer {
   /** The FROM items of one SELECT that precede a node, and those of the enclosing SELECTs. */
-  private record Scope(List<ObjectNode> relations, @Nullable Scope parent) {}
+  private record Scope(List<ObjectNode> relations, @Nullable Scope parent) {
+    /** Returns the items of the scopes inside that of {@code item}, which hide its names. */
+    List<ObjectNode> listInnerItems(JsonNode item) {
+      List<ObjectNode> items = new ArrayList<>();
+      for (Scope scope = this; scope != null && !scope.hasItem(item); scope = scope.parent) {
+        items.addAll(scope.relations);
+      }
+      return items;
+    }
+
+    boolean hasItem(JsonNode item) {
+      return relations.stream().anyMatch(Equivalence.identity().equivalentTo(item));
+    }
+
+    Scope findOwner(JsonNode item) {
+      return hasItem(item) ? this : requireNonNull(parent).findOwner(item);
+    }
+
+    boolean hasOuterItems() {
+      return parent != null && (!parent.relations.isEmpty() || parent.hasOuterItems());
+    }
+  }
 
   private final IdentityHashMap<ObjectNode, String> newAliases;
+  private final ColumnShadowing shadowing;
 
-  private TableRenamer(IdentityHashMap<ObjectNode, String> newAliases) {
+  private TableRenamer(IdentityHashMap<ObjectNode, String> newAliases, ColumnShadowing shadowing) {
+    this.shadowing = shadowing;
     this.newAliases = newAliases;
   }
 
   /**
    * Applies {@code newAliases}. Without the schema, a lone alias may be a column or a whole row, so
-   * it cannot be updated. If it could denote a renamed item, only that item keeps the old alias;
-   * none does if it could denote several.
+   * it cannot be updated. If it could denote a renamed item, only that item keeps the old alias. If
+   * it could denote several, or one of {@code shadowedItems}, only the items of subqueries keep it,
+   * for which it would otherwise bind to an outer column.
    */
-  static void renameTables(JsonNode query, IdentityHashMap<ObjectNode, String> newAliases) {
+  static void renameTables(
+      JsonNode query,
+      IdentityHashMap<ObjectNode, String> newAliases,
+      Set<JsonNode> shadowedItems,
+      ColumnShadowing shadowing) {
     if (newAliases.isEmpty()) {
       return;
     }
-    ListMultimap<String, ObjectNode> rowSources = findRowSources(query);
+    Set<JsonNode> nestedItems = Sets.newIdentityHashSet();
+    ListMultimap<String, ObjectNode> rowSources = findRowSources(query, nestedItems);
     rowSources
         .asMap()
         .values()
@@ -57,13 +89,21 @@ final class TableRenamer {
     }
     IdentityHashMap<ObjectNode, String> keptAliases = new IdentityHashMap<>();
     for (Collection<ObjectNode> items : rowSources.asMap().values()) {
-      if (items.stream().map(item -> requireNonNull(allAliases.get(item))).distinct().count()
-          == 1) {
-        items.forEach(item -> keptAliases.put(item, Ast.getText(item, "alias")));
-      }
+      boolean isUnambiguous =
+          items.stream().map(item -> requireNonNull(allAliases.get(item))).distinct().count() == 1
+              && items.stream().noneMatch(shadowedItems::contains);
+      items.stream()
+          .filter(item -> isUnambiguous || nestedItems.contains(item))
+          .forEach(item -> keptAliases.put(item, Ast.getText(item, "alias")));
     }
-    new TableRenamer(allAliases).applyAliases(query);
-    new TableRenamer(keptAliases).applyAliases(query);
+    new TableRenamer(allAliases, shadowing).applyAliases(query);
+    new TableRenamer(keptAliases, shadowing).applyAliases(query);
+  }
+
+  /** Receives a qualified column's table, its FROM items, and the items of the scopes inside. */
+  @FunctionalInterface
+  interface QualifiedColumnVisitor {
+    void visitColumn(TableName table, List<ObjectNode> items, List<ObjectNode> innerItems);
   }
 
   /**
@@ -73,7 +113,7 @@ final class TableRenamer {
   static void visitQualifiedColumns(
       JsonNode query,
       BiPredicate<TableName, JsonNode> isCandidate,
-      BiConsumer<TableName, List<ObjectNode>> visitor) {
+      QualifiedColumnVisitor visitor) {
     visitNode(
         query,
         new Scope(new ArrayList<>(), null),
@@ -81,14 +121,20 @@ final class TableRenamer {
           List<String> path = Ast.getTexts(node.path("column_names"));
           if (path.size() >= 3) {
             TableName table = new TableName(path.get(0), path.get(1));
-            visitor.accept(
-                table, findRelations(table.name(), scope, item -> isCandidate.test(table, item)));
+            List<ObjectNode> items =
+                findRelations(table.name(), scope, item -> isCandidate.test(table, item));
+            visitor.visitColumn(
+                table, items, items.isEmpty() ? List.of() : scope.listInnerItems(items.getFirst()));
           }
         });
   }
 
-  /** Returns the FROM items that each lone name would denote if no column had that name. */
-  private static ListMultimap<String, ObjectNode> findRowSources(JsonNode query) {
+  /**
+   * Returns the FROM items that each lone name would denote if no column had that name. Adds to
+   * {@code nestedItems} each that is the only match, in a subquery that sees outer items.
+   */
+  private static ListMultimap<String, ObjectNode> findRowSources(
+      JsonNode query, Set<JsonNode> nestedItems) {
     ListMultimap<String, ObjectNode> sources = ArrayListMultimap.create();
     visitNode(
         query,
@@ -101,7 +147,11 @@ final class TableRenamer {
                   : Ast.hasClass(node, "FUNCTION") && node.at("/qualified_name/path").size() == 2
                       ? Ast.getText(node, "schema")
                       : "";
-          sources.putAll(Identifiers.normalize(name), findRelations(name, scope));
+          List<ObjectNode> items = findRelations(name, scope);
+          sources.putAll(Identifiers.normalize(name), items);
+          if (items.size() == 1 && scope.findOwner(items.getFirst()).hasOuterItems()) {
+            nestedItems.add(items.getFirst());
+          }
         });
     return sources;
   }
@@ -128,6 +178,10 @@ final class TableRenamer {
           });
     } else {
       node.forEach(element -> visitNode(element, scope, visitor));
+    }
+    if (Ast.isSemiOrAntiJoin(node)) {
+      // Only the join's condition sees its right side.
+      scope.relations.removeIf(Equivalence.identity().equivalentTo(node.path("right")));
     }
     if (Ast.isRelation(node)) {
       scope.relations.add((ObjectNode) node);
@@ -161,7 +215,24 @@ final class TableRenamer {
           "the table name %s is ambiguous; add its dataset, or give each table an alias"
               .formatted(qualifier));
     }
-    return matches.stream().findFirst().map(newAliases::get);
+    Optional<String> newAlias = matches.stream().findFirst().map(newAliases::get);
+    newAlias.ifPresent(
+        alias -> checkShadowing(qualifier, alias, scope.listInnerItems(matches.getFirst())));
+    return newAlias;
+  }
+
+  /** Refuses to replace {@code qualifier} with {@code alias} if an inner name captures either. */
+  private void checkShadowing(String qualifier, String alias, List<ObjectNode> innerItems) {
+    for (String name : List.of(qualifier, alias)) {
+      if (shadowing.mayDefineColumn(innerItems, name)
+          || innerItems.stream()
+              .anyMatch(item -> Ascii.equalsIgnoreCase(newAliases.getOrDefault(item, ""), name))) {
+        throw Ast.createError(
+            "the name %s is ambiguous between an outer table and a table or column of a subquery; give each table an alias"
+                .formatted(name));
+      }
+      shadowing.addOuterQualifier(innerItems, name);
+    }
   }
 
   /** Returns the items with {@code alias} in the innermost scope that has any. */

@@ -59,7 +59,8 @@ final class TemplateCompiler {
                         table.name(),
                         table.describe(),
                         usage.findColumnNames(table.node()),
-                        pushdown.getCondition(table.node())))
+                        pushdown.getCondition(table.node()),
+                        references.getOuterQualifiers(table.node())))
             .toList();
     Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
     Ast.listNodes(query).forEach(RandomFilters::rewriteFilters);

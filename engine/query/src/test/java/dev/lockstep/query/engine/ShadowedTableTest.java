@@ -7,7 +7,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.query.QueryContext;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** References from a subquery that has a table or column with the name of an outer table. */
 final class ShadowedTableTest extends EngineTestBase {
@@ -41,18 +40,12 @@ final class ShadowedTableTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-column-named-like-table.md",
-      withExceptions = AssertionError.class)
   void prefersAQualifiedTableToAnInnerStruct() {
     assertThat(query("SELECT (SELECT a.t.id FROM (SELECT {id: 44} AS t)) FROM a.t ORDER BY 1"))
         .isEqualTo("1;2;3");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-column-named-like-table.md",
-      withExceptions = AssertionError.class)
   void prefersAnInnerRowToAnOuterColumn() {
     assertThat(
             query(

@@ -56,6 +56,13 @@ final class MergeExecutor {
   }
 
   long execute(Merge merge) {
+    // The select list of the change query would accept them, and unnest changes its row count.
+    if (listClauseFragments(merge).stream().anyMatch(SqlFragment::hasUnnestOrWindowCall)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "table %s: the clauses of a MERGE can call unnest or a window function only in a subquery; call it in the source"
+              .formatted(query.table().name()));
+    }
     WithClause with =
         SharedCtes.storeShared(
             session, query.findWithClause(), List.of(merge.source()), listClauseFragments(merge));

@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.sql;
 
+import static dev.lockstep.transaction.sql.ColumnTracer.isAt;
+
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.Functions;
@@ -7,6 +9,7 @@ import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -15,6 +18,10 @@ import java.util.stream.IntStream;
  * semicolons, so it cannot change the structure of a statement that embeds it in parentheses.
  */
 public record SqlFragment(List<Token> tokens) {
+  /** The last two are macros that expand to unnest. */
+  private static final Set<String> UNNEST_FUNCTIONS =
+      Set.of("unnest", "unlist", "generate_subscripts", "regexp_split_to_table");
+
   public SqlFragment {
     tokens = List.copyOf(tokens);
   }
@@ -55,6 +62,31 @@ public record SqlFragment(List<Token> tokens) {
     return mayHaveSubquery()
         || hasCall(Functions::isVolatile)
         || tokens.stream().anyMatch(ConstantFolder::isSessionKeyword);
+  }
+
+  /** Returns whether the fragment has an unnest or a window function outside its subqueries. */
+  public boolean hasUnnestOrWindowCall() {
+    int index = 0;
+    while (index < tokens.size()) {
+      if (isAt(tokens, index, "(") && isQuery(ColumnTracer.getContent(tokens, index))) {
+        index = ColumnTracer.findEnd(tokens, index);
+      } else if (isAt(tokens, index, "OVER") && isAt(tokens, index - 1, ")")) {
+        return true;
+      } else if (isAt(tokens, index + 1, "(")
+          && UNNEST_FUNCTIONS.contains(ColumnTracer.getName(tokens.get(index)))) {
+        return true;
+      } else {
+        index++;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isQuery(List<Token> tokens) {
+    return isAt(tokens, 0, "SELECT", "FROM", "WITH", "VALUES", "PIVOT", "UNPIVOT")
+        || (isAt(tokens, 0, "(")
+            && isAt(
+                tokens, ColumnTracer.findEnd(tokens, 0), "UNION", "EXCEPT", "INTERSECT", "ORDER"));
   }
 
   private boolean hasCall(Predicate<String> isFunction) {
