@@ -49,6 +49,8 @@ Until it is rewritten, a file that is not decoded has no upper bound for a float
 no bounds for a column whose least or greatest value exceeds 128 bytes. A conflict check reads its keys, and compaction
 reads its strings once more to learn their size. These were not measured.
 
+The decoding first delayed other requests; see bug-staged-files-decoded-outside-load-queue.md.
+
 ## Tests
 
 `ExternalFilesTest.ignoresFalseBoundsOfStagedFile` failed without the fix. It replaces a test that expected a refusal.

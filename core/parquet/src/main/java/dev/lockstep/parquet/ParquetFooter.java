@@ -151,6 +151,11 @@ public final class ParquetFooter {
     return metadata.getNum_rows();
   }
 
+  /** Returns the size of all pages before compression, as the writer reports it. */
+  public long getUncompressedBytes() {
+    return getRowGroups().stream().mapToLong(RowGroup::getTotal_byte_size).sum();
+  }
+
   public List<ParquetColumn> getColumns() {
     return Collections.unmodifiableList(columns);
   }

@@ -7,7 +7,7 @@ import java.util.Optional;
 /** Decodes whole columns of a Parquet file that is in memory. */
 public final class SmallColumns {
   /** Bounds the pages of a column, and separately its binary values. */
-  private static final int MAX_BYTES = 8 << 20;
+  public static final int MAX_BYTES = 8 << 20;
 
   private SmallColumns() {}
 

@@ -2,6 +2,7 @@ package dev.lockstep.staging;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -32,10 +33,14 @@ public final class ClientFiles {
   /** Bounds the time for one file. The stager writes statistics in every file with more values. */
   private static final int MAX_DECODED_VALUE_COUNT = 1 << 19;
 
+  /** A column is held as a page, and twice while its buffer grows. */
+  private static final int COLUMN_COPY_COUNT = 3;
+
   private ClientFiles() {}
 
   /**
-   * Returns the description of {@code file}, whose columns {@code schema} has.
+   * Returns the description of {@code file}, whose columns {@code schema} has. It declares its heap
+   * to the current {@link LoadMemory}.
    *
    * @throws InvalidInputException if the file is malformed or does not fit {@code schema}
    */
@@ -113,6 +118,7 @@ public final class ClientFiles {
     Map<Integer, ColumnBounds> bounds = new HashMap<>();
     Map<Column, ColumnBuffer> keyBuffers = new LinkedHashMap<>();
     long decodedBytes = 0;
+    declareLoad(footer.getUncompressedBytes());
     for (var entry : columns.entrySet()) {
       Column column = entry.getKey();
       Optional<ColumnBuffer> values =
@@ -120,8 +126,10 @@ public final class ClientFiles {
       if (values.isEmpty()) {
         return Optional.empty();
       }
-      bounds.put(column.id(), SmallColumns.computeBounds(values.get()));
+      // The footer counts the values of a dictionary once.
       decodedBytes += values.get().getDecodedBytes();
+      declareLoad(decodedBytes);
+      bounds.put(column.id(), SmallColumns.computeBounds(values.get()));
       if (schema.primaryKey().contains(column.id())) {
         keyBuffers.put(column, values.get());
       }
@@ -130,6 +138,16 @@ public final class ClientFiles {
         new StagedFile(
             describeByBounds(file, new Bounds(bounds)).file().withDecodedBytes(decodedBytes),
             schema.hasPrimaryKey() ? hashUniqueKeys(schema, keyBuffers) : Optional.empty()));
+  }
+
+  private static void declareLoad(long decodedBytes) {
+    LoadMemory memory = LoadMemory.getCurrent();
+    memory.reserveBytes(
+        LoadMemory.Purpose.ROW_GROUPS,
+        COLUMN_COPY_COUNT * (long) Math.clamp(decodedBytes, 0, SmallColumns.MAX_BYTES));
+    if (decodedBytes > RowGroupReader.MAX_SMALL_LOAD_BYTES) {
+      memory.markLarge();
+    }
   }
 
   private static Optional<KeyHashes> hashUniqueKeys(

@@ -14,7 +14,7 @@ final class RowGroupReader {
   private static final long MAX_HEAP_BYTES = 32 << 20;
 
   /** A load of more rows than fit in this size takes turns with other large loads. */
-  private static final long MAX_SMALL_LOAD_BYTES = 4 << 20;
+  static final long MAX_SMALL_LOAD_BYTES = 4 << 20;
 
   private final LoadMemory memory = LoadMemory.getCurrent();
   private final List<Column> columns;

@@ -116,7 +116,7 @@ final class RowLoader {
       // The schema of an outdated file is unknown here, and the sequencer refuses its commit.
       return isOutdated(table, tableId, file)
           ? ClientFiles.describeWithoutSchema(store, file)
-          : ClientFiles.describeFile(store, table.schema(), file);
+          : workspace.runLoad(() -> ClientFiles.describeFile(store, table.schema(), file));
     } catch (InvalidInputException e) {
       throw e.withPosition("table %s, staged file %s".formatted(table.name(), file.location()));
     }
