@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of SQL answers
-- Known issue: Over HTTP, DML rounds a column that it copies through a PIVOT, instead of refusing it, if its name is an element of the IN list or starts with one and an underscore.
 
 ## Symptom
 
@@ -12,11 +11,11 @@
 
 ## Cause
 
-`PivotColumns` takes each element's name, with any suffix after an underscore, for an aggregate's column. It does not know the columns of a stored table.
+`PivotColumns` took each element's name, with any suffix after an underscore, for an aggregate's column. It did not know the columns of a stored table.
 
 ## Fix
 
-It needs the exact names that DuckDB generates, from all IN lists and aggregates, and the source's columns, with which they can collide.
+`SourceDescriber` lets DuckDB bind the PIVOT and its source. Only the columns that the source lacks are aggregates. If either does not bind by itself, none is, so the values must fit exactly.
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-None.
+DML with a PIVOT binds two more queries for each; not measured. The aggregate of a lateral PIVOT, of one that follows a join's condition, or of one named like a column of its source is refused if it does not fit.
 
 ## Tests
 
-`CopiedValueTest.refusesACopiedColumnNamedLikeAPivotElement` is an expected failure.
+All 6 cases of `CopiedValueTest.refusesACopiedColumnNamedLikeAPivotElement` failed without the fix. `roundsAComputedColumnWithAGeneratedName` checks the other direction.

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of SQL answers
-- Known issue: Over HTTP, DML rounds a value that it copies through a struct with a computed field, instead of refusing it if it does not fit its column.
 
 ## Symptom
 
@@ -12,11 +11,13 @@
 
 ## Cause
 
-`ColumnTracer` keeps one flag for each column, so one computed field marks the whole struct.
+`ColumnTracer` keeps one flag for each column, and set it if any token of the expression computed something. So one computed field marked the whole struct.
+The same held for lists and rows, a subscript, the condition of a `CASE` or `if`, and the `WHERE` of a scalar subquery.
 
 ## Fix
 
-`ColumnTracer.Output` needs a flag for each field, kept through stars, unions and nested structs.
+`ValueParts` splits an expression into the parts from which its value can come. A struct, map, row or list counts as computed only if all its elements are,
+so a value of unknown origin must fit exactly. Conditions and subscripts do not count, and a subquery counts by its selected column.
 
 ## Failed attempts
 
@@ -24,8 +25,8 @@ None.
 
 ## Cost
 
-None.
+A computed field beside a copied one is now refused too if it does not fit; `round()` or a cast stores it.
 
 ## Tests
 
-`CopiedValueTest.refusesACopiedFieldBesideAComputedField` is an expected failure.
+All 10 cases of `CopiedValueTest.refusesACopiedValueBesideAComputationThatItDoesNotComeFrom` failed without the fix.

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Assignments of values that the statement does not compute. */
 class CopiedValueTest extends WarehouseTestBase {
@@ -78,7 +77,10 @@ class CopiedValueTest extends WarehouseTestBase {
         "SELECT id, v FROM (SELECT max(COLUMNS(*)) FROM fleet.s)",
         "SELECT id, \"avg(v)\" FROM (SELECT id, avg(v) FROM fleet.s GROUP BY id)",
         "SELECT 2, \"2\" FROM fleet.s PIVOT (avg(v) FOR id IN (2))",
-        "SELECT 2, a FROM (PIVOT fleet.s ON id IN (2 AS a) USING avg(v))"
+        "SELECT 2, a FROM (PIVOT fleet.s ON id IN (2 AS a) USING avg(v))",
+        "SELECT 2, a_mean FROM (PIVOT fleet.s ON id IN (2 AS a) USING avg(v) AS mean, sum(v))",
+        "WITH p AS (FROM fleet.s), q AS (FROM p) SELECT 2, a FROM q r PIVOT (avg(v) FOR id IN (2 AS a)) u",
+        "WITH q AS (SELECT *, 1 AS k FROM fleet.s) PIVOT q ON k IN (1) USING avg(v) GROUP BY id"
       })
   void roundsAComputedColumnWithAGeneratedName(String query) {
     warehouse.execute("INSERT INTO fleet.t (id, n) " + query);
@@ -147,30 +149,44 @@ class CopiedValueTest extends WarehouseTestBase {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-copied-struct-field-rounded.md",
-      withExceptions = AssertionError.class)
-  void refusesACopiedFieldBesideAComputedField() {
-    warehouse.assertRefused(
-        ErrorCode.INVALID_DATA,
-        () ->
-            warehouse.execute(
-                "INSERT INTO fleet.t (n) SELECT p.x FROM (SELECT {'x': v, 'y': id + 1} AS p FROM fleet.s)"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT p.x FROM (SELECT {'x': %s, 'y': id + 1} AS p FROM fleet.s)",
+        "SELECT p.q.x FROM (SELECT {'q': {'x': %s, 'y': id + 1}} AS p FROM fleet.s)",
+        "SELECT p['x'] FROM (SELECT MAP {'x': %s, 'y': id + 1} AS p FROM fleet.s)",
+        "SELECT p[1] FROM (SELECT (%s, id + 1) AS p FROM fleet.s)",
+        "SELECT [%s, id + 1][1] FROM fleet.s",
+        "SELECT p[id - 1] FROM (SELECT id, [%s] AS p FROM fleet.s)",
+        "SELECT (SELECT %s FROM fleet.s WHERE id = t.id + 1) FROM fleet.t",
+        "SELECT CASE WHEN abs(id) < 0 THEN NULL WHEN CASE WHEN true THEN id + 1 END > 0 THEN %s END FROM fleet.s",
+        "SELECT if(abs(id) > 0, %s, NULL) FROM fleet.s",
+        "SELECT CASE k WHEN 3 THEN x END FROM (SELECT id + 1 AS k, %s AS x FROM fleet.s)"
+      })
+  void refusesACopiedValueBesideAComputationThatItDoesNotComeFrom(String query) {
+    String insert = "INSERT INTO fleet.t (n) " + query;
+    warehouse.assertRefused(ErrorCode.INVALID_DATA, () -> warehouse.execute(insert.formatted("v")));
+
+    warehouse.execute(insert.formatted("v * 1"));
+
+    assertThat(warehouse.query("SELECT max(n) FROM fleet.t")).containsExactly("8");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-column-named-like-pivot-element-rounded.md",
-      withExceptions = AssertionError.class)
-  void refusesACopiedColumnNamedLikeAPivotElement() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a_price FROM fleet.p PIVOT (count(*) FOR k IN ('a'))",
+        "SELECT a_price FROM fleet.p PIVOT (count(*) AS price FOR k IN ('a'))",
+        "SELECT a_price FROM (PIVOT fleet.p ON k IN ('a_price') USING count(*))",
+        "SELECT a_price FROM fleet.p, (PIVOT fleet.s ON id IN (2 AS a) USING avg(v))",
+        "WITH q AS (FROM fleet.p) SELECT a_price FROM q PIVOT (count(*) FOR k IN ('a_price'))",
+        "SELECT a_price FROM fleet.s, (FROM (FROM fleet.p WHERE s.id = 2) PIVOT (count(*) FOR k IN ('a_price')))"
+      })
+  void refusesACopiedColumnNamedLikeAPivotElement(String query) {
     warehouse.execute("CREATE TABLE fleet.p AS SELECT 'a' AS k, 7.5 AS a_price");
 
     warehouse.assertRefused(
-        ErrorCode.INVALID_DATA,
-        () ->
-            warehouse.execute(
-                "INSERT INTO fleet.t (n) SELECT a_price FROM fleet.p PIVOT (count(*) FOR k IN ('a'))"));
+        ErrorCode.INVALID_DATA, () -> warehouse.execute("INSERT INTO fleet.t (n) " + query));
   }
 
   private void assertStored(String column, String value, String expected) {

@@ -206,11 +206,13 @@ public final class DmlExecutor {
             || (statement instanceof Delete delete && delete.using() != null)
             || (statement instanceof Merge merge && merge.hasDuplicateName());
     try (TableSession session = workspace.openSession(table)) {
+      ValueOrigins origins =
+          ValueOrigins.analyzeStatement(
+              target,
+              statement,
+              sql -> workspace.getEngine().describe(workspace.getQueryContext(), sql).columns());
       long rowCount =
-          executor.applyAsLong(
-              new ChangeQuery(
-                  table, target, ValueOrigins.analyzeStatement(target, statement), hasOtherTables),
-              session);
+          executor.applyAsLong(new ChangeQuery(table, target, origins, hasOtherTables), session);
       if (rowCount == 0) {
         // No write carries the schema that the statement was bound on.
         workspace.getReads().recordClientDefinitionRead(table);

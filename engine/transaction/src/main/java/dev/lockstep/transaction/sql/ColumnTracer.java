@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Follows column names through subqueries and CTEs, to find the computed ones. It reads tokens and
  * leaves syntax errors to DuckDB. A name that it cannot trace counts as copied.
  */
-record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
+record ColumnTracer(Map<String, List<Output>> ctes, SourceDescriber describer, int depth) {
   /**
-   * A column of the relation {@code qualifier}. Names are normalized, and empty if unknown. One
-   * that ends in a star stands for all names with that prefix.
+   * A column of the relation {@code qualifier}. Names are normalized, and empty if unknown. A star
+   * stands for all names.
    */
   record Output(String qualifier, String name, boolean isComputed) {}
 
@@ -38,8 +38,8 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     "WHERE", "GROUP", "HAVING", "WINDOW", "QUALIFY", "ORDER", "LIMIT", "OFFSET"
   };
 
-  static ColumnTracer create(@Nullable SqlFragment withClause) {
-    ColumnTracer tracer = new ColumnTracer(new HashMap<>(), 0);
+  static ColumnTracer create(@Nullable SqlFragment withClause, SourceDescriber describer) {
+    ColumnTracer tracer = new ColumnTracer(new HashMap<>(), describer, 0);
     if (withClause != null) {
       var _ = tracer.readCtes(withClause.tokens());
     }
@@ -50,7 +50,7 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
     if (depth == MAX_DEPTH) {
       return List.of(STORED_COLUMNS);
     }
-    ColumnTracer inner = new ColumnTracer(new HashMap<>(ctes), depth + 1);
+    ColumnTracer inner = new ColumnTracer(new HashMap<>(ctes), describer.openScope(), depth + 1);
     List<Token> body = isAt(tokens, 0, "WITH") ? inner.readCtes(tokens) : tokens;
     List<Output> outputs = List.of();
     for (List<Token> branch : split(body, "UNION", "EXCEPT", "INTERSECT")) {
@@ -90,10 +90,16 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
       if (pivots.size() > 1) {
         List<Token> clause = pivots.get(1);
         int listIndex = isAt(clause, 1, "NULLS") ? 2 : 0;
-        outputs =
-            PivotColumns.traceClause(
-                this, joined.get(pivots.getFirst().size()), getContent(clause, listIndex), outputs);
         int nameIndex = findEnd(clause, listIndex);
+        int keywordIndex = pivots.getFirst().size();
+        outputs =
+            isAt(joined, keywordIndex, "PIVOT")
+                ? PivotColumns.tracePivot(
+                    describer,
+                    joined.subList(0, keywordIndex + 1 + nameIndex),
+                    pivots.getFirst(),
+                    outputs)
+                : PivotColumns.traceUnpivotClause(this, getContent(clause, listIndex), outputs);
         nameIndex += isAt(clause, nameIndex, "AS") ? 1 : 0;
         alias =
             nameIndex < clause.size() && !startsJoin(clause, nameIndex)
@@ -111,17 +117,28 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
   }
 
   /** Returns whether {@code value} computes something, or refers to a column that is computed. */
-  boolean isComputed(List<Token> value, List<Output> columns) {
+  boolean isComputed(List<Token> expression, List<Output> columns) {
+    ValueParts parts = ValueParts.splitExpression(expression);
+    return hasComputedOperand(parts.operands(), columns)
+        || parts.subqueries().stream()
+            .flatMap(query -> traceQuery(query, columns).stream())
+            .anyMatch(Output::isComputed)
+        || parts.containers().stream().anyMatch(elements -> areAllComputed(elements, columns));
+  }
+
+  /** Which field or element of a container is used is unknown, so it may be any copied one. */
+  private boolean areAllComputed(List<List<Token>> elements, List<Output> columns) {
+    ColumnTracer inner = new ColumnTracer(ctes, describer, depth + 1);
+    return depth < MAX_DEPTH
+        && elements.stream().allMatch(element -> inner.isComputed(element, columns));
+  }
+
+  private static boolean hasComputedOperand(List<Token> value, List<Output> columns) {
     if (ValueOrigins.hasComputation(value)) {
       return true;
     }
     for (int index = 0; index < value.size(); index++) {
-      if (isAt(value, index, "(") && isAt(value, index + 1, "SELECT", "FROM", "WITH")) {
-        if (traceQuery(getContent(value, index), columns).stream().anyMatch(Output::isComputed)) {
-          return true;
-        }
-        index = findEnd(value, index) - 1;
-      } else if (isAt(value, index, "#") && index + 1 < value.size()) {
+      if (isAt(value, index, "#") && index + 1 < value.size()) {
         Integer position = Ints.tryParse(value.get(index + 1).text());
         List<Output> leading = columns.stream().takeWhile(not(STORED_COLUMNS::equals)).toList();
         if (position != null
@@ -156,9 +173,7 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
         .map(Output::name)
         .anyMatch(
             other ->
-                other.endsWith("*")
-                    ? name.startsWith(other.substring(0, other.length() - 1))
-                    : other.isEmpty() && GENERATED_NAME.matcher(name).matches());
+                other.equals("*") || (other.isEmpty() && GENERATED_NAME.matcher(name).matches()));
   }
 
   /**
@@ -189,6 +204,7 @@ record ColumnTracer(Map<String, List<Output>> ctes, int depth) {
         List<Output> outputs = traceQuery(getContent(tokens, index), List.of());
         ctes.put(getName(tokens.get(nameIndex)), renameOutputs(outputs, tokens, nameIndex + 1));
         int end = findEnd(tokens, index);
+        describer.addCte(tokens.subList(nameIndex, end), isAt(tokens, 1, "RECURSIVE"));
         if (!isAt(tokens, end, ",")) {
           return skip(tokens, end);
         }

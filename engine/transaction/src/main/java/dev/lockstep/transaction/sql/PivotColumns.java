@@ -3,7 +3,6 @@ package dev.lockstep.transaction.sql;
 import static dev.lockstep.transaction.sql.ColumnTracer.concat;
 import static dev.lockstep.transaction.sql.ColumnTracer.findClause;
 import static dev.lockstep.transaction.sql.ColumnTracer.getContent;
-import static dev.lockstep.transaction.sql.ColumnTracer.getName;
 import static dev.lockstep.transaction.sql.ColumnTracer.hidePositions;
 import static dev.lockstep.transaction.sql.ColumnTracer.isAt;
 import static dev.lockstep.transaction.sql.ColumnTracer.skip;
@@ -11,7 +10,6 @@ import static dev.lockstep.transaction.sql.ColumnTracer.split;
 
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.ColumnTracer.Output;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The columns of PIVOT and UNPIVOT for {@link ColumnTracer}: those of the source, and new ones. */
@@ -21,10 +19,10 @@ final class PivotColumns {
   /** Traces {@code PIVOT source ON ...} or {@code UNPIVOT source ON ...}. */
   static List<Output> traceStatement(
       ColumnTracer tracer, List<Token> statement, List<Output> outerColumns) {
-    List<Output> source =
-        tracer.traceRelations(split(skip(statement, 1), "ON", "USING").getFirst(), outerColumns);
+    List<Token> relation = split(skip(statement, 1), "ON", "USING").getFirst();
+    List<Output> source = tracer.traceRelations(relation, outerColumns);
     if (isAt(statement, 0, "PIVOT")) {
-      return tracePivot(findClause(statement, "ON", "USING"), source);
+      return tracePivot(tracer.describer(), statement, relation, source);
     }
     List<List<Token>> parts = split(statement, "INTO");
     // The names follow INTO NAME name VALUE.
@@ -33,27 +31,25 @@ final class PivotColumns {
     return traceUnpivot(tracer, findClause(statement, "ON", "INTO"), valueNames, source);
   }
 
-  /** Traces the parentheses {@code (values FOR name IN (...))} that follow {@code keyword}. */
-  static List<Output> traceClause(
-      ColumnTracer tracer, Token keyword, List<Token> content, List<Output> source) {
-    return keyword.matches("PIVOT")
-        ? tracePivot(content, source)
-        : traceUnpivot(
-            tracer,
-            getContent(findClause(content, "IN", "FOR"), 0),
-            listNames(split(content, "FOR").getFirst()),
-            source);
+  /** Traces the parentheses {@code (values FOR name IN (...))} that follow UNPIVOT. */
+  static List<Output> traceUnpivotClause(
+      ColumnTracer tracer, List<Token> content, List<Output> source) {
+    return traceUnpivot(
+        tracer,
+        getContent(findClause(content, "IN", "FOR"), 0),
+        listNames(split(content, "FOR").getFirst()),
+        source);
   }
 
-  /** An aggregate's column is named after an element of the first IN list, with any suffix. */
-  private static List<Output> tracePivot(List<Token> pivots, List<Output> source) {
-    List<Output> aggregates = new ArrayList<>();
-    for (List<Token> element : split(getContent(findClause(pivots, "IN", "FOR"), 0), ",")) {
-      if (!element.isEmpty()) {
-        aggregates.add(new Output("", getName(element.getLast()), true));
-        aggregates.add(new Output("", getName(element.getLast()) + "_*", true));
-      }
-    }
+  /** The aggregates are the columns that DuckDB finds in {@code pivot} and not in its source. */
+  static List<Output> tracePivot(
+      SourceDescriber describer, List<Token> pivot, List<Token> relation, List<Output> source) {
+    List<String> sourceNames = describer.listColumnNames(relation);
+    List<Output> aggregates =
+        describer.listColumnNames(pivot).stream()
+            .filter(name -> !sourceNames.isEmpty() && !sourceNames.contains(name))
+            .map(name -> new Output("", name, true))
+            .toList();
     return hidePositions(concat(source, aggregates));
   }
 

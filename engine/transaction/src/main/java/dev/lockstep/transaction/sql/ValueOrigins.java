@@ -2,12 +2,14 @@ package dev.lockstep.transaction.sql;
 
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.ColumnTracer.Output;
 import dev.lockstep.transaction.sql.DmlStatement.Merge;
 import dev.lockstep.transaction.sql.DmlStatement.Update;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,20 +34,26 @@ public final class ValueOrigins {
   private final ColumnTracer tracer;
   private final List<Output> sourceColumns;
 
-  private ValueOrigins(DmlStatement.Target target, @Nullable SqlFragment relations) {
-    tracer = ColumnTracer.create(target.withClause());
+  private ValueOrigins(
+      DmlStatement.Target target, @Nullable SqlFragment relations, SourceDescriber describer) {
+    tracer = ColumnTracer.create(target.withClause(), describer);
     sourceColumns =
         relations == null ? List.of() : tracer.traceRelations(relations.tokens(), List.of());
   }
 
-  public static ValueOrigins analyzeStatement(DmlStatement.Target target, DmlStatement statement) {
+  /** {@code describeQuery} binds an untrusted query without running it. */
+  public static ValueOrigins analyzeStatement(
+      DmlStatement.Target target,
+      DmlStatement statement,
+      Function<String, List<ResultColumn>> describeQuery) {
     return new ValueOrigins(
         target,
         switch (statement) {
           case Update update -> update.from();
           case Merge merge -> merge.source();
           default -> null;
-        });
+        },
+        new SourceDescriber(describeQuery));
   }
 
   public boolean isComputed(SqlFragment value) {
@@ -109,7 +117,7 @@ public final class ValueOrigins {
             || !(previous.matches("AS") || previous.matches("::") || endsOperand(previous)));
   }
 
-  private static boolean endsOperand(Token token) {
+  static boolean endsOperand(Token token) {
     return token.kind() == Token.Kind.SYMBOL
         ? token.getNestingChange() < 0
         : !isOneOf(token, NON_OPERANDS);
