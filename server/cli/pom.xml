@@ -109,7 +109,7 @@
           </archive>
         </configuration>
         <executions>
-          <!-- For the tests of plug-ins. -->
+          <!-- For the tests of plug-ins and of Spark. -->
           <execution>
             <goals>
               <goal>test-jar</goal>
@@ -117,6 +117,7 @@
             <configuration>
               <includes>
                 <include>**/CommandResult.class</include>
+                <include>**/FaultyProxy*.class</include>
               </includes>
             </configuration>
           </execution>

@@ -252,3 +252,26 @@ def test_postgres_copy_with_key(cluster: Cluster, postgres_proxy: Proxy) -> None
     copy_rows(iter([1, 2]))
 
     assert cluster.read_distances() == [1, 2]
+
+
+def test_postgres_copy_after_conflict(cluster: Cluster, postgres_proxy: Proxy) -> None:
+    def replace_rows(key: str, distances: Iterator[int]) -> None:
+        with psycopg.connect(options=f"-c lockstep.idempotency_key={key}") as connection:
+            connection.execute("DELETE FROM fleet.events")
+            with connection.cursor().copy("COPY fleet.events (distance_m) FROM STDIN") as copy:
+                for distance in distances:
+                    copy.write_row([distance])
+
+    distances = iter([1, 2])
+    postgres_proxy.faults += [cluster.add_rival_event, None]
+
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        replace_rows("replace-1", distances)
+    assert cluster.read_distances() == [100]
+    with pytest.raises(psycopg.OperationalError, match="connection"):
+        replace_rows("replace-2", iter([1, 2]))
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        replace_rows("replace-2", distances)
+    replace_rows("replace-2", iter([1, 2]))
+
+    assert cluster.read_distances() == [1, 2]

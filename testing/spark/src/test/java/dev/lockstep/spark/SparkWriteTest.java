@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterators;
+import dev.lockstep.cli.javaclient.FaultyProxy;
 import dev.lockstep.client.Committed;
+import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Query;
 import dev.lockstep.client.StagedRows;
 import dev.lockstep.client.StagingHandle;
+import dev.lockstep.client.Transaction;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.storage.S3Credentials;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -79,6 +85,33 @@ final class SparkWriteTest extends SparkTestBase {
         .isInstanceOfSatisfying(
             LockstepException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.IDEMPOTENCY_KEY_REUSED));
+    assertThat(client.query(Query.of("SELECT count(*), sum(id)::BIGINT FROM " + table)).getRows())
+        .containsExactly(List.of(100L, 5050L));
+  }
+
+  @Test
+  void commitsOnceAfterALostResponse() throws IOException {
+    String table = createDataset() + ".events";
+    commitSql("CREATE TABLE %s (id BIGINT)".formatted(table));
+    Dataset<Row> frame = spark.range(1, 101, 1, 4).toDF();
+    Consumer<Transaction> body =
+        transaction -> transaction.append(stageFrame(frame, transaction.createStagingHandle(table)));
+    FaultyProxy.Fault fault =
+        (request, isResponse) -> isResponse && request.equals("POST /v1/commits");
+
+    try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), fault);
+        LockstepClient proxied =
+            LockstepClient.create(
+                config
+                    .withUrls(List.of(proxy.getUrl()))
+                    .withTimeouts(config.requestTimeout(), Duration.ZERO))) {
+      assertThatThrownBy(() -> proxied.runTransaction(table, body))
+          .isInstanceOfSatisfying(
+              LockstepException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+    }
+
+    assertThat(client.runTransaction(table, body).replayed()).isTrue();
     assertThat(client.query(Query.of("SELECT count(*), sum(id)::BIGINT FROM " + table)).getRows())
         .containsExactly(List.of(100L, 5050L));
   }

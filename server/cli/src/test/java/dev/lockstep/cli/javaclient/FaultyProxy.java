@@ -15,9 +15,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Forwards requests to a node, and drops the connection at chosen steps. */
-final class FaultyProxy implements AutoCloseable {
+public final class FaultyProxy implements AutoCloseable {
   /** Decides whether to drop a request, such as {@code POST /v1/commits}, or its response. */
-  interface Fault {
+  public interface Fault {
     boolean drops(String request, boolean isResponse);
   }
 
@@ -31,7 +31,7 @@ final class FaultyProxy implements AutoCloseable {
   private final URI node;
   private final Fault fault;
 
-  FaultyProxy(URI node, Fault fault) throws IOException {
+  public FaultyProxy(URI node, Fault fault) throws IOException {
     this.node = node;
     this.fault = fault;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -40,7 +40,7 @@ final class FaultyProxy implements AutoCloseable {
     server.start();
   }
 
-  URI getUrl() {
+  public URI getUrl() {
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
   }
 
