@@ -12,6 +12,7 @@ import dev.lockstep.storeserver.replication.LocalMember;
 import dev.lockstep.storeserver.replication.Topology;
 import dev.lockstep.storeserver.request.SignatureVerifier;
 import dev.lockstep.storeserver.s3.S3Handler;
+import dev.lockstep.storeserver.s3.StoreMatcher;
 import dev.lockstep.storeserver.traffic.RequestCounters;
 import dev.lockstep.storeserver.traffic.TrafficShaper;
 import java.io.IOException;
@@ -79,7 +80,7 @@ public final class StoreServer implements AutoCloseable {
             new PeerHandler(member, peerProtocol, topology.selfIndex()),
             new AdminHandler(member, disk, counters, shaper, config.secretAccessKey()),
             new S3Handler(
-                topology.memberCount(),
+                StoreMatcher.open(topology.memberCount(), disk),
                 member.getKeyspace(),
                 disk.getFiles(),
                 verifier,

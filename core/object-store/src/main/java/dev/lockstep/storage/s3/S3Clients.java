@@ -73,7 +73,8 @@ final class S3Clients {
                 override ->
                     override
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
-                        .addExecutionInterceptor(interceptor));
+                        .addExecutionInterceptor(interceptor)
+                        .addExecutionInterceptor(new StoreIdInterceptor()));
     S3Credentials credentials = config.credentials();
     if (credentials != null) {
       builder.credentialsProvider(

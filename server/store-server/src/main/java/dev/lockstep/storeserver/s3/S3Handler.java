@@ -1,7 +1,6 @@
 package dev.lockstep.storeserver.s3;
 
 import com.google.common.io.ByteStreams;
-import com.google.common.primitives.Ints;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.storeserver.disk.ContentFiles;
 import dev.lockstep.storeserver.replication.DamagedContentException;
@@ -30,9 +29,8 @@ import org.slf4j.LoggerFactory;
 public final class S3Handler extends Handler.Abstract {
   private static final Logger LOG = LoggerFactory.getLogger(S3Handler.class);
   private static final long MAX_DISCARDED_BYTES = 32 << 20;
-  private static final String MEMBER_COUNT_HEADER = "x-lockstep-member-count";
 
-  private final int memberCount;
+  private final StoreMatcher matcher;
   private final SignatureVerifier verifier;
   private final TrafficShaper shaper;
   private final RequestCounters counters;
@@ -42,14 +40,14 @@ public final class S3Handler extends Handler.Abstract {
   private final MultipartOperations uploads;
 
   public S3Handler(
-      int memberCount,
+      StoreMatcher matcher,
       Keyspace keyspace,
       ContentFiles files,
       SignatureVerifier verifier,
       TrafficShaper shaper,
       RequestCounters counters,
       InstantSource wallClock) {
-    this.memberCount = memberCount;
+    this.matcher = matcher;
     this.verifier = verifier;
     this.shaper = shaper;
     this.counters = counters;
@@ -95,8 +93,8 @@ public final class S3Handler extends Handler.Abstract {
   private void serveRequest(Request httpRequest, Response response) throws IOException {
     S3Request request = S3Request.parse(httpRequest);
     Exchange exchange = new Exchange(request, verifier.verifyRequest(request), response);
-    checkMemberCount(request);
-    response.getHeaders().put(MEMBER_COUNT_HEADER, memberCount);
+    matcher.checkRequest(request);
+    matcher.addHeaders(response);
     Operation operation = Operation.classifyRequest(request);
     counters.countRequest(operation.getRequestType());
     if (!shaper.admitRequest(operation.getRequestType(), request.path())) {
@@ -121,18 +119,6 @@ public final class S3Handler extends Handler.Abstract {
       case LIST_UPLOADS -> exchange.sendDocument(listings.listUploads(request));
       case CREATE_BUCKET, HEAD_BUCKET -> response.setStatus(HttpStatus.OK_200);
       case GET_BUCKET_LOCATION -> exchange.sendDocument(new XmlDocument("LocationConstraint"));
-    }
-  }
-
-  /** A client that has seen more members takes this process for one of another store. */
-  private void checkMemberCount(S3Request request) {
-    Integer expectedCount = Ints.tryParse(String.valueOf(request.findHeader(MEMBER_COUNT_HEADER)));
-    if (expectedCount != null && expectedCount > memberCount) {
-      String message =
-          "the client uses a store of %d members, but this process has %d; correct its `members`"
-              .formatted(expectedCount, memberCount);
-      LOG.warn("Refused a request: {}", message);
-      throw new S3Error(Code.SERVICE_UNAVAILABLE, message);
     }
   }
 
