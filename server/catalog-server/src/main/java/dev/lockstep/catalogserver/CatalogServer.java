@@ -48,6 +48,7 @@ public final class CatalogServer implements AutoCloseable {
     DataDirectory.createRoot(config.dataDirectory());
     lockDirectory(config.dataDirectory(), resources);
     dataDirectory = new DataDirectory(config.dataDirectory(), stepListener);
+    dataDirectory.checkMemberCount(config.members().size());
     security = new MemberSecurity(config);
     resources.register(security::close);
     guard = new StartupGuard(config, dataDirectory, new GuardClient(config.members(), security));

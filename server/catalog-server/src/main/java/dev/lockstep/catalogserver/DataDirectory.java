@@ -20,6 +20,7 @@ import java.util.Optional;
  * retired/    the previous history, kept until the member has caught up
  * scratch/    incomplete copies and deletions, discarded at start-up
  * bootstrap   an operator's request to create a new catalog
+ * members-N   an empty file: this member has joined a catalog of N members
  * </pre>
  *
  * <p>The member's history is {@code current} if that holds one, and {@code retired} otherwise.
@@ -78,6 +79,18 @@ final class DataDirectory {
     }
   }
 
+  /** The root entry fixes the number of witnesses, so a catalog cannot change its size. */
+  void checkMemberCount(int memberCount) throws IOException {
+    for (int otherCount : CatalogServerConfig.MEMBER_COUNTS) {
+      if (otherCount != memberCount && Files.exists(getMemberCountFile(otherCount))) {
+        throw new IOException(
+            ("dataDirectory=%s belongs to a catalog of %d members, not %d; to change that number,"
+                    + " bootstrap an empty catalog and run 'lockstep catalog restore'")
+                .formatted(root, otherCount, memberCount));
+      }
+    }
+  }
+
   HistoryFiles getCurrent() {
     return current;
   }
@@ -130,12 +143,17 @@ final class DataDirectory {
   }
 
   /** Deletes what only a member that has not caught up needs. */
-  synchronized void completeStartup(String catalogId) throws IOException {
+  synchronized void completeStartup(String catalogId, int memberCount) throws IOException {
     current.writeCatalogId(catalogId);
+    Files.write(getMemberCountFile(memberCount), new byte[0]);
     Files.deleteIfExists(root.resolve(BOOTSTRAP_FILE));
     HistoryFiles.syncPath(root);
     stepListener.onStepCompleted("delete bootstrap request");
     discard(retired);
+  }
+
+  private Path getMemberCountFile(int memberCount) {
+    return root.resolve("members-" + memberCount);
   }
 
   private Optional<History> readCurrentHistory() throws IOException {

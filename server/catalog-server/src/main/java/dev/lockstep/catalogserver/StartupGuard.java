@@ -88,7 +88,8 @@ final class StartupGuard {
           Thread.sleep(POLL_INTERVAL);
         }
       }
-      dataDirectory.completeStartup(catalogId.get().value().toStringUtf8());
+      dataDirectory.completeStartup(
+          catalogId.get().value().toStringUtf8(), config.members().size());
     }
   }
 

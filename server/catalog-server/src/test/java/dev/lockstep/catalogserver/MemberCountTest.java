@@ -1,0 +1,36 @@
+package dev.lockstep.catalogserver;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+/** The root entry fixes the number of witnesses, so the number of members must not change. */
+final class MemberCountTest extends EnsembleTest {
+  @Test
+  void refusesAnotherMemberCountAndKeepsItsData() throws Exception {
+    ensemble = LoopbackEnsemble.bootstrap(directory, 3);
+    writeEntry(0);
+    ensemble.stopAll();
+
+    for (int memberCount : new int[] {1, 5}) {
+      try (LoopbackEnsemble resized = new LoopbackEnsemble(directory, memberCount, null)) {
+        assertThatThrownBy(() -> resized.startMember(0))
+            .hasMessageContainingAll("catalog of 3 members", "catalog restore");
+      }
+    }
+
+    assertRecoversAllWrites();
+  }
+
+  @Test
+  void acceptsCorrectedMemberCountIfItNeverJoined() throws Exception {
+    ensemble = new LoopbackEnsemble(directory, 3, null);
+    assertWaits(ensemble.startMember(0), "is unreachable");
+    ensemble.stopAll();
+
+    ensemble = LoopbackEnsemble.bootstrap(directory, 1);
+
+    writeEntry(0);
+    assertRecoversAllWrites();
+  }
+}
