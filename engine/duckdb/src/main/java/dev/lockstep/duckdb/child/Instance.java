@@ -51,6 +51,7 @@ final class Instance implements AutoCloseable {
       root = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
       rowSources.register(root);
       LegacyMatchFunction.registerFunction(root);
+      StoredJsonFunction.registerFunction(root);
       DialectFunctions.registerFunctions(root);
       // I/O threads cost a short statement more than they gain; see journal/query-binding.md.
       // Encryption is the only integrity check that spill files can have. It protects no secret,

@@ -141,7 +141,7 @@ final class TableRewriter {
     try {
       return writeWithDuckDb(schema.columns());
     } catch (LockstepException e) {
-      // Earlier releases stored JSON that DuckDB's cast refuses. As text, it is copied unchanged.
+      // Earlier releases stored JSON that DuckDB cannot read back from a JSON column of its output.
       List<Column> textColumns = Lists.transform(schema.columns(), TableRewriter::replaceJsonType);
       if (e.getCode() != ErrorCode.INVALID_SQL || textColumns.equals(schema.columns())) {
         throw e;

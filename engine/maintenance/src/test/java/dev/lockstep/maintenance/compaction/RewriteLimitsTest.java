@@ -39,7 +39,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a table holds can be rewritten, into files of bounded size. */
 class RewriteLimitsTest {
@@ -294,9 +293,6 @@ class RewriteLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-stored-json-surrogate-fails-queries.md",
-      withExceptions = LockstepException.class)
   void passesStoredJsonWithUnpairedSurrogateToDuckDb() {
     TableName table = createTableWithUnpairedSurrogate();
 

@@ -8,6 +8,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowSource;
+import dev.lockstep.duckdb.StoredValues;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
@@ -95,11 +96,9 @@ final class ParquetSources {
                 columns.stream()
                     .map(
                         column ->
-                            SqlLiterals.cast(
-                                    storedIds.contains(column.id())
-                                        ? column.getPhysicalName()
-                                        : "NULL",
-                                    column.type())
+                            (storedIds.contains(column.id())
+ ? StoredValues.renderCast(column.getPhysicalName(), column.type())
+ : SqlLiterals.cast("NULL", column.type()))
                                 + " AS "
                                 + column.getPhysicalName())
                     .collect(joining(", ")),

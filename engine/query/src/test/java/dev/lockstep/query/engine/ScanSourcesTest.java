@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two ways in which DuckDB reads a scan: as batches from Java, and as local Parquet files. */
 final class ScanSourcesTest extends EngineTestBase {
@@ -117,6 +118,38 @@ final class ScanSourcesTest extends EngineTestBase {
     assertThat(query("SELECT [bit_xor(padding) IS NOT NULL] FROM f.t")).isEqualTo("[true]");
     engine.close();
     assertThat(directory.resolve("engine-0/query-cache/temporary")).isEmptyDirectory();
+  }
+
+  /** Earlier releases stored such values. The larger table is read from Parquet files. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, FILE_COUNT})
+  void passesJsonWithAnUnpairedSurrogateUnchanged(int fileCount) throws IOException {
+    warehouse.createTable("f.t", "id INTEGER, j JSON");
+    TableSchema schema = warehouse.getTable("f.t").getSchema();
+    String unpaired = "{\"text\": \"cut at \\ud83d\"}";
+    Random random = new Random(1);
+    List<Object[]> rows =
+        IntStream.range(0, FILE_ROW_COUNT)
+            .mapToObj(id -> row(id, id == 7 ? unpaired : id == 8 ? null : "[%d, %d]".formatted(id, random.nextLong())))
+            .toList();
+    EntryContent file =
+        new EntryContent.Rows(warehouse.stageFile(schema, schema.columns(), rows, FILE_ROW_COUNT));
+    warehouse.write("f.t", Collections.nCopies(fileCount, file).toArray(EntryContent[]::new));
+
+    try (InternalSession session = engine.openSession(createContext())) {
+      String sql =
+          session.bindSelect(
+              "SELECT typeof(first(j)), max(j), count(j), sum((CASE WHEN id <> 7 THEN j ->> 0 END)::INT) FROM f.t",
+              List.of());
+
+      assertThat(listCacheFiles().isEmpty()).isEqualTo(fileCount == 1);
+      assertThat(format(session.query(sql).readAllRows()))
+          .isEqualTo(
+              "JSON,%s,%d,%d",
+              unpaired,
+              fileCount * (FILE_ROW_COUNT - 1),
+              fileCount * (LongStream.range(0, FILE_ROW_COUNT).sum() - 7 - 8));
+    }
   }
 
   @ParameterizedTest

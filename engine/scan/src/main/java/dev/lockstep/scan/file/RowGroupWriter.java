@@ -23,9 +23,12 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
@@ -73,11 +76,7 @@ public final class RowGroupWriter {
     for (int index : indexes) {
       int id = source.columnIds()[index];
       schema.add(
-          source
-              .columns()
-              .get(index)
-              .getElement()
-              .deepCopy()
+          copyElement(source.columns().get(index).getElement())
               .setName(Column.getPhysicalName(id))
               .setField_id(id));
     }
@@ -99,6 +98,17 @@ public final class RowGroupWriter {
     Set<Integer> storedIds =
         ImmutableSortedSet.copyOf(Lists.transform(indexes, index -> source.columnIds()[index]));
     return new ParquetSplit(path, storedIds, key.layout(), rowCount, deletedRows, checksum);
+  }
+
+  /** JSON becomes a string, or DuckDB would refuse values that earlier releases have stored. */
+  private static SchemaElement copyElement(SchemaElement element) {
+    boolean isJson =
+        element.getConverted_type() == ConvertedType.JSON
+            || (element.isSetLogicalType() && element.getLogicalType().isSetJSON());
+    SchemaElement copy = element.deepCopy();
+    return isJson
+        ? copy.setConverted_type(ConvertedType.UTF8).setLogicalType(LogicalType.STRING(new StringType()))
+        : copy;
   }
 
   /** Returns the CRC-32C of the file. */

@@ -7,7 +7,9 @@ import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
@@ -51,7 +53,7 @@ final class Materializer {
   Optional<DataFile> writeLiveRows(
       ExportPrefix prefix, Snapshot snapshot, Table table, List<FileEntry> inputs) {
     TableSchema schema = table.getSchema();
-    List<Column> columns = schema.columns().stream().map(IcebergTypes::getExportedColumn).toList();
+    List<Column> columns = schema.columns().stream().map(Materializer::getWrittenColumn).toList();
     permits.acquireUninterruptibly();
     try (InternalSession session =
         engine.openSession(QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL))) {
@@ -79,6 +81,13 @@ final class Materializer {
     } finally {
       permits.release();
     }
+  }
+
+  /** DuckDB validates a Parquet column of JSON, and earlier releases stored values that fail. */
+  private static Column getWrittenColumn(Column column) {
+    return column.type().kind() == TypeKind.JSON
+        ? new Column(column.id(), column.name(), ColumnType.of(TypeKind.VARCHAR), column.nullable())
+        : IcebergTypes.getExportedColumn(column);
   }
 
   private static boolean hidesNegativeZero(TableSchema schema, DataFile description, Path file) {
