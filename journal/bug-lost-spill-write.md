@@ -2,9 +2,8 @@
 
 - Ids: N10
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an earlier developer (a model), who listed it as a known bug; an independent tester reproduced it
-- Known issue: If a node's disk silently loses a write to a reused block of a DuckDB spill file, a statement that exceeds its memory can return or commit wrong rows.
 
 ## Symptom
 
@@ -16,7 +15,10 @@ As DuckDB's `temporary_file_manager.cpp` and `DecryptTemporaryBuffer` show, each
 
 ## Fix
 
-DuckDB must authenticate the block's id, or keep its tag in memory. The spill I/O is native code, so Lockstep would need its own build of DuckDB.
+`SpillTags` keeps the nonce and tag of each slot in memory, and gives DuckDB those instead of the stored ones. Only the block that was last written to a slot then authenticates, and any other fails its statement with a retryable error.
+
+DuckDB has no interface for this. It transfers those 32 bytes in a `pwrite` or `pread` of their own, so `ImportTable` replaces the two entries in the import table of DuckDB's library with Java functions.
+That happens once, at the start of the child process, and changes no other library. A DuckDB release that imports other functions fails that start, and one that stores its tags differently fails the test.
 
 ## Failed attempts
 
@@ -30,8 +32,10 @@ Turning spilling off was rejected without a trial: every sort, join or write abo
 
 ## Cost
 
-None so far.
+About 100 bytes of the child's heap for each spilled block of 32 to 256 KiB, and a call into Java for each `pread` and `pwrite` of DuckDB. That call can overwrite `errno`, so the logged reason for a disk error may be wrong.
+A large grouping with `query-memory=512MiB` took 21.8, 11.4 and 10.2 s, and 21.4, 10.1 and 8.3 s with `989b95bc`, on an overloaded machine.
+It was run only on x86-64. The library for AArch64 imports the same two functions.
 
 ## Tests
 
-`ProcessFailureTest.failsAStatementWhoseSpillFileHasAnOlderBlock` is expected to fail. It copies one slot over another, and the statement succeeds. `known_lost_spill_write_gives_wrong_answer.py` was not run again.
+`ProcessFailureTest.failsAStatementWhoseSpillFileHasAnOlderBlock` failed without the fix, and `readsBlocksFromReusedSpillSlots` is its control. `known_lost_spill_write_gives_wrong_answer.py` holds.

@@ -2,9 +2,8 @@
 
 - Ids: storage-7
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing stored rows
-- Known issue: A JSON value with the escape of an unpaired surrogate, which earlier releases accepted, makes an UPDATE of its row, an Iceberg export or a query in DuckDB that reads it fail until the row is deleted or upserted.
 
 ## Symptom
 
@@ -13,12 +12,14 @@ releases stored such values. The Java executor returns them, and a DELETE by a s
 
 ## Cause
 
-The driver's table functions cannot return JSON, so `RowSource` casts text to JSON, and that cast validates it.
+The driver's table functions cannot return JSON, so `RowSource` cast text to JSON, and that cast validates it. DuckDB's Parquet reader, which large scans use, validates a JSON column too.
 
 ## Fix
 
-It needs a cast to JSON without validation, or a table function of that type. Replacing the escape would change a stored
-value.
+DuckDB's JSON is VARCHAR with an alias, which its C API can set. `StoredJsonFunction` returns its argument with that type, and both kinds of scan use it instead of the cast.
+The local Parquet copies, and the files that an Iceberg export writes, declare such a column as a string.
+
+A function that parses the value, such as `->>`, still refuses it as malformed JSON, and names it. Replacing the escape would change a stored value.
 
 ## Failed attempts
 
@@ -27,8 +28,9 @@ On DuckDB 2.0.0, every route from text to JSON validated the value or changed it
 
 ## Cost
 
-None so far.
+A large scan of JSON took 1.62, 0.71 and 0.73 s, and 0.97, 0.57 and 0.62 s with `989b95bc`, on an overloaded machine.
 
 ## Tests
 
-`RewriteLimitsTest.passesStoredJsonWithUnpairedSurrogateToDuckDb` is expected to fail.
+`RewriteLimitsTest.passesStoredJsonWithUnpairedSurrogateToDuckDb` failed without the fix. `ScanSourcesTest.passesJsonWithAnUnpairedSurrogateUnchanged` covers both kinds of scan.
+On a warehouse in which `989b95bc` had stored such values, UPDATE, MERGE, INSERT and CREATE TABLE AS succeeded, and the values that were read afterwards were unchanged. No Iceberg export of one was run.

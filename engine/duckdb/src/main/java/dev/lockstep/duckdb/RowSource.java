@@ -55,7 +55,8 @@ public record RowSource(
     for (Column column : columns) {
       String name = Identifiers.quote(column.name());
       switch (column.type().kind()) {
-        case UUID, JSON -> conversions.add(StoredValues.renderCast(name, column.type()) + " AS " + name);
+        case UUID, JSON ->
+            conversions.add(StoredValues.renderCast(name, column.type()) + " AS " + name);
         case BLOB -> conversions.add("from_base64(" + name + ") AS " + name);
         default -> {}
       }

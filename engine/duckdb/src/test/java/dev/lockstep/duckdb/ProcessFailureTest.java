@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements that end their DuckDB process, and the statements beside them. */
 final class ProcessFailureTest {
@@ -143,7 +142,6 @@ final class ProcessFailureTest {
 
   /** A lost write leaves another authentic block in a slot, as this copy does. */
   @Test
-  @ExpectedToFail(value = "journal/bug-lost-spill-write.md", withExceptions = AssertionError.class)
   void failsAStatementWhoseSpillFileHasAnOlderBlock() throws IOException {
     database.close();
     database = new Database(directory, 1, 16 << 20);
@@ -161,6 +159,21 @@ final class ProcessFailureTest {
 
     assertFails(
         ErrorCode.UNAVAILABLE, "local disk", () -> execution.startQuery("SELECT sum(h) FROM t"));
+  }
+
+  /** Each pass evicts the blocks of the previous one into the slots that it has just read. */
+  @Test
+  void readsBlocksFromReusedSpillSlots() {
+    database.close();
+    database = new Database(directory, 1, 16 << 20);
+    Object expectedSum = query("SELECT sum(hash(range)) FROM range(4000000)");
+    Execution execution = openExecution("spill");
+    execution.execute("CREATE TEMP TABLE t AS SELECT hash(range) AS h FROM range(4000000)");
+    assertThat(directory).isDirectoryRecursivelyContaining("glob:**DEFAULT-0*");
+
+    for (int pass = 0; pass < 2; pass++) {
+      assertThat(execution.startQuery("SELECT sum(h) FROM t").getScalar()).isEqualTo(expectedSum);
+    }
   }
 
   private static void damageFile(Path file) throws IOException {

@@ -52,6 +52,7 @@ public final class ChildMain {
   private void acceptConnections() throws IOException, SQLException {
     Thread.ofPlatform().name("commands").daemon().start(this::readCommands);
     loadNativeLibraries();
+    SpillTags.interceptFileAccess();
     Thread.ofPlatform()
         .name("memory")
         .daemon()

@@ -64,7 +64,8 @@ final class StoredJsonFunction {
     return MemorySegment.ofBuffer((ByteBuffer) DriverInternals.readField(field, target));
   }
 
-  private static void callFunction(MethodHandle function, MemorySegment first, MemorySegment second) {
+  private static void callFunction(
+      MethodHandle function, MemorySegment first, MemorySegment second) {
     try {
       function.invokeExact(first, second);
     } catch (Throwable e) {

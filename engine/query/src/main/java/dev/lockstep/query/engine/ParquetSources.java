@@ -97,8 +97,9 @@ final class ParquetSources {
                     .map(
                         column ->
                             (storedIds.contains(column.id())
- ? StoredValues.renderCast(column.getPhysicalName(), column.type())
- : SqlLiterals.cast("NULL", column.type()))
+                                    ? StoredValues.renderCast(
+                                        column.getPhysicalName(), column.type())
+                                    : SqlLiterals.cast("NULL", column.type()))
                                 + " AS "
                                 + column.getPhysicalName())
                     .collect(joining(", ")),

@@ -130,7 +130,13 @@ final class ScanSourcesTest extends EngineTestBase {
     Random random = new Random(1);
     List<Object[]> rows =
         IntStream.range(0, FILE_ROW_COUNT)
-            .mapToObj(id -> row(id, id == 7 ? unpaired : id == 8 ? null : "[%d, %d]".formatted(id, random.nextLong())))
+            .mapToObj(
+                id ->
+                    row(
+                        id,
+                        id == 7
+                            ? unpaired
+                            : id == 8 ? null : "[%d, %d]".formatted(id, random.nextLong())))
             .toList();
     EntryContent file =
         new EntryContent.Rows(warehouse.stageFile(schema, schema.columns(), rows, FILE_ROW_COUNT));

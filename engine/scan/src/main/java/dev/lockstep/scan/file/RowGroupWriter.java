@@ -107,7 +107,8 @@ public final class RowGroupWriter {
             || (element.isSetLogicalType() && element.getLogicalType().isSetJSON());
     SchemaElement copy = element.deepCopy();
     return isJson
-        ? copy.setConverted_type(ConvertedType.UTF8).setLogicalType(LogicalType.STRING(new StringType()))
+        ? copy.setConverted_type(ConvertedType.UTF8)
+            .setLogicalType(LogicalType.STRING(new StringType()))
         : copy;
   }
 
