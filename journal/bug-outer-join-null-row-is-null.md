@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the PostgreSQL port
-- Known issue: On the PostgreSQL port, a whole row of an outer join, as in `row_to_json(x)` or `count(x)`, is NULL if it has matched but all its columns are NULL.
 
 ## Symptom
 
@@ -17,8 +16,8 @@ for an unmatched one.
 
 ## Fix
 
-The relation needs a marker column that neither a star nor the row itself shows. Not attempted, for lack of
-time.
+A relation whose whole row is read across an outer join gets a hidden column that is true in each row. Stars and the row list the other columns.
+A statement with DuckDB's syntax for implicit columns, such as `COLUMNS` or `GROUP BY ALL`, has no hidden columns and keeps the old test.
 
 ## Failed attempts
 
@@ -26,8 +25,8 @@ None.
 
 ## Cost
 
-None.
+One more translation pass for such a statement. Not measured.
 
 ## Tests
 
-`KnownDifferenceTest.keepsAMatchedRowWhoseColumnsAreAllNull` is expected to fail.
+`NameResolutionTest.keepsAMatchedRowWhoseColumnsAreAllNull`, whose form with `count` failed before, and eight cases of `names.sql`.

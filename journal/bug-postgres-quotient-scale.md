@@ -2,9 +2,8 @@
 
 - Ids: N7
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known bugs
-- Known issue: On the PostgreSQL port, dividing a `numeric` quotient that a subquery returns can give fewer digits than PostgreSQL does (at least 16), so a result of 1e16 or more loses its decimals.
 
 ## Symptom
 
@@ -16,7 +15,12 @@ A subquery passes a quotient as a key, which must be equal for equal numbers, an
 
 ## Fix
 
-The scale must travel in a hidden column, through stars, DISTINCT, set operations and aggregates. Refusing every division of such a column would break common ratios of averages.
+If a division, root, logarithm or power reads a key without a scale, the statement is translated again with `Scales`. A subquery or
+common table then returns each scale in a hidden column, also through `UNION ALL`, and stars and whole rows list the other columns.
+Scalar subqueries, `sum`, `avg`, variances, `min`, `max`, `greatest`, `least` and window functions compute the scale beside the key.
+
+A value whose scale is still unknown, as after `DISTINCT` or in a view's column, fails with `0A000` if its quotient would have no decimals.
+[The digits after the 16th](bug-postgres-quotient-last-digits.md) can still differ for such a value.
 
 ## Failed attempts
 
@@ -24,8 +28,11 @@ None.
 
 ## Cost
 
-None.
+Such a statement takes one more translation pass, and one more aggregate for each aggregate of quotients. A checked quotient is
+computed twice. Not measured. The check also refuses a quotient of 1e16 or more that is an integer.
 
 ## Tests
 
-`ValueSemanticsTest.keepsTheScaleOfAQuotientAcrossASubquery` is expected to fail. That case of the reproduction still fails.
+`ValueSemanticsTest.keepsTheScaleOfAQuotientAcrossASubquery`, whose first case failed before, and
+`refusesAQuotientWhoseDecimalsDependOnAnUnknownScale`. The last section of `quotients.sql` compares all digits with PostgreSQL.
+All written cases also passed with scales tracked in every statement. The reproduction holds.

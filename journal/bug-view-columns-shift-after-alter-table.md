@@ -25,7 +25,7 @@ None.
 
 ## Cost
 
-Such a view [fails after one of these columns is dropped](bug-view-with-alias-fails-after-drop-column.md). A view that `989b95bc` stored keeps its text until it is replaced.
+Such a view at first [failed after an unused column was dropped](bug-view-with-alias-fails-after-drop-column.md). A view that `989b95bc` stored keeps its text until it is replaced.
 
 ## Tests
 

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the PostgreSQL port
-- Known issue: On the PostgreSQL port, a view over `(a JOIN b ON ...) j` or `a t(x, y)` fails after `DROP COLUMN` of a column that the alias covers, even if the view does not use it; create the view again.
 
 ## Symptom
 
@@ -16,7 +15,11 @@ The view names every column that the alias covers, so that [none shifts](bug-vie
 
 ## Fix
 
-The translator would have to list only the columns that the rest of the view uses. Not attempted.
+`ColumnUsage` records the names, stars and rows that a statement reads, and the view has NULL in the position of each other column. An
+unqualified name counts for every alias that has such a column, and syntax such as `COLUMNS` counts for all columns.
+
+An aliased join now also hides its tables from the translator. The whole row of a table with column aliases is refused, since
+PostgreSQL gives its fields the stored names.
 
 ## Failed attempts
 
@@ -24,8 +27,9 @@ None.
 
 ## Cost
 
-None.
+One more translation pass for each level of aliases in `CREATE VIEW`.
 
 ## Tests
 
-`NameResolutionTest.keepsAViewOfAnAliasedJoinAfterAnUnusedColumnIsDropped` is expected to fail.
+`NameResolutionTest.keepsAViewOfAnAliasedJoinAfterAnUnusedColumnIsDropped`, which failed before, `neverShiftsTheColumnAliasesOfAViewAfterDropColumn`,
+`refusesTheRowOfATableWithColumnAliases`, and the last section of `names.sql`.

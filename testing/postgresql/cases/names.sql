@@ -60,3 +60,19 @@ BEGIN ;; (VALUES (2), (1)) ORDER BY column1
 BEGIN ;; (TABLE customers) ORDER BY 1
 WITH c AS (SELECT -id AS id FROM events) (SELECT -id AS id FROM c) ORDER BY id::bigint
 BEGIN ;; (WITH c AS (SELECT -id AS id FROM events) SELECT -id AS id FROM c) ORDER BY id::bigint
+-- A matched row of an outer join is not NULL, even if all its columns are.
+count(b), count(*) FROM customers c LEFT JOIN (SELECT NULL::int AS n) b ON c.customer_id = 7
+*, b.*, row_to_json(b), b IS NULL FROM customers c LEFT JOIN (SELECT NULL::int, NULL::text) b (n, m) ON c.customer_id = 7
+WITH b AS (SELECT n, code FROM events) SELECT row_to_json(c), to_jsonb(b.*) FROM customers c FULL JOIN b ON c.customer_id = coalesce(b.n, 8)
+c.name, json_agg(e ORDER BY e.id) FROM (SELECT id, n FROM events) e RIGHT JOIN customers c ON c.customer_id = e.n GROUP BY 1
+*, row_to_json(customers) FROM (SELECT customer_id FROM events) e NATURAL LEFT JOIN customers
+row_to_json(l) FROM events e LEFT JOIN LATERAL (SELECT e.n WHERE e.id > 4) l ON true
+count(g) FROM customers LEFT JOIN unnest(ARRAY[1, NULL]) WITH ORDINALITY g (v, i) ON customer_id = 7
+CREATE VIEW scratch AS SELECT c.*, row_to_json(b) AS j FROM customers c LEFT JOIN (SELECT NULL::int AS n) b ON c.customer_id = 7 ;; TABLE scratch
+-- A view does not depend on the unused columns that an alias covers.
+CREATE TABLE scratch AS SELECT 1 AS a, 2 AS b, 3 AS c, 4 AS d ;; CREATE VIEW scratch_v AS SELECT y, d FROM scratch t (x, y, z)
+  ;; ALTER TABLE scratch DROP COLUMN a ;; ALTER TABLE scratch DROP COLUMN c ;; TABLE scratch_v
+CREATE TABLE scratch AS SELECT 1 AS a, 7 AS b, 3 AS c ;; CREATE VIEW scratch_v AS SELECT j.name, w
+  FROM (scratch t (x, customer_id, z) JOIN customers USING (customer_id)) j (u, v, w) ;; ALTER TABLE scratch DROP COLUMN a ;; TABLE scratch_v
+CREATE VIEW scratch AS SELECT *, (SELECT row_to_json(t) FROM (TABLE customers) t (x) WHERE x = 7) FROM (customers c (k) JOIN (VALUES (7)) v (i) ON k = i) j ;; TABLE scratch
+CREATE VIEW scratch AS SELECT (SELECT max(x) FROM (SELECT t.*) s) FROM customers t (x) ORDER BY zone ;; TABLE scratch

@@ -215,3 +215,4 @@ stddev_pop(v) FROM (VALUES (9007199254740993), (0)) AS t (v)
 degrees(v)::text, radians(v)::text FROM edge_float8 WHERE v < 1e300
 width_bucket(0.5::float8, 1e308::float8, -1.5, 300)
 1.0 ^ (-9223372036854775808)::numeric
+round(q / 7, 2)::text FROM (SELECT DISTINCT price / 1 * 100000000000000000 AS q FROM events) s

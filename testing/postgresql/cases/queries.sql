@@ -143,3 +143,4 @@ DISTINCT ON (customer_id) customer_id, 1 + generate_series(1, 2) FROM events ORD
 WITH RECURSIVE r(n, path) AS (SELECT 1, ARRAY[1.0] UNION ALL SELECT 2, path || 0.25 FROM r WHERE n = 1) SELECT * FROM r
 count(*) FROM events TABLESAMPLE SYSTEM (101)
 CREATE VIEW scratch AS SELECT payload::jsonb AS document FROM events WHERE id = 5 ;; SELECT document || '{"b": 2}' FROM scratch
+row_to_json(t) FROM customers t (x)

@@ -64,3 +64,28 @@ CREATE VIEW scratch AS SELECT id, (id + 1000000) / 999999.0 AS r, id / 3000000.0
 CREATE TABLE scratch AS SELECT customer_id, avg(price) AS mean FROM events GROUP BY 1 ;; SELECT mean, mean * 100, mean / 3 FROM scratch
 CREATE TABLE scratch (a int, b numeric(10,3), c float8, d text) ;; INSERT INTO scratch SELECT id / 2.0, id / 3.0, id / 3.0, round(id / 3.0, 2) FROM events
   ;; UPDATE scratch SET b = b / 3, a = a / 2.0 WHERE a / 3.0 < 1 ;; DELETE FROM scratch WHERE b / 2 > 0.2 ;; SELECT * FROM scratch
+-- The scale of a quotient decides where the next one is rounded. As text, all digits are compared.
+round(q / 7, 2)::text FROM (SELECT price / 1 * 100000000000000000 AS q FROM events) s
+trim_scale(q / 7)::text, s.*, row_to_json(s) FROM (SELECT id, id / 1.0 * 1e9 AS q FROM events) s
+WITH a AS (SELECT customer_id, avg(id) * 1e9 AS mean FROM events GROUP BY 1), b (k, v) AS (SELECT * FROM a WHERE mean > 0)
+  SELECT *, trim_scale(v / 7)::text, trim_scale(sqrt(b.v))::text, trim_scale(1e30 / v)::text FROM b
+WITH a AS (SELECT id, id / 1.0 * 1e9 AS q FROM events) SELECT *, trim_scale(a.q / 7)::text FROM a NATURAL JOIN a b
+WITH a AS (SELECT id, id / 1.0 * 1e9 AS q FROM events) SELECT trim_scale(q / 7)::text FROM a WHERE (id, q) IN (TABLE a)
+WITH a AS (SELECT id, id / 2.0 AS q FROM events) SELECT *, q / 2 FROM a FULL JOIN (SELECT q + 1 AS q FROM a) b USING (q)
+WITH a AS (SELECT id, id / 2.0 AS q FROM events) SELECT j.*, q / 2 FROM (a JOIN customers ON id + 6 = customer_id) j
+trim_scale(q / 7)::text FROM (SELECT id / 1.0 * 1e9 AS q FROM events UNION ALL SELECT 1000000000 UNION ALL SELECT NULL) s
+trim_scale(q / 7)::text FROM (SELECT DISTINCT ON (customer_id) id / 1.0 * 1e9 AS q FROM events ORDER BY customer_id, id LIMIT 2) s
+trim_scale(l.q / 7)::text FROM customers c LEFT JOIN LATERAL (SELECT avg(id) * 1e9 AS q FROM events WHERE customer_id = c.customer_id) l ON true
+trim_scale((SELECT avg(id) * 1e9 FROM events e WHERE e.customer_id = c.customer_id) / 7)::text FROM customers c
+trim_scale(sum(q) / 11)::text, trim_scale(avg(q))::text, trim_scale(max(q) / 7)::text, trim_scale(min(q) FILTER (WHERE id > 1) / 7)::text,
+  trim_scale(stddev(q))::text FROM (SELECT id, id / 1.0 * 1e9 AS q FROM events WHERE id <> 3) s
+trim_scale(sum(q) OVER w / 11)::text, trim_scale(lag(q, 1, 1e9) OVER w / 7)::text, trim_scale(nth_value(q, 2) OVER w / 7)::text,
+  trim_scale(greatest(q, 2500000000) / 7)::text FROM (SELECT id, id / 1.0 * 1e9 AS q FROM events) s WINDOW w AS (ORDER BY id)
+s.q / 2, q / 4 / 2, count(*) FROM (SELECT customer_id / 2.0 AS q FROM events) s GROUP BY q, q / 4 HAVING q / 2 > 0 ORDER BY q / 3
+q / 2 AS half, sum(q) / 2 FROM (SELECT customer_id / 2.0 AS q FROM events) s GROUP BY ROLLUP (half)
+q / 2 FROM (SELECT DISTINCT customer_id / 2.0 AS q FROM events) s
+CREATE TABLE scratch AS SELECT *, q / 4 AS r FROM (SELECT id, id / 2.0 AS q FROM events) s
+  ;; UPDATE scratch t SET r = s.q / 2 FROM (SELECT id, id / 4.0 AS q FROM events) s WHERE s.id = t.id
+  ;; MERGE INTO scratch t USING (SELECT id + 3 AS id, id / 8.0 AS q FROM events) s ON s.id = t.id
+  WHEN MATCHED THEN UPDATE SET r = s.q / 2 WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.q, s.q / 5) ;; TABLE scratch
+CREATE VIEW scratch AS SELECT *, round(q / 7, 2) AS r FROM (SELECT id, id / 1.0 * 1e15 AS q FROM events) s ;; SELECT id, r::text FROM scratch

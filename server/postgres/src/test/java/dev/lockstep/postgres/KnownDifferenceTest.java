@@ -10,13 +10,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class KnownDifferenceTest extends EndpointTestBase {
   @Test
   @ExpectedToFail(
-      value = "journal/bug-outer-join-null-row-is-null.md",
+      value = "journal/bug-postgres-quotient-last-digits.md",
       withExceptions = AssertionError.class)
-  void keepsAMatchedRowWhoseColumnsAreAllNull() throws SQLException {
+  void keepsTheScaleOfADistinctQuotient() throws SQLException {
     assertThat(
-            query(
-                "SELECT count(b) FROM (SELECT 1 AS id) a LEFT JOIN (SELECT NULL::int AS n) b ON true"))
-        .containsExactly("1");
+            query("SELECT q / 3 FROM (SELECT DISTINCT n / 1.0 * 10 AS q FROM (VALUES (1)) v(n)) s"))
+        .containsExactly("3.33333333333333333333");
   }
 
   @Test
@@ -77,7 +76,7 @@ class KnownDifferenceTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-rare-silent-differences.md",
+      value = "journal/bug-postgres-quotient-last-digits.md",
       withExceptions = AssertionError.class)
   void keepsTheDigitsOfAProductInAView() throws SQLException {
     execute("CREATE VIEW products AS SELECT (1.0 / 7) * (1.0 / 3) AS product");

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Aliases that collide with columns and tables. The expected rows are those of PostgreSQL 15. */
 class NameResolutionTest extends EndpointTestBase {
@@ -84,19 +83,32 @@ class NameResolutionTest extends EndpointTestBase {
     assertThat(query("TABLE second")).containsExactly("2|3");
 
     execute("CREATE VIEW only_y AS SELECT y FROM wide w(x, y); ALTER TABLE wide DROP COLUMN a");
-    assertSqlState("42000", () -> query("TABLE only_y"));
+    assertThat(query("TABLE only_y")).containsExactly("2");
+
+    execute("ALTER TABLE wide DROP COLUMN b");
+    assertSqlState("42703", () -> query("TABLE only_y"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-view-with-alias-fails-after-drop-column.md",
-      withExceptions = SQLException.class)
   void keepsAViewOfAnAliasedJoinAfterAnUnusedColumnIsDropped() throws SQLException {
     execute("CREATE VIEW joined AS SELECT k FROM (t JOIN (VALUES (2)) v(x) ON k = x) j");
 
     execute("ALTER TABLE t DROP COLUMN n");
 
     assertThat(query("TABLE joined")).containsExactly("2");
+  }
+
+  @Test
+  void keepsAMatchedRowWhoseColumnsAreAllNull() throws SQLException {
+    assertThat(
+            query(
+                "SELECT *, row_to_json(b) FROM t LEFT JOIN (SELECT NULL::int AS v) b ON k = 2 ORDER BY k"))
+        .containsExactly("9|1|null|null", "10|2|null|{\"v\":null}", "25|3|null|null");
+  }
+
+  @Test
+  void refusesTheRowOfATableWithColumnAliases() {
+    assertSqlState("0A000", () -> query("SELECT row_to_json(r) FROM t r(x)"));
   }
 
   @Test

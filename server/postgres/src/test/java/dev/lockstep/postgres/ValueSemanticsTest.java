@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Constructs that DuckDB accepts with another meaning than PostgreSQL's. */
 class ValueSemanticsTest extends EndpointTestBase {
@@ -109,15 +108,32 @@ class ValueSemanticsTest extends EndpointTestBase {
     assertSqlState("0A000", () -> query(sql));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-postgres-quotient-scale.md",
-      withExceptions = AssertionError.class)
-  void keepsTheScaleOfAQuotientAcrossASubquery() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT round(q / 3, 1) FROM (SELECT a / 1 * b AS q FROM t) s",
+        "WITH s AS (SELECT a / 1 * b AS q FROM t) SELECT round(q / 3, 1) FROM (TABLE s) u",
+        "SELECT round(max(q) / 3, 1) FROM (SELECT a / 1 * b AS q FROM t UNION ALL SELECT 0) s",
+        "SELECT round(sum(a / 1 * b) / 3, 1) FROM t",
+        "SELECT round((SELECT a / 1 * b FROM t) / 3, 1)"
+      })
+  void keepsTheScaleOfAQuotientAcrossASubquery(String sql) throws SQLException {
     execute("CREATE TABLE t AS SELECT 1::numeric(5,2) AS a, 1e18::bigint AS b");
 
-    assertThat(query("SELECT round(q / 3, 1) FROM (SELECT a / 1 * b AS q FROM t) s"))
-        .containsExactly("333333333333333333.3");
+    assertThat(query(sql)).containsExactly("333333333333333333.3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT DISTINCT a / 1 * b AS q FROM t) s",
+        "(SELECT b / 1000.0 AS q FROM t UNION SELECT 1e20) s"
+      })
+  void refusesAQuotientWhoseDecimalsDependOnAnUnknownScale(String source) throws SQLException {
+    execute("CREATE TABLE t AS SELECT 1::numeric(5,2) AS a, 1e18::bigint AS b");
+
+    assertSqlState("0A000", () -> query("SELECT q / 3 FROM " + source));
+    assertThat(query("SELECT q / 4000000 FROM " + source)).isNotEmpty();
   }
 
   @Test

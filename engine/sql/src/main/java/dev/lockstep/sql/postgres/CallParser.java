@@ -95,7 +95,7 @@ final class CallParser {
       cursor.expect(":");
       Scope body = new Scope(scope);
       body.addRelation(
-          new Scope.Relation(
+          new Relation(
               "",
               () ->
                   Lists.transform(

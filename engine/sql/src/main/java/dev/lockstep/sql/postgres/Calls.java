@@ -2,6 +2,7 @@ package dev.lockstep.sql.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Streams;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.FunctionRules;
 import dev.lockstep.sql.postgres.function.Templates;
@@ -26,7 +27,7 @@ final class Calls {
         Comparisons.checkComparable(type);
         yield type.equals(SqlType.INTERVAL)
             ? selectInterval(call.name(), values)
-            : call.render(call.name(), values).withType(type);
+            : selectExtreme(call, values, type);
       }
       case "grouping" -> call.render().withType(SqlType.INTEGER);
       case "num_nulls", "num_nonnulls" ->
@@ -89,6 +90,19 @@ final class Calls {
       default ->
           FunctionRules.findRule(call.name()).orElse(Call::render).translate(replaceKeys(call));
     };
+  }
+
+  private static Expression selectExtreme(Call call, List<Expression> values, SqlType type) {
+    Expression extreme = call.render(call.name(), values).withType(type);
+    return Scales.attachScale(
+        call.context(),
+        extreme,
+        values,
+        scales ->
+            Expression.of(
+                Streams.zip(values.stream(), scales.stream(), " WHEN %s THEN %s"::formatted)
+                    .collect(joining("", "CASE " + extreme, " END")),
+                SqlType.TEXT));
   }
 
   /** DuckDB's {@code least} and {@code greatest} compare intervals field by field. */

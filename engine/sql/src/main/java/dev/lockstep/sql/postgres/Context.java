@@ -32,6 +32,7 @@ public final class Context {
   private List<String> defaultQualifier = List.of();
   private final NumericUsage numericUsage;
   private final ParameterUsage parameterUsage;
+  private final ColumnUsage columnUsage;
   private final Map<Integer, Set<String>> qualifiedNames;
   private final TextBudget textBudget;
   private final Set<SessionInput> sessionInputs = EnumSet.noneOf(SessionInput.class);
@@ -45,12 +46,14 @@ public final class Context {
       List<Expression> parameters,
       NumericUsage numericUsage,
       ParameterUsage parameterUsage,
+      ColumnUsage columnUsage,
       Map<Integer, Set<String>> qualifiedNames,
       TextBudget textBudget) {
     this.qualifiedNames = qualifiedNames;
     this.textBudget = textBudget;
     this.numericUsage = numericUsage;
     this.parameterUsage = parameterUsage;
+    this.columnUsage = columnUsage;
     this.parameters = parameters;
     this.environment = environment;
     this.probedTypes = probedTypes;
@@ -302,10 +305,10 @@ public final class Context {
         .findFirst();
   }
 
-  Scope.Relation createRelation(List<String> name) {
+  Relation createRelation(List<String> name) {
     List<String> path =
         name.size() > 1 ? name : Stream.concat(defaultQualifier.stream(), name.stream()).toList();
-    return new Scope.Relation(
+    return new Relation(
         name.getLast(),
         () -> {
           List<Expression> columns = convertColumns(environment.describeRelation(path));
@@ -362,7 +365,12 @@ public final class Context {
   /** Records DuckDB syntax through which types and table names are not tracked. */
   void markOpaqueSyntax() {
     numericUsage.markOpaqueSyntax();
+    columnUsage.markImplicitColumns();
     sessionInputs.add(SessionInput.SEARCH_PATH);
+  }
+
+  ColumnUsage getColumnUsage() {
+    return columnUsage;
   }
 
   void addGroupKey(Expression key) {

@@ -23,7 +23,7 @@ final class DmlParser {
   private final QueryParser queries;
   private final String keyword;
   private final String header;
-  private final Scope.Relation target;
+  private final Relation target;
   private final Supplier<List<Column>> targetColumns;
 
   /** Reads a statement up to the alias of its target. */
@@ -46,8 +46,7 @@ final class DmlParser {
     int start = cursor.getPosition();
     Supplier<List<Column>> columns = Suppliers.memoize(() -> context.describeTarget(name));
     targetColumns = columns;
-    Scope.Relation table =
-        new Scope.Relation(name.getLast(), () -> Context.convertColumns(columns.get()));
+    Relation table = new Relation(name.getLast(), () -> Context.convertColumns(columns.get()));
     boolean hasAlias =
         cursor.accept("as")
             || (!keyword.equals("insert") && cursor.isAtName() && !cursor.isAt("set"));
@@ -81,6 +80,7 @@ final class DmlParser {
     String byName = cursor.copyOptional("by", "name");
     String prefix = Cursor.quoteNames(names) + byName;
     if (!queries.isAtQuery()) {
+      context.getColumnUsage().markImplicitColumns();
       return prefix + cursor.copyUntil(Set.of("when", "on"));
     }
     int start = cursor.getPosition();
@@ -182,6 +182,9 @@ final class DmlParser {
 
   private String readAssignments() {
     cursor.expect("set");
+    if (cursor.isAt("*")) {
+      context.getColumnUsage().markImplicitColumns();
+    }
     return " SET "
         + (cursor.accept("*") ? "*" : String.join(", ", cursor.readList(this::readAssignment)));
   }
@@ -220,6 +223,9 @@ final class DmlParser {
       } else if (cursor.isAt("update", "set")) {
         sql.append(cursor.copyItem()).append(readAssignments());
       } else {
+        if (cursor.isAt("update")) {
+          context.getColumnUsage().markImplicitColumns();
+        }
         sql.append(cursor.copyUntil(Set.of("when")));
       }
     }

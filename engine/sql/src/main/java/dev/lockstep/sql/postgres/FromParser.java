@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -71,6 +72,7 @@ final class FromParser {
         kind.contains("right") || kind.contains("full") ? leftIndex : rightIndex,
         kind.contains("left") || kind.contains("full") ? scope.getRelationCount() : rightIndex);
     List<String> names = cursor.accept("using") ? cursor.readOptionalNames() : List.of();
+    names.forEach(name -> context.getColumnUsage().addReference(Cursor.quoteName(name)));
     if (isNatural && context.isInView()) {
       throw DialectException.createUnsupported(
           "NATURAL JOIN in a view", "list the columns with USING");
@@ -182,24 +184,26 @@ final class FromParser {
         outer.setInvisibleCount(lateral.isEmpty() ? scope.getRelationCount() : 0);
         Query query = queries.readQuery(outer);
         cursor.expect(")");
+        List<Integer> scaledIndexes = isAtAlias() ? query.listScaledOutputs(context) : List.of();
         return readAlias(
-            lateral + "(" + query.render() + ")",
-            new Scope.Relation("unnamed_subquery", query::listColumns),
-            Scope.Relation::hasRepeatedLabels);
+            lateral + "(" + query.appendScales(scaledIndexes).render() + ")",
+            new Relation("unnamed_subquery", query::listColumns, scaledIndexes, ""),
+            Relation::hasRepeatedLabels);
       }
+      int relationCount = scope.getRelationCount();
       Source join = readJoins();
       cursor.expect(")");
-      return cursor.isAt("as") || cursor.isAtName()
-          ? readAlias(
-              renderAliasedJoin(join),
-              new Scope.Relation("", join.columns()),
-              Scope.Relation::hasRepeatedLabels)
-          : new Source("(" + join.sql() + ")", join.columns());
+      if (!isAtAlias()) {
+        return new Source("(" + join.sql() + ")", join.columns());
+      }
+      String sql = renderAliasedJoin(join);
+      scope.removeRelations(relationCount);
+      return readAlias(sql, new Relation("", join.columns()), Relation::hasRepeatedLabels);
     }
     int start = cursor.getPosition();
     List<String> path = cursor.readQualifiedName();
     if (!cursor.isAt("(")) {
-      Optional<Scope.Relation> commonTable =
+      Optional<Relation> commonTable =
           path.size() == 1 ? scope.findCommonTable(path.getFirst()) : Optional.empty();
       List<String> resolved = commonTable.isPresent() ? path : context.resolveName(path);
       if (commonTable.filter(table -> !table.name().equals(path.getFirst())).isPresent()) {
@@ -224,13 +228,39 @@ final class FromParser {
    * view the positions that they have at its creation.
    */
   private String renderAliasedJoin(Source join) {
-    if (!(scope.hasMergedColumns() || context.isInView())
+    if (!(scope.hasMergedColumns() || scope.hasHiddenColumns() || context.isInView())
         || join.columns().get().contains(Scope.OPAQUE_COLUMNS)) {
       return "(" + join.sql() + ")";
     }
-    return join.columns().get().stream()
-        .map(column -> column + " AS " + Cursor.quoteName(column.getLabel()))
-        .collect(joining(", ", "(SELECT ", " FROM " + join.sql() + ")"));
+    int start = cursor.getPosition();
+    cursor.accept("as");
+    Relation relation =
+        new Relation("", join.columns()).withAlias(cursor.readName(), cursor.readOptionalNames());
+    cursor.setPosition(start);
+    return selectColumns(join.sql(), join.columns().get(), relation);
+  }
+
+  /**
+   * Selects the {@code columns} of {@code source}, which the statement knows as those of {@code
+   * aliased}. A view has NULL for each that it does not use, since DROP COLUMN may remove that one.
+   */
+  private String selectColumns(String source, List<Expression> columns, Relation aliased) {
+    ColumnUsage usage = context.getColumnUsage();
+    List<String> engineNames = aliased.listEngineNames();
+    List<String> items = new ArrayList<>();
+    for (Expression column : columns) {
+      boolean isUsed =
+          !context.isInView() || usage.isUsed(aliased.name(), engineNames.get(items.size()));
+      if (isUsed) {
+        usage.addReference(column.getSql());
+      }
+      items.add((isUsed ? column : Expression.NULL) + " AS " + Cursor.quoteName(column.getLabel()));
+    }
+    return "(SELECT " + String.join(", ", items) + " FROM " + source + ")";
+  }
+
+  private boolean isAtAlias() {
+    return cursor.isAt("as") || cursor.isAtName();
   }
 
   private Source readFunction(String name) {
@@ -245,7 +275,7 @@ final class FromParser {
               : Scope.OPAQUE_COLUMNS;
       return readAlias(
           list + (hasOrdinality ? " WITH ORDINALITY" : ""),
-          new Scope.Relation(name, () -> List.of(column)),
+          new Relation(name, () -> List.of(column)),
           _ -> false);
     }
     // The alias of a function with one column also names that column.
@@ -254,41 +284,41 @@ final class FromParser {
     String columnName = hasAlias ? cursor.readName() : name;
     cursor.setPosition(aliasStart);
     Query query = SetFunctions.translateSource(call, columnName, hasOrdinality);
-    return readAlias(
-        "(" + query.render() + ")", new Scope.Relation(name, query::listColumns), _ -> true);
+    return readAlias("(" + query.render() + ")", new Relation(name, query::listColumns), _ -> true);
   }
 
-  /** In a view, names the first {@code count} columns of a table, which DROP COLUMN would shift. */
-  private String pinColumns(String source, Scope.Relation relation, int count) {
-    if (!context.isInView()
-        || count == 0
-        || source.endsWith(")")
+  /** In a view, names the columns of a table with column aliases, which DROP COLUMN would shift. */
+  private String pinColumns(String source, Relation relation, Relation aliased) {
+    if (source.endsWith(")")
         || relation.columns().get().contains(Scope.OPAQUE_COLUMNS)
         || scope.findCommonTable(relation.name()).isPresent()) {
       return source;
     }
-    String names =
-        relation.listEngineNames().stream()
-            .limit(count)
-            .map(Cursor::quoteName)
-            .collect(joining(", "));
-    return "(SELECT %1$s, * EXCLUDE (%1$s) FROM %2$s)".formatted(names, source);
+    context.getColumnUsage().addRenamedTable(aliased.name());
+    return context.isInView()
+        ? selectColumns(source, relation.qualifyColumns().columns().get(), aliased)
+        : source;
   }
 
   /** {@code needsColumnList} tells whether the SQL must name every column of the relation. */
-  private Source readAlias(
-      String source, Scope.Relation original, Predicate<Scope.Relation> needsColumnList) {
+  private Source readAlias(String source, Relation original, Predicate<Relation> needsColumnList) {
     boolean hasAlias = cursor.accept("as") || cursor.isAtName();
     String alias = hasAlias ? cursor.readName() : original.name();
     List<String> columnNames = hasAlias ? cursor.readOptionalNames() : List.of();
-    Scope.Relation relation = original.withAlias(alias, columnNames);
+    Relation relation = original.withAlias(alias, columnNames);
+    // The position keeps NATURAL JOIN from matching the hidden columns of two relations.
+    String hiddenPrefix = "lockstep_hidden_" + cursor.getPosition() + "_";
+    List<String> scaleNames =
+        Lists.transform(relation.scaledIndexes(), index -> hiddenPrefix + index);
     if (needsColumnList.test(relation)
+        || !scaleNames.isEmpty()
         || (!columnNames.isEmpty() && relation.hasRepeatedLabels())) {
-      columnNames = relation.listEngineNames();
+      columnNames =
+          Stream.concat(relation.listEngineNames().stream(), scaleNames.stream()).toList();
     }
     String sql =
         hasAlias || !columnNames.isEmpty()
-            ? pinColumns(source, original, columnNames.size())
+            ? (columnNames.isEmpty() ? source : pinColumns(source, original, relation))
                 + " AS "
                 + Cursor.quoteName(alias)
                 + Cursor.quoteNames(columnNames)
@@ -298,8 +328,7 @@ final class FromParser {
       String pivot = sql + cursor.copyUntil(Set.of("(")) + cursor.copyItem();
       return cursor.readNested(
           () ->
-              readAlias(
-                  pivot, new Scope.Relation("", () -> List.of(Scope.OPAQUE_COLUMNS)), _ -> false));
+              readAlias(pivot, new Relation("", () -> List.of(Scope.OPAQUE_COLUMNS)), _ -> false));
     }
     if (cursor.isAt("tablesample")) {
       sql +=
@@ -311,7 +340,15 @@ final class FromParser {
                       .add(",", "using")
                       .build());
     }
-    Scope.Relation qualified = relation.qualifyColumns();
+    String markerName = "";
+    if (context.getColumnUsage().needsMatchMarker(alias)
+        && !relation.columns().get().contains(Scope.OPAQUE_COLUMNS)) {
+      markerName = hiddenPrefix + "marker";
+      sql =
+          "(SELECT *, true AS %s FROM %s) AS %s"
+              .formatted(markerName, sql, Cursor.quoteName(alias));
+    }
+    Relation qualified = relation.qualifyColumns(scaleNames, markerName);
     scope.addRelation(qualified);
     return new Source(sql, qualified.columns());
   }

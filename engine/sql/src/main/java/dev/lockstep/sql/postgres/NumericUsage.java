@@ -2,11 +2,12 @@ package dev.lockstep.sql.postgres;
 
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
  * What one pass over a statement finds out too late for the {@link Numerics} that it has already
- * translated. A second pass then applies it.
+ * translated. A later pass then applies it.
  */
 final class NumericUsage {
   private final Set<String> groupKeys = new HashSet<>();
@@ -25,18 +26,31 @@ final class NumericUsage {
   }
 
   void addGroupKey(Expression key) {
-    groupKeys.add(key.getSql());
+    groupKeys.addAll(listSpellings(key));
   }
 
   boolean isGroupKey(Expression value) {
-    boolean isKey = groupKeys.contains(value.getSql());
+    List<String> spellings = listSpellings(value);
+    boolean isKey = !Collections.disjoint(groupKeys, spellings);
     if (!isKey) {
-      assumedNonKeys.add(value.getSql());
+      assumedNonKeys.addAll(spellings);
     }
     return isKey;
   }
 
-  boolean needsSecondPass() {
-    return (hasKey && hasOpaqueSyntax) || !Collections.disjoint(groupKeys, assumedNonKeys);
+  /** The text of a column is the same with and without a qualifier. */
+  private static List<String> listSpellings(Expression value) {
+    return value.getSql().startsWith("\"") && !value.getElements().isEmpty()
+        ? List.of(value.getSql(), value.getElements().getFirst().getSql())
+        : List.of(value.getSql());
+  }
+
+  /** Returns whether the findings of a pass change its translation, and prepares the next one. */
+  boolean applyFindings() {
+    boolean hasChange =
+        (hasKey && hasOpaqueSyntax) || !Collections.disjoint(groupKeys, assumedNonKeys);
+    hasKey = false;
+    assumedNonKeys.clear();
+    return hasChange;
   }
 }

@@ -22,15 +22,21 @@ public final class Numerics {
   /** PostgreSQL rounds no quotient of a dividend with this many digits up to an integer. */
   private static final int EXACT_QUOTIENT_DIGITS = 16;
 
+  /** The argument of RESCALE for a key without a scale. No other number has this spelling. */
+  static final String KEY_SHIFT = NumericFunction.KEY_SCALE + "e0";
+
   private Numerics() {}
 
   /** Returns a call of {@code function}, or its result if the arguments are constants. */
   public static Expression callFunction(
       Context context, NumericFunction function, Expression... arguments) {
     Optional<Expression> constant = foldConstants(function, arguments);
-    return constant.isPresent()
-        ? constant.get()
-        : fromText(context, renderCall(function, toTexts(context, List.of(arguments))));
+    if (constant.isPresent()) {
+      return constant.get();
+    }
+    List<Expression> values = List.of(arguments);
+    return fromText(
+        context, Scales.renderCheckedCall(context, function, values, toTexts(context, values)));
   }
 
   private static Optional<Expression> foldConstants(
@@ -95,13 +101,10 @@ public final class Numerics {
       return value.getElements().getFirst();
     }
     Expression text = Casts.renderCast(value, SqlType.TEXT);
-    return type.hasVariableScale()
+    return type.isUnscaled() || (type.hasVariableScale() && type.getScale() > 0)
         ? renderCall(
             NumericFunction.RESCALE,
-            List.of(
-                text,
-                Expression.ofString(
-                    Integer.toString(type.isUnscaled() ? NumericFunction.KEY_SCALE : 0))))
+            List.of(text, Expression.ofString(type.isUnscaled() ? KEY_SHIFT : "0")))
         : text;
   }
 

@@ -93,12 +93,30 @@ final class PrimaryParser {
       Query query = readSubquery();
       Expression column = query.listColumns().getFirst();
       return Expression.of("(" + query.render() + ")", column::getType)
+          .withElements(listScalarText(query))
           .withLabel(column.getLabel())
           .withCommonMaxLength(List.of(column));
     }
     List<Expression> fields = cursor.readList(expressions::readExpression);
     cursor.expect(")");
     return fields.size() == 1 ? fields.getFirst() : Expression.ofRow(context, fields);
+  }
+
+  /** Returns the text of a scalar subquery that is a key, if its scale is known. */
+  private List<Expression> listScalarText(Query query) {
+    List<Integer> indexes = query.listScaledOutputs(context);
+    if (indexes.isEmpty() || query.outputs().get().size() > 1) {
+      return List.of();
+    }
+    Expression text =
+        Scales.restoreText(
+            Expression.of("lockstep_key", SqlType.UNSCALED_NUMERIC),
+            Expression.of("lockstep_scale", SqlType.TEXT));
+    return List.of(
+        Expression.of(
+            "(SELECT %s FROM (%s) AS lockstep_scaled(lockstep_key, lockstep_scale))"
+                .formatted(text, query.appendScales(indexes).render()),
+            SqlType.TEXT));
   }
 
   private Query readSubquery() {
@@ -241,7 +259,7 @@ final class PrimaryParser {
       cursor.expect(".");
       path.add(cursor.readName());
     }
-    return scope.createReference(path, context.isInView());
+    return scope.createReference(path, context);
   }
 
   private boolean isQualifier(List<String> path) {

@@ -6,17 +6,31 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A translated query, whose outputs a set operation or an INSERT can still convert.
  *
  * @param renderer returns the SQL with a conversion applied to the items of the select list
  * @param isValues whether the query is a bare VALUES list
+ * @param scales null if further outputs would change the rows, as they would with DISTINCT
  */
 record Query(
-    Function<Conversion, String> renderer, Supplier<List<Expression>> outputs, boolean isValues) {
+    Function<Conversion, String> renderer,
+    Supplier<List<Expression>> outputs,
+    boolean isValues,
+    @Nullable ScaleOutputs scales) {
+  /**
+   * The {@link Scales} that a query can return.
+   *
+   * @param isKnown tests the index of an output
+   * @param appender returns the query with one more output for the scale at each given index
+   */
+  record ScaleOutputs(IntPredicate isKnown, Function<List<Integer>, Query> appender) {}
+
   /** Converts the value of the output column at {@code index}. */
   @FunctionalInterface
   interface Conversion {
@@ -27,6 +41,11 @@ record Query(
 
   Query {
     outputs = Suppliers.memoize(outputs::get);
+  }
+
+  Query(
+      Function<Conversion, String> renderer, Supplier<List<Expression>> outputs, boolean isValues) {
+    this(renderer, outputs, isValues, null);
   }
 
   String render() {
@@ -76,7 +95,34 @@ record Query(
   Query addText(String prefix, String suffix) {
     return prefix.isEmpty() && suffix.isEmpty()
         ? this
-        : new Query(conversion -> prefix + renderer.apply(conversion) + suffix, outputs, isValues);
+        : new Query(
+            conversion -> prefix + renderer.apply(conversion) + suffix,
+            outputs,
+            isValues,
+            scales == null
+                ? null
+                : new ScaleOutputs(
+                    scales.isKnown(),
+                    scales.appender().andThen(query -> query.addText(prefix, suffix))));
+  }
+
+  /** Returns the indexes of the keys whose scale an outer query can get. */
+  List<Integer> listScaledOutputs(Context context) {
+    if (scales == null
+        || !context.getColumnUsage().tracksScales()
+        || outputs.get().contains(Scope.OPAQUE_COLUMNS)) {
+      return List.of();
+    }
+    return IntStream.range(0, outputs.get().size())
+        .filter(index -> outputs.get().get(index).getType().isUnscaled())
+        .filter(scales.isKnown())
+        .boxed()
+        .toList();
+  }
+
+  /** Returns this query with one more output for the scale of the output at each index. */
+  Query appendScales(List<Integer> indexes) {
+    return scales == null || indexes.isEmpty() ? this : scales.appender().apply(indexes);
   }
 
   /** Returns the columns that an outer query sees, in which an untyped literal is text. */

@@ -160,8 +160,8 @@ final class QueryParser {
   }
 
   /** In WITH RECURSIVE, PostgreSQL also sees the later tables, where DuckDB would read another. */
-  private static Scope.Relation createLaterTable(String name) {
-    return new Scope.Relation(
+  private static Relation createLaterTable(String name) {
+    return new Relation(
         name,
         () -> {
           throw DialectException.createUnsupported(
@@ -186,20 +186,21 @@ final class QueryParser {
       context.countRecursiveTable();
       Query anchor = readOperand(new Scope(scope));
       anchorColumns = anchor.listColumns();
-      scope.addCommonTable(
-          new Scope.Relation(name, anchor::listColumns).withAlias(name, columnNames));
+      scope.addCommonTable(new Relation(name, anchor::listColumns).withAlias(name, columnNames));
       cursor.setPosition(start);
     }
     Query query = readQuery(scope);
     cursor.expect(")");
     Streams.forEachPair(
         anchorColumns.stream(), query.listColumns().stream(), QueryParser::checkRecursiveColumn);
-    scope.addCommonTable(new Scope.Relation(name, query::listColumns).withAlias(name, columnNames));
+    List<Integer> scaledIndexes = isRecursive ? List.of() : query.listScaledOutputs(context);
+    scope.addCommonTable(
+        new Relation(name, query::listColumns, scaledIndexes, "").withAlias(name, columnNames));
     return Cursor.quoteName(name)
         + Cursor.quoteNames(columnNames)
         + options
         + " ("
-        + query.render()
+        + query.appendScales(scaledIndexes).render()
         + ")";
   }
 
@@ -262,7 +263,19 @@ final class QueryParser {
     Query.Conversion conversion =
         (index, value) -> Coercions.coerceValue(context, value, outputs.get(index).getType());
     String sql = left.render(conversion) + operator + right.render(conversion);
-    return new Query(_ -> sql, () -> outputs, false);
+    Query.ScaleOutputs leftScales = left.scales();
+    Query.ScaleOutputs rightScales = right.scales();
+    return new Query(
+        _ -> sql,
+        () -> outputs,
+        false,
+        leftScales == null || rightScales == null || !operator.contains("UNION ALL")
+            ? null
+            : new Query.ScaleOutputs(
+                leftScales.isKnown().and(rightScales.isKnown()),
+                indexes ->
+                    combineQueries(
+                        left.appendScales(indexes), operator, right.appendScales(indexes))));
   }
 
   private SqlType findColumnType(List<Expression> values) {

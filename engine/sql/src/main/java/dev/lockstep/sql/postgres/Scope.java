@@ -3,9 +3,7 @@ package dev.lockstep.sql.postgres;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,70 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class Scope {
   /** Substitutes for the columns of a construct that only DuckDB can expand, such as PIVOT. */
   static final Expression OPAQUE_COLUMNS = Expression.of("*", SqlType.OPAQUE);
-
-  /** A FROM item. Each of its columns is an expression with a label. */
-  record Relation(String name, Supplier<List<Expression>> columns) {
-    Relation {
-      columns = Suppliers.memoize(columns::get);
-    }
-
-    /** Returns this relation under an alias, which may rename its first columns. */
-    Relation withAlias(String alias, List<String> columnNames) {
-      return new Relation(
-          alias,
-          () -> {
-            List<Expression> renamed = new ArrayList<>(columns.get());
-            for (int index = 0;
-                index < Math.min(columnNames.size(), renamed.size())
-                    && !renamed.get(index).equals(OPAQUE_COLUMNS);
-                index++) {
-              renamed.set(index, renamed.get(index).withAlias(columnNames.get(index)));
-            }
-            return renamed;
-          });
-    }
-
-    boolean hasRepeatedLabels() {
-      return !listEngineNames().equals(Lists.transform(columns.get(), Expression::getLabel));
-    }
-
-    /** Returns the labels, in which each repetition has a suffix that makes it unique. */
-    List<String> listEngineNames() {
-      List<String> labels = Lists.transform(columns.get(), Expression::getLabel);
-      if (columns.get().contains(OPAQUE_COLUMNS)) {
-        return labels;
-      }
-      Set<String> reservedNames = new HashSet<>(Lists.transform(labels, Ascii::toLowerCase));
-      Set<String> seenLabels = new HashSet<>();
-      List<String> names = new ArrayList<>();
-      for (String label : labels) {
-        String engineName = label;
-        if (!seenLabels.add(Ascii.toLowerCase(label))) {
-          do {
-            engineName += "_" + names.size();
-          } while (!reservedNames.add(Ascii.toLowerCase(engineName)));
-        }
-        names.add(engineName);
-      }
-      return names;
-    }
-
-    /** Returns this relation with the qualified name of each column as its SQL. */
-    Relation qualifyColumns() {
-      return new Relation(
-          name,
-          () ->
-              Streams.zip(columns.get().stream(), listEngineNames().stream(), this::qualifyColumn)
-                  .toList());
-    }
-
-    private Expression qualifyColumn(Expression column, String engineName) {
-      return column.equals(OPAQUE_COLUMNS)
-          ? column
-          : Expression.of(Cursor.quotePath(List.of(name, engineName)), column::getType)
-              .withLabelOf(column);
-    }
-  }
 
   private final @Nullable Scope parent;
   private final List<Relation> relations = new ArrayList<>();
@@ -123,6 +57,11 @@ final class Scope {
     functionValues.addAll(other.functionValues);
     mergedTypes.putAll(other.mergedTypes);
     nullExtendedNames.addAll(other.nullExtendedNames);
+  }
+
+  /** Removes the relations from {@code startIndex} on, which the alias of their join hides. */
+  void removeRelations(int startIndex) {
+    relations.subList(startIndex, relations.size()).clear();
   }
 
   int getRelationCount() {
@@ -172,14 +111,28 @@ final class Scope {
   }
 
   /** DuckDB has a row of NULL fields where an outer join has found no match. */
-  private Expression createRowReference(Relation relation) {
+  private Expression createRowReference(Relation relation, ColumnUsage usage) {
+    // PostgreSQL gives the fields of such a row the stored names.
+    if (usage.isRenamedTable(relation.name())) {
+      throw DialectException.createUnsupported(
+          "the whole row of a table with column aliases", "rename the columns in a subquery");
+    }
     List<Expression> columns = relation.columns().get();
-    String sql = Cursor.quoteName(relation.name());
+    String sql =
+        relation.hasHiddenColumns()
+            ? Streams.zip(
+                    relation.listEngineNames().stream(),
+                    columns.stream(),
+                    (name, column) -> Cursor.quoteName(name) + " := " + column)
+                .collect(joining(", ", "struct_pack(", ")"))
+            : Cursor.quoteName(relation.name());
     if (isNullExtended(relation) && !columns.contains(OPAQUE_COLUMNS)) {
-      sql =
-          columns.stream()
-              .map(column -> column + " IS NOT NULL")
-              .collect(joining(" OR ", "CASE WHEN ", " THEN " + sql + " END"));
+      usage.requestMatchMarker(relation.name());
+      String isMatched =
+          relation.matchMarker().isEmpty()
+              ? columns.stream().map(column -> column + " IS NOT NULL").collect(joining(" OR "))
+              : Cursor.quotePath(List.of(relation.name(), relation.matchMarker()));
+      sql = "CASE WHEN " + isMatched + " THEN " + sql + " END";
     }
     return Expression.of(sql, () -> getRowType(relation))
         .withElements(relation.qualifyColumns().columns().get())
@@ -293,6 +246,12 @@ final class Scope {
         : Optional.ofNullable(mergedTypes.get(Ascii.toLowerCase(name)));
   }
 
+  /** Returns whether a star can expand to a hidden column; see {@link ColumnUsage}. */
+  boolean hasHiddenColumns() {
+    return relations.stream().anyMatch(Relation::hasHiddenColumns)
+        || (parent != null && parent.hasHiddenColumns());
+  }
+
   /** Records a join with USING or NATURAL. */
   void markMergedColumns() {
     hasMergedColumns = true;
@@ -391,12 +350,15 @@ final class Scope {
   }
 
   /** Returns a reference to a column. If there is none, only asking for its type fails. */
-  Expression createReference(List<String> path, boolean isInView) {
+  Expression createReference(List<String> path, Context context) {
+    context
+        .getColumnUsage()
+        .addReference(Cursor.quotePath(path.subList(Math.max(0, path.size() - 2), path.size())));
     Optional<Expression> shadowed = findShadowedColumn(path);
     if (shadowed.isPresent()) {
       return shadowed.get();
     }
-    Expression reference = resolvePath(path, isInView);
+    Expression reference = resolvePath(path, context);
     if (path.size() > 1) {
       return reference;
     }
@@ -404,11 +366,14 @@ final class Scope {
     Optional<Expression> cast = findMergedType(name).map(type -> Casts.renderCast(reference, type));
     // The precision or length of one side does not bound a merged column.
     return cast.isPresent() || (hasMergedColumns && listLocalColumns(name).size() > 1)
-        ? cast.orElse(reference).withLabel(name).withCommonMaxLength(listLocalColumns(name))
+        ? cast.orElse(reference)
+            .withElements(List.of())
+            .withLabel(name)
+            .withCommonMaxLength(listLocalColumns(name))
         : reference;
   }
 
-  private Expression resolvePath(List<String> path, boolean isInView) {
+  private Expression resolvePath(List<String> path, Context context) {
     String name = path.getLast();
     Optional<Expression> functionValue = findFunctionValue(name);
     if (functionValue.isPresent() && path.size() == 1 && findInputColumn(name).isEmpty()) {
@@ -421,12 +386,12 @@ final class Scope {
       }
       Optional<Expression> input = findInputColumn(name);
       if (input.filter(value -> value.getSql().startsWith("\"")).isPresent()
-          && (hidesOuterColumn(name) || (isInView && isOuterColumn(name)))) {
+          && (hidesOuterColumn(name) || (context.isInView() && isOuterColumn(name)))) {
         return input.get();
       }
       Optional<Relation> relation = findRelation(name);
       if (input.isEmpty() && relation.isPresent() && findAlias(name).isEmpty()) {
-        return createRowReference(relation.get());
+        return createRowReference(relation.get(), context.getColumnUsage());
       }
     }
     Optional<Expression> column =
@@ -444,6 +409,12 @@ final class Scope {
                                 "42703",
                                 "column \"%s\" does not exist".formatted(String.join(".", path))))
                     .getType())
+        .withElements(
+            column
+                .filter(_ -> context.getColumnUsage().tracksScales())
+                .filter(_ -> path.size() > 1 || findInputColumn(name).isPresent())
+                .map(Expression::getElements)
+                .orElse(List.of()))
         .withLabelOf(column.orElse(Expression.NULL))
         .withAlias(name);
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class SelectParser {
   Query readSelect() {
     String from = readFrom();
     if (!from.isEmpty() && !cursor.isAt("select")) {
+      recordStar(inputColumns);
       String sql = "SELECT " + renderEngineStar("*", inputColumns) + from + readClauses();
       return new Query(_ -> sql, inputColumns, false);
     }
@@ -72,12 +74,45 @@ final class SelectParser {
       listOutputs().forEach(Comparisons::checkGroupable);
     }
     cursor.setPosition(fromEnd);
-    String suffix = from + readClauses();
-    return new Query(
-        conversion -> prefix + renderItems(items, conversion) + suffix, this::listOutputs, false);
+    return createQuery(prefix, from + readClauses());
+  }
+
+  /** Returns the query that has the items between {@code prefix} and {@code suffix}. */
+  private Query createQuery(String prefix, String suffix) {
+    Function<List<Item>, Query> factory =
+        list ->
+            new Query(
+                conversion -> prefix + renderItems(list, conversion) + suffix,
+                () -> listValues(list),
+                false);
+    Query query = factory.apply(items);
+    return prefix.equals("SELECT DISTINCT ")
+        ? query
+        : new Query(
+            query.renderer(),
+            query.outputs(),
+            false,
+            new Query.ScaleOutputs(
+                index -> Scales.isKnown(context, query.outputs().get().get(index)),
+                indexes -> factory.apply(appendScaleItems(indexes))));
+  }
+
+  private List<Item> appendScaleItems(List<Integer> indexes) {
+    List<Expression> outputs = listOutputs();
+    List<Item> allItems = new ArrayList<>(items);
+    for (int index : indexes) {
+      Expression scale = Scales.computeScale(context, outputs.get(index));
+      context.chargeText(scale);
+      allItems.add(new Item(scale.withLabel("lockstep_scale_" + index), null));
+    }
+    return allItems;
   }
 
   private List<Expression> listOutputs() {
+    return listValues(items);
+  }
+
+  private static List<Expression> listValues(List<Item> items) {
     return items.stream()
         .flatMap(
             item ->
@@ -90,8 +125,13 @@ final class SelectParser {
   /** Reads the name after TABLE. */
   Query readTable() {
     FromParser.Source source = new FromParser(cursor, context, scope).readSources();
-    String list = context.isInView() ? Expression.joinSql(source.columns().get()) : "*";
-    return new Query(_ -> "SELECT " + list + " FROM " + source.sql(), source.columns(), false);
+    recordStar(source.columns());
+    String list =
+        context.isInView() || scope.hasHiddenColumns()
+            ? Expression.joinSql(source.columns().get())
+            : "*";
+    items = List.of(new Item(Expression.of(list, SqlType.OPAQUE), source.columns()));
+    return createQuery("SELECT ", " FROM " + source.sql());
   }
 
   private void skipSelectList() {
@@ -206,11 +246,14 @@ final class SelectParser {
             ? inputColumns
             : scope
                 .findRelation(cursor.peekToken(distance - 2).getUnquotedText())
-                .map(Scope.Relation::columns)
+                .map(Relation::columns)
                 .orElse(opaque);
     cursor.setPosition(start + distance + 1);
+    recordStar(columns);
     // A view keeps the columns that it has at its creation.
-    if (((distance == 0 && scope.hasMergedColumns()) || context.isInView())
+    if (((distance == 0 && scope.hasMergedColumns())
+            || context.isInView()
+            || scope.hasHiddenColumns())
         && !cursor.isAtAny(STAR_MODIFIERS)
         && !columns.get().contains(Scope.OPAQUE_COLUMNS)) {
       return new Item(Expression.of(renderColumns(columns.get()), SqlType.OPAQUE), columns);
@@ -252,11 +295,19 @@ final class SelectParser {
         Expression.of(renderEngineStar(sql.toString(), columns), SqlType.OPAQUE), columns);
   }
 
+  /** Only a view omits unused columns. */
+  private void recordStar(Supplier<List<Expression>> columns) {
+    if (context.isInView()) {
+      columns.get().forEach(column -> context.getColumnUsage().addReference(column.getSql()));
+    }
+  }
+
   /** An outer query renames repeated columns by position, which {@code star} may not preserve. */
   private String renderEngineStar(String star, Supplier<List<Expression>> columns) {
-    return (context.isInView() || scope.hasMergedColumns())
+    return (scope.hasHiddenColumns()
+                || ((context.isInView() || scope.hasMergedColumns())
+                    && !hasDistinctNames(columns.get())))
             && !columns.get().contains(Scope.OPAQUE_COLUMNS)
-            && !hasDistinctNames(columns.get())
         ? renderColumns(columns.get())
         : star;
   }
@@ -291,6 +342,9 @@ final class SelectParser {
   private String readClauses() {
     StringBuilder sql = new StringBuilder(expressions.readOptionalCondition("where"));
     if (cursor.accept("group", "by")) {
+      if (cursor.isAt("all")) {
+        context.getColumnUsage().markImplicitColumns();
+      }
       sql.append(" GROUP BY ")
           .append(
               cursor.accept("all")

@@ -16,6 +16,7 @@ import java.util.function.Function;
  */
 public final class Translator {
   private static final long MAX_CACHED_CHARACTERS = 2 << 20;
+  private static final int MAX_PASS_COUNT = 12;
 
   private final Cache<String, SqlType> probedTypes =
       Caffeine.newBuilder()
@@ -33,6 +34,7 @@ public final class Translator {
     long sourceLength =
         sql.length() + parameters.stream().mapToLong(value -> value.getBareSql().length()).sum();
     ParameterUsage parameterUsage = new ParameterUsage(parameters);
+    ColumnUsage columnUsage = new ColumnUsage();
     Function<NumericUsage, Translation> pass =
         usage ->
             readStatement(
@@ -43,17 +45,28 @@ public final class Translator {
                     parameters,
                     usage,
                     parameterUsage,
+                    columnUsage,
                     qualifiedNames,
                     new TextBudget(environment, sourceLength)));
     NumericUsage numericUsage = new NumericUsage();
     Translation translation = pass.apply(numericUsage);
-    if (parameterUsage.needsSecondPass()
-        || !qualifiedNames.values().stream().allMatch(Set::isEmpty)) {
-      // A later clause has changed the text of the earlier ones, and so of the group keys.
-      numericUsage = new NumericUsage();
+    boolean hasChange =
+        parameterUsage.needsSecondPass()
+            || !qualifiedNames.values().stream().allMatch(Set::isEmpty);
+    for (int passCount = 1; ; passCount++) {
+      if (columnUsage.applyFindings() || hasChange) {
+        // A later clause has changed the text of the earlier ones, and so of the group keys.
+        numericUsage = new NumericUsage();
+      } else if (!numericUsage.applyFindings()) {
+        return translation;
+      }
+      if (passCount == MAX_PASS_COUNT) {
+        throw new DialectException(
+            "54001", "the statement nests too many aliased joins or grouped quotients");
+      }
+      hasChange = false;
       translation = pass.apply(numericUsage);
     }
-    return numericUsage.needsSecondPass() ? pass.apply(numericUsage) : translation;
   }
 
   private static Translation readStatement(Cursor cursor, Context context) {

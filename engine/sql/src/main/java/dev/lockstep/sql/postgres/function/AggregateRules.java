@@ -20,11 +20,13 @@ import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.Numerics;
+import dev.lockstep.sql.postgres.Scales;
 import dev.lockstep.sql.postgres.SortKey;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Aggregates and window functions. */
@@ -120,7 +122,12 @@ final class AggregateRules {
 
   /** Of equal intervals, such as 1 month and 30 days, PostgreSQL returns the last. */
   private static Expression translateExtreme(Call call) {
-    Expression extreme = renderWithArgumentType(call);
+    Expression extreme =
+        Scales.attachScale(
+            call.context(),
+            renderWithArgumentType(call),
+            call.arguments(),
+            scales -> call.render("arg_" + call.name(), scales.getFirst(), call.getArgument(0)));
     return call.getArgument(0).getKind() != Kind.INTERVAL
             || DateFieldRules.isTimestampDifference(call.getArgument(0))
         ? extreme
@@ -135,11 +142,22 @@ final class AggregateRules {
     Expression value = resolveArgument(call, 0, TEXT);
     String position =
         failIf("%1$s <= 0", "22016: argument of nth_value must be greater than zero", "%1$s");
-    return call.render(
-            call.name(),
-            value,
-            expandTemplate(INTEGER, position, resolveArgument(call, 1, INTEGER)))
-        .withType(value.getType());
+    Expression checkedPosition =
+        expandTemplate(INTEGER, position, resolveArgument(call, 1, INTEGER));
+    return selectWithScale(
+        call,
+        List.of(value),
+        values -> call.render(call.name(), values.getFirst(), checkedPosition));
+  }
+
+  /** Applies {@code selector}, which returns one of {@code values}, also to their scales. */
+  private static Expression selectWithScale(
+      Call call, List<Expression> values, Function<List<Expression>, Expression> selector) {
+    return Scales.attachScale(
+        call.context(),
+        selector.apply(values).withType(values.getFirst().getType()),
+        values,
+        selector);
   }
 
   /** DuckDB casts the default to the type of the value, and PostgreSQL both to a common type. */
@@ -156,11 +174,11 @@ final class AggregateRules {
     }
     SqlType type =
         call.context().callFunction("coalesce", call.getArgument(0), call.getArgument(2)).getType();
-    return call.render(
-            call.name(),
-            castArgument(call, 0, type),
-            resolveArgument(call, 1, INTEGER),
-            castArgument(call, 2, type))
+    Expression offset = resolveArgument(call, 1, INTEGER);
+    return selectWithScale(
+            call,
+            List.of(castArgument(call, 0, type), castArgument(call, 2, type)),
+            values -> call.render(call.name(), values.getFirst(), offset, values.getLast()))
         .withType(type);
   }
 
@@ -175,8 +193,18 @@ final class AggregateRules {
               "sum of real values", "use sum(x::double precision)");
       case DOUBLE -> checkOverflow(call.render(), call.render());
       case INTERVAL -> sumIntervals(call);
+      case NUMERIC -> sumNumbers(call, call.arguments());
       default -> call.render();
     };
+  }
+
+  /** A sum has the greatest scale of its terms. */
+  static Expression sumNumbers(Call call, List<Expression> arguments) {
+    return Scales.attachScale(
+        call.context(),
+        call.render("sum", arguments),
+        arguments,
+        scales -> call.render("max", scales));
   }
 
   private static Expression sumIntervals(Call call) {
@@ -212,7 +240,7 @@ final class AggregateRules {
         ? Numerics.callFunction(
             call.context(),
             NumericFunction.DIVIDE,
-            call.render("sum", call.arguments()),
+            sumNumbers(call, call.arguments()),
             call.render("count", call.arguments()))
         : call.render();
   }

@@ -54,8 +54,9 @@ final class StatisticRules {
     Context context = call.context();
     Expression value = context.castToNumeric(call.getArgument(0));
     Expression count = call.render("count", value);
-    Expression sum = call.render("sum", value);
-    Expression sumOfSquares = call.render("sum", context.applyOperator("*", value, value));
+    Expression sum = AggregateRules.sumNumbers(call, List.of(value));
+    Expression sumOfSquares =
+        AggregateRules.sumNumbers(call, List.of(context.applyOperator("*", value, value)));
     Expression dividend =
         Numerics.callFunction(
             context,

@@ -1,0 +1,88 @@
+package dev.lockstep.sql.postgres;
+
+import com.google.common.base.Ascii;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What one pass over a statement finds out too late about the columns that its FROM items must
+ * provide. A later pass applies it.
+ *
+ * <p>A <em>hidden column</em> follows the columns of a FROM item, and no star or row shows it.
+ */
+final class ColumnUsage {
+  private final Set<String> references = new HashSet<>();
+  private final Set<List<String>> assumedUnusedColumns = new HashSet<>();
+  private final Set<String> requestedMarkers = new HashSet<>();
+  private final Set<String> renamedTables = new HashSet<>();
+  private Set<String> markedRelations = Set.of();
+  private boolean isScaleRequested;
+  private boolean tracksScales;
+  private boolean hasImplicitColumns;
+
+  /** Records syntax that reads columns without naming them, and so would read the hidden ones. */
+  void markImplicitColumns() {
+    hasImplicitColumns = true;
+  }
+
+  /** Asks for the {@link Scales} of all keys of the statement. */
+  void requestScales() {
+    isScaleRequested = true;
+  }
+
+  boolean tracksScales() {
+    return tracksScales;
+  }
+
+  /** Asks for a hidden column that is NULL only where an outer join has found no match. */
+  void requestMatchMarker(String relationName) {
+    requestedMarkers.add(relationName);
+  }
+
+  boolean needsMatchMarker(String relationName) {
+    return markedRelations.contains(relationName);
+  }
+
+  /** Records the alias of a table or view that has a list of column aliases. */
+  void addRenamedTable(String alias) {
+    renamedTables.add(alias);
+  }
+
+  boolean isRenamedTable(String alias) {
+    return renamedTables.contains(alias);
+  }
+
+  /** Records a use of a column or a whole row. {@code sql} is its quoted name or path. */
+  void addReference(String sql) {
+    references.add(Ascii.toLowerCase(sql));
+  }
+
+  /** Returns whether the statement reads {@code column} of the FROM item {@code relationName}. */
+  boolean isUsed(String relationName, String column) {
+    List<String> path = List.of(relationName, column);
+    if (isReferenced(path)) {
+      return true;
+    }
+    assumedUnusedColumns.add(path);
+    return false;
+  }
+
+  private boolean isReferenced(List<String> path) {
+    return hasImplicitColumns
+        || references.contains(Ascii.toLowerCase(Cursor.quotePath(path)))
+        || path.stream()
+            .anyMatch(name -> references.contains(Ascii.toLowerCase(Cursor.quoteName(name))));
+  }
+
+  /** Applies the findings of a pass, and returns whether they change its translation. */
+  boolean applyFindings() {
+    boolean hasChange = assumedUnusedColumns.removeIf(this::isReferenced);
+    if (!hasImplicitColumns) {
+      hasChange |= tracksScales != isScaleRequested || !markedRelations.equals(requestedMarkers);
+      tracksScales = isScaleRequested;
+      markedRelations = Set.copyOf(requestedMarkers);
+    }
+    return hasChange;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.lockstep.sql.postgres;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * A FROM item. Each of its columns is an expression with a label.
+ *
+ * @param scaledIndexes the columns whose {@link Scales} follow as hidden columns, in this order
+ * @param matchMarker the name of the hidden column that is true in each row, or empty
+ */
+record Relation(
+    String name,
+    Supplier<List<Expression>> columns,
+    List<Integer> scaledIndexes,
+    String matchMarker) {
+  Relation {
+    columns = Suppliers.memoize(columns::get);
+  }
+
+  Relation(String name, Supplier<List<Expression>> columns) {
+    this(name, columns, List.of(), "");
+  }
+
+  boolean hasHiddenColumns() {
+    return !scaledIndexes.isEmpty() || !matchMarker.isEmpty();
+  }
+
+  /** Returns this relation under an alias, which may rename its first columns. */
+  Relation withAlias(String alias, List<String> columnNames) {
+    return new Relation(
+        alias,
+        () -> {
+          List<Expression> renamed = new ArrayList<>(columns.get());
+          for (int index = 0;
+              index < Math.min(columnNames.size(), renamed.size())
+                  && !renamed.get(index).equals(Scope.OPAQUE_COLUMNS);
+              index++) {
+            renamed.set(index, renamed.get(index).withAlias(columnNames.get(index)));
+          }
+          return renamed;
+        },
+        scaledIndexes,
+        matchMarker);
+  }
+
+  boolean hasRepeatedLabels() {
+    return !listEngineNames().equals(Lists.transform(columns.get(), Expression::getLabel));
+  }
+
+  /** Returns the labels, in which each repetition has a suffix that makes it unique. */
+  List<String> listEngineNames() {
+    List<String> labels = Lists.transform(columns.get(), Expression::getLabel);
+    if (columns.get().contains(Scope.OPAQUE_COLUMNS)) {
+      return labels;
+    }
+    Set<String> reservedNames = new HashSet<>(Lists.transform(labels, Ascii::toLowerCase));
+    Set<String> seenLabels = new HashSet<>();
+    List<String> names = new ArrayList<>();
+    for (String label : labels) {
+      String engineName = label;
+      if (!seenLabels.add(Ascii.toLowerCase(label))) {
+        do {
+          engineName += "_" + names.size();
+        } while (!reservedNames.add(Ascii.toLowerCase(engineName)));
+      }
+      names.add(engineName);
+    }
+    return names;
+  }
+
+  /** Returns this relation with the qualified name of each column as its SQL. */
+  Relation qualifyColumns() {
+    return new Relation(
+        name,
+        () ->
+            Streams.zip(columns.get().stream(), listEngineNames().stream(), this::qualifyColumn)
+                .toList());
+  }
+
+  /** Like {@link #qualifyColumns}, with the names that the hidden columns have in the SQL. */
+  Relation qualifyColumns(List<String> scaleNames, String markerName) {
+    return new Relation(
+        name,
+        () -> {
+          List<Expression> qualified = new ArrayList<>(qualifyColumns().columns().get());
+          for (int index = 0; index < scaledIndexes.size(); index++) {
+            Expression key = qualified.get(scaledIndexes.get(index));
+            Expression scale =
+                Expression.of(Cursor.quotePath(List.of(name, scaleNames.get(index))), SqlType.TEXT);
+            qualified.set(
+                scaledIndexes.get(index),
+                key.withElements(List.of(Scales.restoreText(key, scale))));
+          }
+          return qualified;
+        },
+        scaledIndexes,
+        markerName);
+  }
+
+  private Expression qualifyColumn(Expression column, String engineName) {
+    return column.equals(Scope.OPAQUE_COLUMNS)
+        ? column
+        : Expression.of(Cursor.quotePath(List.of(name, engineName)), column::getType)
+            .withLabelOf(column);
+  }
+}
