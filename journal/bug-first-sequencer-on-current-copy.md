@@ -1,10 +1,9 @@
-# The first sequencer after a full stop cannot tell an up-to-date copy from its store
+# The first sequencer after a full stop could not tell an up-to-date copy from its store
 
 - Ids: none
 - Rank: 1
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the store's identity
-- Known issue: If the first node after a full stop has the endpoint of an up-to-date backup, commits go to that backup and nodes with the original endpoint refuse to serve, until the prefix is copied back.
 
 ## Symptom
 
@@ -18,8 +17,16 @@ to another store. The commits are intact in the copy, until it is overwritten.
 
 ## Fix
 
-The catalog would have to record the store's endpoints, and an operator would have to confirm each change of them. That breaks deployments
-that change a URL today, so it was not attempted.
+The catalog records the endpoints that reach the store (`StoreEndpoints`). Before a node with the sequencer duty competes for the epoch,
+`StoreEndpointCheck` requires a recorded endpoint, or a new object that the sequencer or a recorded endpoint finds. A node on a proven copy exits.
+Without an answer it waits, and names `lockstep catalog set-store-endpoints`, with which an operator confirms a move.
+
+Only endpoints that have passed `EndpointVerifier` count. A list of the store and its backup would otherwise pass, or be recorded, while one of them is down.
+`catalog restore` records its endpoints, and the local launcher the new ports of its own store.
+
+Two cases leave nothing to compare. Earlier releases recorded no endpoint, so those of the first upgraded node are trusted if their store has the
+published pack, as are those of a node that starts beside an earlier release's sequencer and reaches no recorded endpoint. And a recorded URL
+that is pointed at a copy is taken for a move.
 
 ## Failed attempts
 
@@ -27,8 +34,10 @@ None.
 
 ## Cost
 
-None.
+One catalog read at each start. With new endpoints, one catalog write, one probe object, and up to 2 s of retries for each of 8 recorded endpoints
+that are gone. Replacing all endpoints during a full stop needs one more command. Not measured.
 
 ## Tests
 
-`WarehouseIdentityTest.storesNoCommitOnlyInCurrentCopyAfterFullStop` is expected to fail.
+`WarehouseIdentityTest.storesNoCommitOnlyInCurrentCopyAfterFullStop`, which fails without the fix, `StoreEndpointCheckTest` and `StoreMoveTest`.
+With real processes, the node on the copy now exits.

@@ -18,7 +18,7 @@ failed its own requests: it stayed ready and a candidate.
 ## Fix
 
 `StoreWatch` repeats the comparison until a sequencer has answered it, and stops the node on a mismatch, as a refused start does.
-The first sequencer has no one to compare with; see `bug-first-sequencer-on-current-copy.md`.
+For the first sequencer, which has no one to compare with, see `bug-first-sequencer-on-current-copy.md`.
 
 ## Failed attempts
 

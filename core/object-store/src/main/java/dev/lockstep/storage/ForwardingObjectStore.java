@@ -1,5 +1,6 @@
 package dev.lockstep.storage;
 
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
@@ -84,6 +85,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public void verifyEndpoints() {
     delegate.verifyEndpoints();
+  }
+
+  @Override
+  public List<URI> listUnverifiedEndpoints() {
+    return delegate.listUnverifiedEndpoints();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.lockstep.storage;
 
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
@@ -100,6 +101,11 @@ public interface ObjectStore extends AutoCloseable {
    * @throws dev.lockstep.common.LockstepException with {@code INVALID_REQUEST} if two differ
    */
   default void verifyEndpoints() {}
+
+  /** Returns the endpoints that {@link #verifyEndpoints} has not yet shown to be this store's. */
+  default List<URI> listUnverifiedEndpoints() {
+    return List.of();
+  }
 
   @Override
   void close();

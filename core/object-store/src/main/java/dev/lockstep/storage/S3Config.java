@@ -36,6 +36,10 @@ public record S3Config(
     }
   }
 
+  public S3Config withEndpoints(List<URI> newEndpoints) {
+    return new S3Config(location, newEndpoints, region, credentials, trustedCertificate, kmsKeyId);
+  }
+
   /** Returns the configuration for a self-hosted store. */
   public static S3Config forEndpoints(
       String location, List<URI> endpoints, S3Credentials credentials) {

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
 import dev.lockstep.cluster.rpc.PeerUnavailableException;
@@ -31,6 +32,14 @@ public final class SharedStoreCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** What a peer could tell about this node's store. */
+  public enum Result {
+    SAME_STORE,
+    /** In a rolling upgrade, the sequencer can be of a release that lacks the method. */
+    EARLIER_RELEASE,
+    UNKNOWN
+  }
+
   private final ObjectStore store;
   private final RpcClient client;
   private final String selfAddress;
@@ -55,14 +64,16 @@ public final class SharedStoreCheck {
    * Throws {@code INVALID_REQUEST} if a sequencer at {@code address} answers, and has another
    * store.
    */
-  public void checkIfReachable(String address) {
+  @CanIgnoreReturnValue
+  public Result checkIfReachable(String address) {
     try {
-      checkPeer(address);
+      return checkPeer(address);
     } catch (LockstepException e) {
       if (!e.getCode().isRetryable()) {
         throw e;
       }
       LOG.debug("the store is compared later, and before any sequencer request", e);
+      return Result.UNKNOWN;
     }
   }
 
@@ -71,7 +82,7 @@ public final class SharedStoreCheck {
     return new SequencerTransport() {
       @Override
       public byte[] sendRequest(String address, byte[] request) {
-        checkPeer(address);
+        var _ = checkPeer(address);
         return transport.sendRequest(address, request);
       }
 
@@ -91,9 +102,9 @@ public final class SharedStoreCheck {
     return BoolValue.of(store.findSize(ConditionalPutProbe.KEY_PREFIX + id.getValue()).isPresent());
   }
 
-  private void checkPeer(String address) {
+  private Result checkPeer(String address) {
     if (isProven || address.equals(selfAddress)) {
-      return;
+      return isProven ? Result.SAME_STORE : Result.UNKNOWN;
     }
     try {
       // Spares the store a write for each request to a node that cannot confirm it.
@@ -105,11 +116,12 @@ public final class SharedStoreCheck {
                 .formatted(address, store.getLocation()));
       }
       isProven = true;
+      return Result.SAME_STORE;
     } catch (PeerUnavailableException e) {
-      // In a rolling upgrade, the sequencer can be of a release that lacks the method.
       if (!e.isRejected()) {
         throw e;
       }
+      return e.isRejectedByEarlierRelease() ? Result.EARLIER_RELEASE : Result.UNKNOWN;
     }
   }
 

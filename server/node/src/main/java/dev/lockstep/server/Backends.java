@@ -2,15 +2,19 @@ package dev.lockstep.server;
 
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.witness.WitnessTransport;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.ObjectStore;
 import java.net.URI;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state that a node works on. Whoever opened the clients closes them.
  *
  * @param storeEndpoints told to clients that stage their own files; empty for Amazon S3
+ * @param storeFactory opens a client like {@code store}, but for other endpoints
  */
 public record Backends(
     Catalog catalog,
@@ -18,11 +22,21 @@ public record Backends(
     ObjectStore store,
     List<URI> storeEndpoints,
     String storeRegion,
-    @Nullable String storeKmsKeyId) {
-  /** Creates the backends for a catalog without witnesses, and a bucket's default encryption. */
+    @Nullable String storeKmsKeyId,
+    Function<List<URI>, ObjectStore> storeFactory) {
+  static final Function<List<URI>, ObjectStore> NO_STORE_FACTORY =
+      endpoints -> {
+        throw new LockstepException(ErrorCode.UNAVAILABLE, "no client for " + endpoints);
+      };
+
+  /**
+   * Creates the backends for a catalog without witnesses, a bucket's default encryption, and no
+   * client for other endpoints.
+   */
   public Backends(
       Catalog catalog, ObjectStore store, List<URI> storeEndpoints, String storeRegion) {
-    this(catalog, WitnessTransport.NONE, store, storeEndpoints, storeRegion, null);
+    this(
+        catalog, WitnessTransport.NONE, store, storeEndpoints, storeRegion, null, NO_STORE_FACTORY);
   }
 
   public Backends {

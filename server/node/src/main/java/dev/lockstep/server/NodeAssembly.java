@@ -288,6 +288,10 @@ final class NodeAssembly {
             feedPublisher);
     String address = membership.getSelf().rpcAddress();
     Membership.readCoordinatorAddress(backends.catalog()).ifPresent(storeCheck::checkIfReachable);
+    if (config.duties().contains(Duty.SEQUENCER)) {
+      StartupChecks.repeatWhileRetryable(
+          new StoreEndpointCheck(backends, storeCheck)::checkEndpoints);
+    }
     NodeIdentity identity = new NodeIdentity(config.name(), address);
     CommitConfig commitConfig =
         CommitConfig.of(

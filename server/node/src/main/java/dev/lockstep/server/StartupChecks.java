@@ -76,7 +76,7 @@ final class StartupChecks {
     }
   }
 
-  private static void repeatWhileRetryable(Runnable step) {
+  static void repeatWhileRetryable(Runnable step) {
     while (true) {
       try {
         step.run();

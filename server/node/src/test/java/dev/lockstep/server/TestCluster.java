@@ -121,7 +121,14 @@ final class TestCluster implements AutoCloseable {
     Node node =
         Node.start(
             config,
-            new Backends(catalog.openSession(), witness, counter, List.of(), "us-east-1", null),
+            new Backends(
+                catalog.openSession(),
+                witness,
+                counter,
+                List.of(),
+                "us-east-1",
+                null,
+                Backends.NO_STORE_FACTORY),
             services -> {
               if (joinsOnStandby) {
                 services.membership().requestStandby();

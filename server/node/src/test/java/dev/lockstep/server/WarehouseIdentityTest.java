@@ -10,10 +10,12 @@ import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A warehouse and its backup, which have the same id, location and cluster secret. */
 class WarehouseIdentityTest {
@@ -89,15 +90,12 @@ class WarehouseIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-first-sequencer-on-current-copy.md",
-      withExceptions = AssertionError.class)
   void storesNoCommitOnlyInCurrentCopyAfterFullStop() {
     sequencer.close();
+    ObjectStore backup = copyStore();
 
-    try (Node first = startNode(createConfig("first", SEQUENCER), catalog, copyStore())) {
-      var _ = createClient(first).commitSql("CREATE SCHEMA e");
-    }
+    assertThatThrownBy(() -> startNode(createConfig("first", SEQUENCER), catalog, backup).close())
+        .hasMessageContaining("lockstep catalog set-store-endpoints");
 
     String rootKey = RootEntry.readLatest(catalog).pointer().head().pack().getObjectKey();
     assertThat(store.findSize(rootKey)).isPresent();
@@ -143,8 +141,18 @@ class WarehouseIdentityTest {
         config.tuning());
   }
 
-  private static Node startNode(NodeConfig config, InMemoryCatalog catalog, ObjectStore store) {
-    return Node.start(config, new Backends(catalog.openSession(), store, List.of(), "region"));
+  private Node startNode(NodeConfig config, InMemoryCatalog catalog, ObjectStore nodeStore) {
+    URI endpoint = URI.create(nodeStore.equals(store) ? "http://store" : "http://backup");
+    return Node.start(
+        config,
+        new Backends(
+            catalog.openSession(),
+            WitnessTransport.NONE,
+            nodeStore,
+            List.of(endpoint),
+            "region",
+            null,
+            _ -> store));
   }
 
   private TestClient createClient(Node node) {

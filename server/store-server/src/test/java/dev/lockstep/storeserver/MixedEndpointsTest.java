@@ -31,6 +31,7 @@ class MixedEndpointsTest {
             openStore(List.of(primary.getUrls().getFirst(), backup.getUrls().getFirst()))) {
       backup.stopMember(0);
       store.verifyEndpoints();
+      assertThat(store.listUnverifiedEndpoints()).isEqualTo(backup.getUrls());
       backup.startMember(0);
       primary.stopMember(0);
 

@@ -97,6 +97,24 @@ public final class Warehouse {
     }
   }
 
+  /** Returns false for a copy that was made before the last commit or sequencer. */
+  public static boolean hasPublishedPack(Catalog catalog, ObjectStore store) {
+    PackId pack = RootEntry.readLatest(catalog).pointer().head().pack();
+    return store.findSize(pack.getObjectKey()).isPresent();
+  }
+
+  /** Throws {@code INVALID_REQUEST} unless {@code store} holds this warehouse and its last pack. */
+  public static void checkCurrentStore(Catalog catalog, ObjectStore store) {
+    Entry entry =
+        catalog.read(PATH).orElseThrow(() -> createRefusal("the catalog holds no warehouse"));
+    checkBinding(Messages.parse(WarehouseRecord.parser(), entry.value()), store);
+    if (!hasPublishedPack(catalog, store)) {
+      throw createRefusal(
+          "%s lacks the last published pack; repeat the copy while the nodes are stopped"
+              .formatted(store.getLocation()));
+    }
+  }
+
   static Optional<String> readMarker(ObjectStore store) {
     try {
       return Optional.of(new String(store.getObject(MARKER_KEY), UTF_8));

@@ -2,6 +2,7 @@ package dev.lockstep.storage.s3;
 
 import dev.lockstep.storage.StoreLocation.Address;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +53,10 @@ final class EndpointVerifier {
     }
   }
 
+  List<URI> listPendingEndpoints() {
+    return pendingProbes.keySet().stream().map(EndpointVerifier::getUrl).toList();
+  }
+
   Optional<String> findMismatchMessage() {
     return Optional.ofNullable(mismatchMessage);
   }
@@ -64,7 +69,7 @@ final class EndpointVerifier {
     }
   }
 
-  private static String getUrl(S3Client client) {
-    return client.serviceClientConfiguration().endpointOverride().orElseThrow().toString();
+  private static URI getUrl(S3Client client) {
+    return client.serviceClientConfiguration().endpointOverride().orElseThrow();
   }
 }

@@ -13,6 +13,7 @@ import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.StoreLocation;
 import dev.lockstep.storage.StoreLocation.Address;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -191,6 +192,11 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public Optional<Instant> estimateServerTime() {
     return serverClock.estimateTime();
+  }
+
+  @Override
+  public List<URI> listUnverifiedEndpoints() {
+    return endpointVerifier.listPendingEndpoints();
   }
 
   @Override

@@ -5,16 +5,22 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.OperatingSystemMXBean;
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.catalogserver.CatalogServer;
 import dev.lockstep.catalogserver.MemberRole;
 import dev.lockstep.cli.cluster.ClusterFile.ProcessInfo;
+import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.LoopbackPorts;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.server.StoreEndpoints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -224,6 +230,7 @@ public final class LocalCluster {
       processes.stream().filter(process -> !isRunning(process)).forEach(this::checkPortsFree);
       spawned.addAll(spawnStoppedProcesses(dependencies, settings));
       awaitReady(dependencies);
+      recordChangedStoreEndpoints();
       if (includeNodes) {
         spawned.addAll(spawnStoppedProcesses(getProcesses(Role.NODE), settings));
         awaitReady(processes);
@@ -231,6 +238,25 @@ public final class LocalCluster {
     } catch (RuntimeException | InterruptedException e) {
       stopProcesses(spawned);
       throw e;
+    }
+  }
+
+  /** The store of this directory is the warehouse's on whichever ports it runs. */
+  private void recordChangedStoreEndpoints() throws IOException {
+    Path previousConfigFile =
+        new ProcessSpec(directory, Role.NODE, 0, settings.options().basePort()).getConfigFile();
+    if (settings.options().storeCount() == 0
+        || settings.options().nodeOptions().containsKey("store-endpoints")
+        || !Files.exists(previousConfigFile)) {
+      return;
+    }
+    NodeConfigFile config = new NodeConfigFile(ConfigValues.of(getNodeConfig()));
+    List<URI> endpoints = config.createStoreConfig().endpoints();
+    NodeConfigFile previous = new NodeConfigFile(ConfigValues.readFile(previousConfigFile));
+    if (!endpoints.equals(previous.createStoreConfig().endpoints())) {
+      try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig())) {
+        StoreEndpoints.read(catalog).replaceEndpoints(endpoints);
+      }
     }
   }
 

@@ -23,7 +23,8 @@ import picocli.CommandLine.Option;
     subcommands = {
       CatalogBootstrapCommand.class,
       CatalogRestoreCommand.class,
-      CatalogSetClusterSecretCommand.class
+      CatalogSetClusterSecretCommand.class,
+      CatalogSetStoreEndpointsCommand.class
     })
 public final class CatalogCommand implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogCommand.class);

@@ -6,9 +6,11 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.commit.retention.SettingsBackups;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
+import dev.lockstep.server.StoreEndpoints;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -54,9 +56,13 @@ final class CatalogRestoreCommand implements Callable<Integer> {
     NodeConfigFile config = loadNodeConfig();
     try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig());
         S3ObjectStore store = S3ObjectStore.open(config.createStoreConfig())) {
-      printResult(
-          CatalogRestore.restoreCatalog(catalog, store, acceptsDataLoss, SystemScheduler.INSTANCE),
-          SettingsBackups.hasBackup(store));
+      store.verifyEndpoints();
+      CatalogRestore.Result result =
+          CatalogRestore.restoreCatalog(catalog, store, acceptsDataLoss, SystemScheduler.INSTANCE);
+      StoreEndpoints.read(catalog)
+          .replaceEndpoints(
+              StoreEndpoints.listVerified(store, config.createStoreConfig().endpoints()));
+      printResult(result, SettingsBackups.hasBackup(store));
     }
     return ExitCode.OK;
   }

@@ -3,6 +3,7 @@ package dev.lockstep.cli.role;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.server.SecretVerifier;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -45,6 +45,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli sets the required options.
 public final class NodeCommand implements Callable<Integer> {
+  private static final Duration ENDPOINT_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   @Mixin final ConfigFileOption config = new ConfigFileOption();
 
@@ -158,7 +159,10 @@ public final class NodeCommand implements Callable<Integer> {
                 store,
                 storeConfig.endpoints(),
                 storeConfig.region(),
-                storeConfig.kmsKeyId()),
+                storeConfig.kmsKeyId(),
+                endpoints ->
+                    S3ObjectStore.open(
+                        storeConfig.withEndpoints(endpoints), ENDPOINT_CHECK_TIMEOUT)),
             services -> List.of(IcebergApi.createRouteGroup(services)));
     postgres.serve(node.getServices());
     ServerProcess.runUntilShutdown(

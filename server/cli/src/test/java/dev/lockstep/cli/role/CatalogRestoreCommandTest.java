@@ -9,6 +9,7 @@ import dev.lockstep.cli.CommandResult;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.MonotonicClock;

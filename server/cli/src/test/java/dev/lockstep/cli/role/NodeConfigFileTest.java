@@ -3,6 +3,7 @@ package dev.lockstep.cli.role;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -7,6 +7,7 @@ import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.catalogserver.WitnessClient;
 import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.cluster.SequencerRpc;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.proto.MemberMessage;

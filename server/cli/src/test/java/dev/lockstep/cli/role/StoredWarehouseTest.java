@@ -8,6 +8,7 @@ import dev.lockstep.cli.CommandResult;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.client.ClientConfig;
 import dev.lockstep.client.KeyStatus.State;
 import dev.lockstep.client.LockstepClient;

@@ -7,6 +7,7 @@ import dev.lockstep.cli.CommandResult;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.s3.S3ObjectStore;

@@ -117,6 +117,11 @@ public final class Membership implements AutoCloseable {
         .filter(address -> !address.isEmpty());
   }
 
+  /** Returns the registered nodes. A killed one remains until its catalog session expires. */
+  public static List<Member> listRegisteredMembers(Catalog catalog) {
+    return ViewPublisher.listMembers(catalog).stream().map(Member::fromMessage).toList();
+  }
+
   /** Returns the registered nodes that write another storage format than this release. */
   public static List<Member> listIncompatibleMembers(Catalog catalog) {
     return ViewPublisher.listMembers(catalog).stream()

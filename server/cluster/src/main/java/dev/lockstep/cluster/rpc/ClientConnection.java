@@ -19,6 +19,7 @@ final class ClientConnection extends FrameHandler {
   private final IntObjectMap<ClientCall> callsById = new IntObjectHashMap<>();
   private int lastCallId;
   private boolean isAuthenticated;
+  private boolean isEarlierRelease;
   private boolean isDraining;
   private volatile boolean isClosed;
 
@@ -131,6 +132,7 @@ final class ClientConnection extends FrameHandler {
       return;
     }
     isAuthenticated = true;
+    isEarlierRelease = peerCatalogId.isEmpty();
     List.copyOf(callsById.values()).forEach(this::sendRequest);
   }
 
@@ -147,7 +149,10 @@ final class ClientConnection extends FrameHandler {
       }
       case REJECTION -> {
         call.isRequestSent = false;
-        failCall(call, "it is starting or stopping", Cause.REJECTED);
+        failCall(
+            call,
+            "it is starting or stopping",
+            isEarlierRelease ? Cause.REJECTED_BY_EARLIER_RELEASE : Cause.REJECTED);
       }
       default -> failCall(call, "the call failed there; see its log");
     }

@@ -1,25 +1,22 @@
-package dev.lockstep.cli.role;
+package dev.lockstep.cli.option;
 
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
-import dev.lockstep.cli.option.BackendOptions;
-import dev.lockstep.cli.option.ConfigValues;
-import dev.lockstep.cli.option.TlsOptions;
 import dev.lockstep.storage.S3Config;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
 
 /** The part of a node's config file that names the catalog and the store. */
-record NodeConfigFile(ConfigValues values) {
-  ZooKeeperCatalogConfig createCatalogConfig() {
+public record NodeConfigFile(ConfigValues values) {
+  public ZooKeeperCatalogConfig createCatalogConfig() {
     return bindOptions(new BackendOptions())
         .createCatalogConfig(bindOptions(new TlsOptions()).getTlsFiles());
   }
 
-  String getClusterSecret() {
+  public String getClusterSecret() {
     return bindOptions(new BackendOptions()).getClusterSecret();
   }
 
-  S3Config createStoreConfig() {
+  public S3Config createStoreConfig() {
     return bindOptions(new BackendOptions()).createStoreConfig();
   }
 

@@ -1,0 +1,73 @@
+package dev.lockstep.cli.role;
+
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
+import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
+import dev.lockstep.cluster.membership.Member;
+import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.StoreEndpoints;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.S3Config;
+import dev.lockstep.storage.s3.S3ObjectStore;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code lockstep catalog set-store-endpoints}. */
+@Command(
+    name = "set-store-endpoints",
+    description =
+        "Confirm that the warehouse has moved to other store endpoints. Nodes must be stopped.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+
+  @Option(
+      names = "--node-config",
+      paramLabel = "FILE",
+      required = true,
+      description = "A node's config file with the new store-endpoints.")
+  private Path nodeConfigFile;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfigFile config = new NodeConfigFile(ConfigValues.readFile(nodeConfigFile));
+    S3Config storeConfig = config.createStoreConfig();
+    try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig());
+        ObjectStore store = S3ObjectStore.open(storeConfig)) {
+      StoreEndpoints record = StoreEndpoints.read(catalog);
+      checkNodesStopped(catalog);
+      store.verifyEndpoints();
+      Warehouse.checkCurrentStore(catalog, store);
+      List<URI> endpoints = StoreEndpoints.listVerified(store, storeConfig.endpoints());
+      record.replaceEndpoints(endpoints);
+      command
+          .commandLine()
+          .getOut()
+          .printf("Recorded the store endpoints %s. Start the nodes.%n", endpoints);
+    }
+    return ExitCode.OK;
+  }
+
+  /** A running node would go on writing to the previous store. */
+  private static void checkNodesStopped(Catalog catalog) {
+    List<Member> members = Membership.listRegisteredMembers(catalog);
+    if (!members.isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "%d nodes are registered, such as %s; stop all nodes, and wait 10 s after killing one"
+              .formatted(members.size(), members.getFirst().name()));
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.lockstep.cli.role;
+
+import static dev.lockstep.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.cli.CommandResult;
+import dev.lockstep.cli.cluster.ClusterOptions;
+import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.cli.option.ConfigValues;
+import dev.lockstep.cli.option.NodeConfigFile;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.s3.S3ObjectStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The store endpoints of a warehouse change while all its nodes are stopped. */
+final class StoreMoveTest {
+  private static final ClusterOptions OPTIONS =
+      ClusterOptions.DEFAULTS
+          .withProcessCounts(1, 1, 1)
+          .withNodeOptions(Map.of("disable", "warm_up"));
+
+  @TempDir private Path directory;
+  @TempDir private Path otherDirectory;
+  private LocalCluster cluster;
+  private LocalCluster otherCluster;
+
+  @BeforeEach
+  void startClusters() throws Exception {
+    cluster = LocalCluster.start(directory, OPTIONS);
+    otherCluster = LocalCluster.start(otherDirectory, OPTIONS.withProcessCounts(0, 1, 1));
+  }
+
+  @AfterEach
+  void stopClusters() {
+    runCommand("cluster", "down", "--dir", directory);
+    runCommand("cluster", "down", "--dir", otherDirectory);
+  }
+
+  @Test
+  void startsOnCopyOnlyAfterItsEndpointsAreSet() throws Exception {
+    assertThat(setStoreEndpoints().output()).contains("stop all nodes");
+    cluster.stopProcess("node-0");
+    try (ObjectStore store = openStore(cluster);
+        ObjectStore copy = openStore(otherCluster)) {
+      store
+          .streamObjects("")
+          .forEach(object -> copy.putIfAbsent(object.key(), store.getObject(object.key())));
+    }
+    Map<String, String> copyOptions =
+        Map.of(
+            "store-endpoints", otherCluster.getNodeConfig().get("store-endpoints"),
+            "store-secret-access-key", otherCluster.getSettings().storeSecret());
+
+    // The original refuses the credentials of the copy, so it cannot be compared.
+    cluster.startProcess("node-0", copyOptions);
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    while (!Files.readString(cluster.getLogFile("node-0")).contains("set-store-endpoints")) {
+      assertThat(MonotonicClock.SYSTEM.hasElapsed(startNanos, Duration.ofMinutes(2))).isFalse();
+      Thread.sleep(100);
+    }
+    assertThat(cluster.probeState("node-0")).isEqualTo(LocalCluster.State.NOT_READY);
+
+    CommandResult result = setStoreEndpoints();
+
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    cluster.awaitReady("node-0");
+    assertCommits();
+  }
+
+  @Test
+  void reopensLocalClusterOnOtherPorts() throws Exception {
+    cluster.stopAll();
+    otherCluster.stopAll();
+    int basePort = otherCluster.getSettings().options().basePort();
+
+    LocalCluster.start(directory, OPTIONS.withBasePort(basePort));
+
+    assertCommits();
+  }
+
+  private CommandResult setStoreEndpoints() {
+    Path config = directory.resolve("config").resolve("node-0.properties");
+    return runCommand("catalog", "set-store-endpoints", "--node-config", config);
+  }
+
+  private void assertCommits() {
+    CommandResult result = runCommand("sql", "--dir", directory, "CREATE SCHEMA d");
+    assertThat(result.exitCode()).as(result.output()).isZero();
+  }
+
+  private static ObjectStore openStore(LocalCluster owner) {
+    return S3ObjectStore.open(
+        new NodeConfigFile(ConfigValues.of(owner.getNodeConfig())).createStoreConfig());
+  }
+}

@@ -1,0 +1,114 @@
+package dev.lockstep.server;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.cluster.SharedStoreCheck;
+import dev.lockstep.cluster.SharedStoreCheck.Result;
+import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.storage.ConditionalPutProbe;
+import dev.lockstep.storage.ObjectStore;
+import java.net.URI;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node that can become the sequencer from starting on a copy of the store, also when no
+ * other node runs. An endpoint that {@link StoreEndpoints} lacks is added once the sequencer or a
+ * recorded endpoint has found a new object that was written through it.
+ */
+final class StoreEndpointCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreEndpointCheck.class);
+
+  /** Bounds one check, since each endpoint that no longer exists costs a timeout. */
+  private static final int MAX_PROBED_ENDPOINT_COUNT = 8;
+
+  private static final String REMEDY =
+      "correct store-endpoints, or, if the warehouse has moved there, stop all nodes and run `lockstep catalog set-store-endpoints`";
+
+  private final Backends backends;
+  private final SharedStoreCheck sequencerCheck;
+
+  StoreEndpointCheck(Backends backends, SharedStoreCheck sequencerCheck) {
+    this.backends = backends;
+    this.sequencerCheck = sequencerCheck;
+  }
+
+  /** Throws {@code INVALID_REQUEST} for a copy, and {@code UNAVAILABLE} while nothing can tell. */
+  void checkEndpoints() {
+    while (true) {
+      StoreEndpoints record = StoreEndpoints.read(backends.catalog());
+      List<URI> recorded = record.getEndpoints();
+      List<URI> own = StoreEndpoints.listVerified(backends.store(), backends.storeEndpoints());
+      if (recorded.containsAll(own)) {
+        return;
+      }
+      boolean isProven = !Collections.disjoint(recorded, own) || proveStore(own, recorded);
+      // An outdated copy cannot start a term, and must not be recorded in place of the store.
+      if (!isProven && !Warehouse.hasPublishedPack(backends.catalog(), backends.store())) {
+        return;
+      }
+      if (record.addEndpoints(own)) {
+        LOG.info("recorded the store endpoints {}", own);
+        return;
+      }
+    }
+  }
+
+  /** Returns false if the warehouse is new or is being upgraded, so that no proof can exist. */
+  private boolean proveStore(List<URI> own, List<URI> recorded) {
+    Result result =
+        Membership.readCoordinatorAddress(backends.catalog())
+            .map(sequencerCheck::checkIfReachable)
+            .orElse(Result.UNKNOWN);
+    if (result == Result.SAME_STORE) {
+      return true;
+    }
+    if (recorded.isEmpty()) {
+      return false;
+    }
+    Iterable<URI> probed = Iterables.limit(recorded, MAX_PROBED_ENDPOINT_COUNT);
+    if (isProbeFound(own, probed)) {
+      return true;
+    }
+    if (result == Result.EARLIER_RELEASE) {
+      return false;
+    }
+    throw new LockstepException(
+        ErrorCode.UNAVAILABLE,
+        "the store endpoints %s are new, and neither a sequencer nor the recorded endpoints %s confirm that they are not those of a copy; %s"
+            .formatted(own, probed, REMEDY));
+  }
+
+  private boolean isProbeFound(List<URI> own, Iterable<URI> recorded) {
+    String key = ConditionalPutProbe.KEY_PREFIX + UUID.randomUUID();
+    backends.store().putIfAbsent(key, new byte[1]);
+    try {
+      return Iterables.any(recorded, endpoint -> isProbeAt(endpoint, key, own));
+    } finally {
+      var _ = backends.store().deleteObjects(List.of(key));
+    }
+  }
+
+  /** Returns false if {@code endpoint} does not answer, or no longer serves this warehouse. */
+  private boolean isProbeAt(URI endpoint, String key, List<URI> own) {
+    List<URI> endpoints = endpoint.equals(StoreEndpoints.AMAZON_S3) ? List.of() : List.of(endpoint);
+    try (ObjectStore store = backends.storeFactory().apply(endpoints)) {
+      Warehouse.verifyMarker(backends.catalog(), store);
+      if (store.findSize(key).isPresent()) {
+        return true;
+      }
+    } catch (RuntimeException e) {
+      LOG.debug("cannot compare the store with endpoint {}", endpoint, e);
+      return false;
+    }
+    throw new LockstepException(
+        ErrorCode.INVALID_REQUEST,
+        "the recorded store endpoint %s does not see what this node writes to %s, which is therefore a copy; %s"
+            .formatted(endpoint, own, REMEDY));
+  }
+}
