@@ -1,7 +1,9 @@
 package dev.lockstep.input.arrow;
 
 import com.google.common.base.Strings;
+import com.google.protobuf.ByteString;
 import dev.lockstep.input.reader.NamedRow;
+import dev.lockstep.input.value.ArrowUuid;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.Utf8;
 import java.time.Instant;
@@ -17,6 +19,7 @@ import org.apache.arrow.vector.DateDayVector;
 import org.apache.arrow.vector.DateMilliVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.FixedSizeBinaryVector;
 import org.apache.arrow.vector.Float2Vector;
 import org.apache.arrow.vector.TimeMicroVector;
 import org.apache.arrow.vector.TimeMilliVector;
@@ -141,6 +144,8 @@ public final class ArrowCursor {
         switch (vector) {
           case ExtensionTypeVector<?> extension ->
               createPlainDecoder(extension.getUnderlyingVector());
+          case FixedSizeBinaryVector binaries when isUuid(binaries) ->
+              index -> new ArrowUuid(ByteString.copyFrom(binaries.get(index)));
           case UInt8Vector unsigned -> unsigned::getObjectNoOverflow;
           case BaseIntVector integers -> integers::getValueAsLong;
           case Float2Vector halves -> halves::getValueAsFloat;
@@ -166,6 +171,11 @@ public final class ArrowCursor {
               };
         };
     return skipNulls(vector, values);
+  }
+
+  private static boolean isUuid(FixedSizeBinaryVector vector) {
+    return vector.getByteWidth() == 2 * Long.BYTES
+        && "arrow.uuid".equals(vector.getField().getMetadata().get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME));
   }
 
   /** Checks the length first, because Arrow allocates whatever a damaged offset implies. */

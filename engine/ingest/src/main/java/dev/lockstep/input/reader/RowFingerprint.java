@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.input.value.ArrowUuid;
 import dev.lockstep.input.value.JsonText;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -135,6 +136,8 @@ public final class RowFingerprint {
       case String text -> output.writeString(STRING_FIELD, text);
       case JsonText json -> output.writeString(JSON_TEXT_FIELD, json.text());
       case byte[] bytes -> output.writeByteArray(4, bytes);
+      // Stored outcomes have the fingerprint of its bytes.
+      case ArrowUuid uuid -> writeValue(uuid.bytes().toByteArray());
       case Double number -> output.writeDouble(5, number);
       case Boolean flag -> output.writeByteArray(OTHER_FIELD, flag ? TRUE_TEXT : FALSE_TEXT);
       default -> output.writeString(OTHER_FIELD, value.toString());
