@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -73,6 +74,27 @@ class CopyTest extends EndpointTestBase {
         .hasMessageContaining(expectedMessage);
 
     assertThat(query("SELECT * FROM t")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "csv", "binary"})
+  void loadsItsOwnOutputOfInfiniteDatesAndTimestamps(String format) throws Exception {
+    execute(
+        """
+        CREATE TABLE periods (day date, wall_time timestamp, instant timestamptz);
+        CREATE TABLE copies AS TABLE periods;
+        INSERT INTO periods VALUES ('infinity', 'infinity', 'infinity'), ('-infinity', '-infinity', '-infinity')""");
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    copier.copyOut("COPY periods TO STDOUT (FORMAT %s)".formatted(format), output);
+
+    copier.copyIn(
+        "COPY copies FROM STDIN (FORMAT %s)".formatted(format),
+        new ByteArrayInputStream(output.toByteArray()));
+
+    assertThat(query("SELECT * FROM copies ORDER BY day"))
+        .containsExactly("-infinity|-infinity|-infinity", "infinity|infinity|infinity");
+    assertThat(query("SELECT day FROM copies WHERE instant = 'infinity' AND wall_time = 'infinity'"))
+        .containsExactly("infinity");
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.value.TextValues;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
@@ -159,9 +160,9 @@ public final class CopyRows implements RowSource {
             field instanceof byte[] bytes
                 ? BinaryCodec.decode(type, bytes)
                 : TextDecoder.decode(type, (String) field, zone);
-        if (value instanceof String && type.scalar().getCategory() == 'D') {
-          throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-              "%s cannot be stored; write NULL or a finite value", value);
+        // The decoders leave an infinite date or timestamp as text.
+        if (value instanceof String infinity && type.scalar().getCategory() == 'D') {
+          return TextValues.DEFAULT.parseValue(infinity, column.type());
         }
         if (value instanceof String string && column.maxLength() > 0) {
           return limitLength(string, column.maxLength());
