@@ -33,3 +33,5 @@ Such a query also sees the transaction's later writes. A retry that computes a w
 ## Tests
 
 `RetryTest.readsTheCommittedValueOfAVolatileWrite` and `readsTheCommittedValueOfAWriteFromASnapshotRead` failed without the fix. The reproduction holds.
+
+This fix [counted rolled-back writes](bug-postgres-retry-counts-undone-volatile-write.md), and its query [sees later writes](bug-postgres-retry-sees-later-writes.md).

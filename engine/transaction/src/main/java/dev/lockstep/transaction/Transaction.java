@@ -35,8 +35,8 @@ public final class Transaction implements AutoCloseable {
   private static final Fingerprint NO_FINGERPRINT = new Fingerprint(0);
 
   /** A state to which a transaction can return. */
-  public record Savepoint(int operationCount, int changeCount) {
-    public static final Savepoint START = new Savepoint(0, 0);
+  public record Savepoint(int operationCount, int changeCount, int volatileTableCount) {
+    public static final Savepoint START = new Savepoint(0, 0, 0);
   }
 
   private final Dependencies dependencies;
@@ -167,7 +167,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   public Savepoint createSavepoint() {
-    return new Savepoint(operationCount, workspace.getChangeCount());
+    return new Savepoint(operationCount, workspace.getChangeCount(), workspace.getVolatileTableCount());
   }
 
   /**
@@ -177,6 +177,7 @@ public final class Transaction implements AutoCloseable {
     if (operationCount > savepoint.operationCount()) {
       operationCount = savepoint.operationCount();
       workspace.discardChanges(savepoint.changeCount());
+      workspace.discardVolatileMarks(savepoint.volatileTableCount());
       workspace.getReads().widenReads(workspace.getSnapshot());
     }
   }

@@ -113,6 +113,59 @@ class RetryTest extends EndpointTestBase {
     assertThat(names).containsOnly(query("TABLE names").getFirst());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void ignoresAVolatileWriteThatWasRolledBack(int id) throws Exception {
+    assertReplays(
+        client -> {
+          execute(client, "BEGIN; SAVEPOINT before_insert");
+          String insert = "INSERT INTO accounts VALUES (%d, random() * 100)".formatted(id);
+          if (id == 1) {
+            assertSqlState("23505", () -> execute(client, insert));
+          } else {
+            execute(client, insert);
+          }
+          execute(client, "ROLLBACK TO before_insert");
+          withdrawAmount(client, 10);
+          execute(client, "COMMIT");
+        });
+
+    assertThat(query("TABLE accounts")).containsExactly("1|90");
+  }
+
+  @Test
+  void readsTheCommittedValueOfAVolatileWriteBeforeASavepoint() throws Exception {
+    List<String> times = new ArrayList<>();
+
+    assertReplays(
+        client -> {
+          execute(client, "BEGIN; INSERT INTO times VALUES (now()); SAVEPOINT after_insert");
+          execute(client, "INSERT INTO times VALUES (now()); ROLLBACK TO after_insert");
+          times.addAll(query(client, "TABLE times"));
+          execute(client, "COMMIT");
+        });
+
+    assertThat(times).hasSize(2).containsOnly(query("TABLE times").getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-postgres-retry-sees-later-writes.md",
+      withExceptions = AssertionError.class)
+  void readsNoLaterWriteOfATableWithAVolatileValue() throws Exception {
+    List<String> rowCounts = new ArrayList<>();
+    Job job =
+        client -> {
+          execute(client, "BEGIN; INSERT INTO times VALUES (now())");
+          rowCounts.addAll(query(client, "SELECT count(*) FROM times"));
+          execute(client, "INSERT INTO times VALUES (NULL); COMMIT");
+        };
+
+    assertReplays(job);
+
+    assertThat(rowCounts).containsExactly("1", "1");
+  }
+
   @Test
   void readsTheCommittedValueOfAWriteFromASnapshotRead() throws Exception {
     List<String> counts = new ArrayList<>();

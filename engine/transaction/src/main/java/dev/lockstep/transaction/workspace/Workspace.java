@@ -31,12 +31,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,7 +56,7 @@ public final class Workspace {
   private final boolean hasAssumedTables;
   private final Map<TableName, BoundTable> resolvedTables;
   private final List<Change> changes = new ArrayList<>();
-  private final Set<Long> volatileTableIds = new HashSet<>();
+  private final SequencedSet<Long> volatileTableIds = new LinkedHashSet<>();
   private final ReadTracker reads;
   private final Overlay overlay;
   private UnaryOperator<QueryContext> statementSettings = UnaryOperator.identity();
@@ -286,6 +286,17 @@ public final class Workspace {
   /** Records that another run of the same operations could write other rows to {@code tableId}. */
   void markVolatile(long tableId) {
     volatileTableIds.add(tableId);
+  }
+
+  public int getVolatileTableCount() {
+    return volatileTableIds.size();
+  }
+
+  /** Undoes {@link #markVolatile} for all tables after the first {@code tableCount}. */
+  public void discardVolatileMarks(int tableCount) {
+    while (volatileTableIds.size() > tableCount) {
+      volatileTableIds.removeLast();
+    }
   }
 
   public boolean readsVolatileRows(List<TableScan> scans) {
