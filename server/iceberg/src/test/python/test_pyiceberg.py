@@ -112,6 +112,19 @@ def test_reads_column_types_before_and_after_schema_changes(row_count):
     assert_same_rows(version, table, "c < 0 AND a IS NULL")
 
 
+@pytest.mark.parametrize("condition", ["n < 3000000000", "x > 0.1", "d < 99999999999.00"])
+def test_filters_widened_column_in_its_new_type(condition):
+    table = create_dataset() + ".readings"
+    commit_sql(
+        f"CREATE TABLE {table} (id BIGINT, n INTEGER, x FLOAT, d DECIMAL(9,2), note VARCHAR)",
+        f"INSERT INTO {table} SELECT i, nullif(i, 7), 0.1, i, md5(i::TEXT) FROM range(80000) t(i)",
+    )
+    actions = ["n TYPE BIGINT", "x TYPE DOUBLE", "d TYPE DECIMAL(18,2)"]
+    version = commit_sql(*(f"ALTER TABLE {table} ALTER {action}" for action in actions))
+
+    assert_same_rows(version, table, condition)
+
+
 def import_rows(table, rows, key_suffix="", **options):
     store = pyarrow.fs.S3FileSystem(
         access_key=STORE_CREDENTIALS["access_key_id"],

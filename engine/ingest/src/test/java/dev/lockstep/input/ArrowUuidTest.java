@@ -2,13 +2,13 @@ package dev.lockstep.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.staging.RowSource;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import dev.lockstep.staging.RowSource;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FixedSizeBinaryVector;

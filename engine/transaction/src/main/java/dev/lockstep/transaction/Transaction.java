@@ -167,7 +167,8 @@ public final class Transaction implements AutoCloseable {
   }
 
   public Savepoint createSavepoint() {
-    return new Savepoint(operationCount, workspace.getChangeCount(), workspace.getVolatileTableCount());
+    return new Savepoint(
+        operationCount, workspace.getChangeCount(), workspace.getVolatileTableCount());
   }
 
   /**

@@ -238,6 +238,38 @@ final class TableExportTest {
     assertThat(queryFiles(loadTable(name), "SELECT c1 FROM %s")).containsExactly("7");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "FLOAT | DOUBLE | 0.1 | true",
+        "DECIMAL(9,2) | DECIMAL(18,2) | i | true",
+        "INTEGER | BIGINT | nullif(i, 7) | true",
+        "INTEGER | BIGINT | 2147483647 - i | true",
+        "INTEGER | BIGINT | i - 2147483648 | true",
+        "INTEGER | BIGINT | i | false",
+        "SMALLINT | INTEGER | nullif(i % 9, 7) | false"
+      })
+  void rewritesFileWhoseNarrowerTypeWouldChangeAFilter(
+      String oldType, String newType, String value, boolean isRewritten) throws Exception {
+    String name = createTable("reading %s, note VARCHAR".formatted(oldType));
+    warehouse.commitSql(
+        "INSERT INTO %s SELECT %s, md5(i::VARCHAR) FROM range(%d) t(i)"
+            .formatted(name, value, STANDALONE_ROW_COUNT));
+    warehouse.commitSql("ALTER TABLE %s ADD added DOUBLE".formatted(name));
+    assertThat(planFiles(loadTable(name), Expressions.alwaysTrue()))
+        .singleElement()
+        .asString()
+        .contains(StagingPrefix.ROOT);
+
+    warehouse.commitSql("ALTER TABLE %s ALTER reading TYPE %s".formatted(name, newType));
+
+    assertThat(
+            queryFiles(
+                loadTable(name), "SELECT typeof(c1) || count(*) FROM %s GROUP BY typeof(c1)"))
+        .containsExactly((isRewritten ? newType : oldType) + STANDALONE_ROW_COUNT);
+  }
+
   @Test
   void failsOnReplacedImportedFileAndRetriesLater() throws Exception {
     String name = createTable("id BIGINT");

@@ -93,7 +93,8 @@ class CopyTest extends EndpointTestBase {
 
     assertThat(query("SELECT * FROM copies ORDER BY day"))
         .containsExactly("-infinity|-infinity|-infinity", "infinity|infinity|infinity");
-    assertThat(query("SELECT day FROM copies WHERE instant = 'infinity' AND wall_time = 'infinity'"))
+    assertThat(
+            query("SELECT day FROM copies WHERE instant = 'infinity' AND wall_time = 'infinity'"))
         .containsExactly("infinity");
   }
 

@@ -175,7 +175,12 @@ public final class ArrowCursor {
 
   private static boolean isUuid(FixedSizeBinaryVector vector) {
     return vector.getByteWidth() == 2 * Long.BYTES
-        && "arrow.uuid".equals(vector.getField().getMetadata().get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME));
+        && "arrow.uuid"
+            .equals(
+                vector
+                    .getField()
+                    .getMetadata()
+                    .get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME));
   }
 
   /** Checks the length first, because Arrow allocates whatever a damaged offset implies. */

@@ -63,7 +63,9 @@ public final class ValueConverter {
   private Object convertTypedValue(Object value, ColumnType type) {
     TypeKind kind = type.kind();
     if (value instanceof ArrowUuid uuid) {
-      return kind == TypeKind.VARCHAR ? uuid.toString() : convertTypedValue(uuid.bytes().toByteArray(), type);
+      return kind == TypeKind.VARCHAR
+          ? uuid.toString()
+          : convertTypedValue(uuid.bytes().toByteArray(), type);
     }
     Object converted =
         switch (kind) {

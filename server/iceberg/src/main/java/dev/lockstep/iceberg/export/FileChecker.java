@@ -72,8 +72,9 @@ final class FileChecker {
   private static boolean needsCheck(TableSchema schema, DataFile file) {
     return file.location().isImported()
         || (!file.location().isPacked()
-            && schema.columns().stream()
-                .anyMatch(column -> NegativeZeros.mayHoldZero(column, file.bounds())));
+            && (WidenedColumns.mayBeAffected(schema, file)
+                || schema.columns().stream()
+                    .anyMatch(column -> NegativeZeros.mayHoldZero(column, file.bounds()))));
   }
 
   private boolean isMisread(TableSchema schema, DataFile file) {
@@ -89,7 +90,10 @@ final class FileChecker {
     Check check = new Check(file.location(), schema.columns());
     Boolean isMisread = results.getIfPresent(check);
     if (isMisread == null) {
-      isMisread = hidesNegativeZero(schema, file, readFooter(file.location()));
+      ParquetFooter footer = readFooter(file.location());
+      isMisread =
+          WidenedColumns.isAffected(schema, file, footer)
+              || hidesNegativeZero(schema, file, footer);
       results.put(check, isMisread);
     }
     return isMisread;
