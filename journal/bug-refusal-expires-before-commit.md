@@ -16,7 +16,7 @@ The clients stop at the first `key#N` without an outcome, and each outcome expir
 ## Fix
 
 When the sequencer opens or inherits an intent for `key#N`, it looks up the refusals of the earlier runs. The batch that commits it adds them again, so they expire with the commit.
-A refusal whose run has expired in between is not added, because its key may have a new outcome; see [bug-refusal-expires-during-run.md](bug-refusal-expires-during-run.md). The format and the clients are unchanged.
+A refusal whose run has expired in between is not added, because its key may have a new outcome; [a later fix](bug-refusal-expires-during-run.md) keeps it from expiring then. The format and the clients are unchanged.
 
 ## Failed attempts
 

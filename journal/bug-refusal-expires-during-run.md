@@ -1,10 +1,9 @@
-# A refusal that expires during the next run hides that run's commit
+# A refusal that expired during the next run hid that run's commit
 
 - Ids: clients-6
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the clients and connectors
-- Known issue: If a job resumes a transaction about 25 hours after a conflict, and that refusal expires while the new run is in progress, a later repeat of the same key commits again.
 
 ## Symptom
 
@@ -12,11 +11,18 @@ Not seen on a cluster. By the code, a job that restarts about 25 h after its ref
 
 ## Cause
 
-The sequencer renews only refusals that still exist when the later run commits.
+The sequencer renewed only refusals that still existed when the later run committed.
 
 ## Fix
 
-The commit would have to state that it follows refused runs, so that the sequencer can reject it if one is absent and the client starts again at run 0. The key alone cannot say so, since a plain commit may use `invoice#7`.
+Before the sequencer tells a client that `key#N` is refused, it publishes that refusal again if its retention has begun, and then repeats the lookup.
+So every run starts with at least 24 h left on the refusals before it, and no other instance of the job finds their keys absent meanwhile.
+Neither the format nor the protocol changes, so this covers released clients too.
+
+A run can take even longer. Once a call has taken 12 h, both clients read the refusals again before they commit, which renews them,
+and start again at run 0 if one has expired. Released clients lack that check.
+
+Writing an absent refusal back when `key#N` commits was rejected: a plain commit of `invoice#7` would make `invoice#6` unusable.
 
 ## Failed attempts
 
@@ -24,8 +30,10 @@ None.
 
 ## Cost
 
-The fix needs a new field in the HTTP API and in the sequencer's RPC.
+Reading the refusal of a `key#N` from a sealed run waits for one batch, so it gets `UNAVAILABLE` in a store outage. A refusal that is polled never expires. Not measured.
 
 ## Tests
 
-`EarlierRefusalsTest.restoresRefusalThatExpiredAfterTheClientReadIt` is expected to fail.
+`EarlierRefusalsTest.keepsRefusalsDuringTheRunThatFollowsTheirLookup` failed without the fix. It replaces the expected failure, which demanded that an
+unread refusal is written back. `LockstepClientTest.commitsLongRunOnlyWhileEarlierRunIsRefused` and Python's
+`test_commits_long_run_only_while_earlier_run_is_refused` cover the clients.

@@ -5,6 +5,7 @@ import email
 import json
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
@@ -192,6 +193,25 @@ def test_retries_truncated_responses(node: ScriptedNode) -> None:
 def test_rejects_timestamp_without_time_zone(node: ScriptedNode) -> None:
     with pytest.raises(ValueError, match="no time zone"):
         lockstep.Client(node.url, "t").query("FROM d.t", timestamp=datetime.datetime(2027, 1, 7))
+
+
+@pytest.mark.parametrize(("state", "expected_key"), [("refused", "k#1"), ("absent", "k#0")])
+def test_commits_long_run_only_while_earlier_run_is_refused(
+    node: ScriptedNode, monkeypatch: pytest.MonkeyPatch, state: str, expected_key: str
+) -> None:
+    run = [(200, {"state": "absent"}), (200, encode_table(pa.table({"one": [1]})))]
+    node.responses += [(200, {"state": "refused"}), *run, (200, {"state": state})]
+    node.responses += [*(run if state == "absent" else []), COMMITTED]
+
+    def build_operations(_: lockstep.Snapshot) -> list[lockstep.Sql]:
+        read_clock = time.monotonic
+        monkeypatch.setattr(time, "monotonic", lambda: read_clock() + 26 * 3600)
+        return [lockstep.Sql("")]
+
+    lockstep.Client(node.url, "t").run_transaction("k", build_operations)
+
+    commits = [request for request in node.requests if request.path == "/v1/commits"]
+    assert [request.headers["Idempotency-Key"] for request in commits] == [expected_key]
 
 
 def test_transaction_adopts_commit_of_earlier_process(node: ScriptedNode) -> None:

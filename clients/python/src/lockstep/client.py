@@ -23,6 +23,9 @@ from lockstep.nodes import guess_dataset
 from lockstep.operations import ARROW_STREAM, EncodedCommit, Operation, Read, encode_commit
 from lockstep.transport import Attempts, RetriesExhaustedError, Transport, compute_backoff
 
+# Well within the 24 hours for which a refusal is kept after it was last read.
+_REFUSAL_RECHECK_AGE_S = 12 * 3600
+
 # These errors report the recorded outcome of the key, which covers all attempts.
 _OUTCOME_CODES = frozenset({"CONFLICT", "IDEMPOTENCY_KEY_REUSED"})
 
@@ -185,6 +188,7 @@ class Client:
         """
         run_index = 0
         conflict_count = 0
+        start_time = time.monotonic()
         while True:
             run_key = f"{key}#{run_index}"
             outcome = self.find_outcome(run_key)
@@ -197,6 +201,11 @@ class Client:
             commit = _encode_request(run_key, operations, snapshot.reads, fields)
             if outcome.state != "committed":
                 self._check_run(key, snapshot, commit)
+                is_late = time.monotonic() - start_time > _REFUSAL_RECHECK_AGE_S
+                if is_late and not self._are_runs_refused(key, run_index):
+                    # A repeat of the job would stop at the expired key, and miss this run's commit.
+                    run_index = 0
+                    continue
             try:
                 result = self._send_commit(run_key, commit)
                 self._transaction_history.remove_key(key)
@@ -211,6 +220,10 @@ class Client:
                 if conflict_count >= max_runs:
                     raise
             time.sleep(compute_backoff(conflict_count - 1))
+
+    def _are_runs_refused(self, key: str, run_count: int) -> bool:
+        states = (self.find_outcome(f"{key}#{index}").state for index in range(run_count))
+        return all(state == "refused" for state in states)
 
     def _check_run(self, key: str, snapshot: Snapshot, commit: EncodedCommit) -> None:
         writes = [

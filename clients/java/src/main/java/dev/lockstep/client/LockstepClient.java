@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
 
 /** Queries and changes a cluster. Thread-safe; create one per process. */
@@ -29,7 +30,11 @@ public final class LockstepClient implements AutoCloseable {
   private static final Set<ErrorCode> RERUN_CODES =
       Set.of(ErrorCode.CONFLICT, ErrorCode.ATTEMPT_DISCARDED, ErrorCode.IDEMPOTENCY_KEY_REUSED);
 
+  /** Well within the 24 hours for which a refusal is kept after it was last read. */
+  private static final Duration REFUSAL_RECHECK_AGE = Duration.ofHours(12);
+
   private final Transport transport;
+  private final MonotonicClock clock;
   private final RandomGenerator random;
   private final Function<StoreAddress, ObjectStore> storeFactory;
   private final Map<StoreAddress, ObjectStore> stores = new ConcurrentHashMap<>();
@@ -37,9 +42,11 @@ public final class LockstepClient implements AutoCloseable {
 
   LockstepClient(
       ClientConfig config,
+      MonotonicClock clock,
       RandomGenerator random,
       Function<StoreAddress, ObjectStore> storeFactory) {
-    this.transport = new Transport(config, MonotonicClock.SYSTEM, random);
+    this.transport = new Transport(config, clock, random);
+    this.clock = clock;
     this.random = random;
     this.storeFactory = storeFactory;
   }
@@ -48,6 +55,7 @@ public final class LockstepClient implements AutoCloseable {
   public static LockstepClient create(ClientConfig config) {
     return new LockstepClient(
         config,
+        MonotonicClock.SYSTEM,
         new SecureRandom(),
         address -> address.openStore(config.storeCredentials(), config.trustedCertificate()));
   }
@@ -117,6 +125,7 @@ public final class LockstepClient implements AutoCloseable {
   public Committed runTransaction(String key, Consumer<Transaction> body) {
     int keyIndex = 0;
     int runCount = 0;
+    long startNanos = clock.getNanos();
     while (true) {
       switch (beginTransaction(key + "#" + keyIndex)) {
         case Committed committed -> {
@@ -128,6 +137,12 @@ public final class LockstepClient implements AutoCloseable {
         case Transaction transaction -> {
           try (transaction) {
             runBody(key, body, transaction);
+            if (clock.hasElapsed(startNanos, REFUSAL_RECHECK_AGE)
+                && !areRunsRefused(key, keyIndex)) {
+              // A repeat of the job would stop at the expired key, and miss this run's commit.
+              keyIndex = 0;
+              continue;
+            }
             Committed committed = transaction.commit();
             history.removeKey(key);
             return committed;
@@ -140,6 +155,11 @@ public final class LockstepClient implements AutoCloseable {
         }
       }
     }
+  }
+
+  private boolean areRunsRefused(String key, int runCount) {
+    return IntStream.range(0, runCount)
+        .allMatch(index -> findOutcome(key + "#" + index).state() == KeyStatus.State.REFUSED);
   }
 
   private void runBody(String key, Consumer<Transaction> body, Transaction transaction) {

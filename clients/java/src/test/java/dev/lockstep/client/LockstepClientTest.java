@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
@@ -31,6 +32,8 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -64,6 +67,7 @@ class LockstepClientTest {
 
   private final Queue<Response> responses = new ConcurrentLinkedQueue<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
+  private final AtomicLong clockShiftNanos = new AtomicLong();
   private ObjectStore store = new InMemoryObjectStore();
   private HttpServer node;
   private LockstepClient client;
@@ -78,7 +82,12 @@ class LockstepClientTest {
             this::answerRequest);
     node.start();
     URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-    client = new LockstepClient(ClientConfig.of(List.of(url), "token"), new Random(1), _ -> store);
+    client =
+        new LockstepClient(
+            ClientConfig.of(List.of(url), "token"),
+            () -> MonotonicClock.SYSTEM.getNanos() + clockShiftNanos.get(),
+            new Random(1),
+            _ -> store);
   }
 
   @AfterEach
@@ -155,6 +164,24 @@ class LockstepClientTest {
             "POST /v1/commits k#0",
             "POST /v1/commits k#0",
             "POST /v1/commits k#1");
+  }
+
+  @Test
+  void commitsLongRunOnlyWhileEarlierRunIsRefused() {
+    String refused = "{\"state\": \"refused\", \"error\": {\"code\": \"CONFLICT\"}}";
+    Consumer<Transaction> longBody =
+        transaction -> {
+          transaction.delete("d.a", "true");
+          clockShiftNanos.addAndGet(Duration.ofHours(26).toNanos());
+        };
+    addResponses(refused, OPENED, refused, COMMITTED);
+    client.runTransaction("kept", longBody);
+    addResponses(refused, OPENED, "{\"state\": \"absent\"}", "{}", OPENED, COMMITTED);
+    client.runTransaction("expired", longBody);
+
+    assertThat(requests)
+        .filteredOn(request -> request.startsWith("POST /v1/commits"))
+        .containsExactly("POST /v1/commits kept#1", "POST /v1/commits expired#0");
   }
 
   @Test

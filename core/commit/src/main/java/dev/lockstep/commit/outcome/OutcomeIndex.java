@@ -60,6 +60,18 @@ public final class OutcomeIndex {
     return refusals;
   }
 
+  /** Returns whether {@code key} has the form {@code key#N}. */
+  public static boolean isRunKey(String key) {
+    return RUN_KEY.matcher(key).matches();
+  }
+
+  /** Returns the refusal of {@code key} if it is in a sealed run, whose retention has begun. */
+  public Optional<StoredOutcome> findExpiringRefusal(String key) {
+    return findStored(KeyHash.of(key))
+        .filter(stored -> stored.keyOutcome().outcome() instanceof Outcome.Refused)
+        .filter(stored -> stored.runId() < view.runList().getNextRunId());
+  }
+
   private Optional<StoredOutcome> findStored(KeyHash keyHash) {
     View current = view;
     Optional<StoredOutcome> stored =

@@ -19,8 +19,10 @@ import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,8 +52,8 @@ final class BatchBuilder {
   private final WriteSummaryWriter summaryWriter;
   private final CallerRunsPool pool;
 
-  /** The earlier refusals of the commits in {@code batch}. */
-  private final List<StoredOutcome> renewedRefusals = new ArrayList<>();
+  /** The earlier refusals of the commits in {@code batch}, and those that clients are reading. */
+  private final Set<StoredOutcome> renewedRefusals = new LinkedHashSet<>();
 
   private Batch batch = new Batch();
   private HeadEditor editor;
@@ -81,7 +83,7 @@ final class BatchBuilder {
   }
 
   boolean isEmpty() {
-    return batch.getResolutions().isEmpty();
+    return batch.getResolutions().isEmpty() && renewedRefusals.isEmpty();
   }
 
   boolean isFull() {
@@ -194,9 +196,15 @@ final class BatchBuilder {
         .map(changes -> changes.stream().map(RecordedChange::create).toList());
   }
 
+  /** Stores {@code refusal} again unless it has expired, and returns the batch's publication. */
+  CompletableFuture<RootPointer> renewRefusal(StoredOutcome refusal) {
+    renewedRefusals.add(refusal);
+    return batch.getPublication();
+  }
+
   /** Hands the batch to the publisher. A batch that only discards attempts needs no pack. */
   void sealBatch() {
-    if (batch.listOutcomes().isEmpty()) {
+    if (batch.listOutcomes().isEmpty() && renewedRefusals.isEmpty()) {
       publisher.addBatch(batch, null);
       batch = new Batch();
     } else {

@@ -1,10 +1,12 @@
 package dev.lockstep.commit.sequencer;
 
 import com.google.common.collect.Comparators;
+import dev.lockstep.commit.outcome.StoredOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
+import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
@@ -40,6 +43,8 @@ final class SerialSection {
    */
   private static final int MAX_GROUP_SEARCH_LENGTH = 24;
 
+  private record Renewal(StoredOutcome refusal, CompletableFuture<RootPointer> publication) {}
+
   private final TermFence fence;
   private final BatchBuilder builder;
   private final Publisher publisher;
@@ -48,6 +53,7 @@ final class SerialSection {
   private final Signal changed;
   private final Backlog backlog;
   private final Queue<Submission> queue = new LinkedBlockingQueue<>(MAX_QUEUE_LENGTH);
+  private final Queue<Renewal> renewals = new ConcurrentLinkedQueue<>();
   private final Queue<Submission> deferred = new ArrayDeque<>();
 
   private long sealedAtNanos;
@@ -91,6 +97,14 @@ final class SerialSection {
     return submission.response;
   }
 
+  /** Blocks until {@code refusal} is published again, or its expiry is. Thread-safe. */
+  void renewRefusal(StoredOutcome refusal) {
+    Renewal renewal = new Renewal(refusal, new CompletableFuture<>());
+    renewals.add(renewal);
+    changed.wakeWaiters();
+    var _ = fence.waitForResult(renewal.publication());
+  }
+
   /** Blocks until the term ends. */
   void runBatches() {
     while (!fence.hasEnded()) {
@@ -103,6 +117,10 @@ final class SerialSection {
         (group.size() == 1 ? group : builder.commitConcurrently(group))
             .forEach(this::decideSubmission);
       }
+      while (!renewals.isEmpty()) {
+        Renewal renewal = renewals.remove();
+        var _ = builder.renewRefusal(renewal.refusal()).thenAccept(renewal.publication()::complete);
+      }
       if (canSeal()) {
         sealedAtNanos = scheduler.getNanos();
         builder.sealBatch();
@@ -113,6 +131,7 @@ final class SerialSection {
           () ->
               fence.hasEnded()
                   || canDecide()
+                  || !renewals.isEmpty()
                   || canSeal()
                   || publisher.hasCapacity() != hadCapacity,
           getWaitTimeout());

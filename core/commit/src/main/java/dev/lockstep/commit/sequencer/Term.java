@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The sequencer during one epoch. It loads its state after the epoch has fenced all predecessors,
@@ -30,6 +31,7 @@ import java.util.function.Function;
 final class Term {
   private final TermFence fence;
   private final IntentTable intents;
+  private final OutcomeIndex outcomes;
   private final SerialSection serialSection;
   private final CommitHandler commitHandler;
   private final Publisher publisher;
@@ -41,12 +43,14 @@ final class Term {
   private Term(
       TermFence fence,
       IntentTable intents,
+      OutcomeIndex outcomes,
       SerialSection serialSection,
       CommitHandler commitHandler,
       Publisher publisher,
       Scheduler scheduler) {
     this.fence = fence;
     this.intents = intents;
+    this.outcomes = outcomes;
     this.serialSection = serialSection;
     this.commitHandler = commitHandler;
     this.publisher = publisher;
@@ -119,7 +123,7 @@ final class Term {
     CommitHandler commitHandler =
         new CommitHandler(
             context, fence, intents, serial, publisher, reservations, writeLog, summaryWriter);
-    Term term = new Term(fence, intents, serial, commitHandler, publisher, scheduler);
+    Term term = new Term(fence, intents, outcomes, serial, commitHandler, publisher, scheduler);
     IntentRecovery recovery =
         new IntentRecovery(
             context, fence, intents, marker, store, request -> term.handleRequest(request.build()));
@@ -158,11 +162,13 @@ final class Term {
   private SequencerResponse dispatchRequest(SequencerRequest request) {
     return switch (request.getCallCase()) {
       case OPEN ->
-          openAttempt(request.getOpen()).toBuilder()
+          answerAfterRenewal(request.getOpen().getKey(), () -> openAttempt(request.getOpen()))
+              .toBuilder()
               .setAcceptsDataPack(commitHandler.acceptsDataPack())
               .build();
       case RENEW -> intents.renewAttempts(request.getRenew());
-      case LOOKUP -> intents.lookUpKey(request.getLookup());
+      case LOOKUP ->
+          answerAfterRenewal(request.getLookup(), () -> intents.lookUpKey(request.getLookup()));
       case SUBMIT ->
           resolveAttempt(
               request.getSubmit().getAttempt(),
@@ -171,6 +177,20 @@ final class Term {
       case VOTE_ON_EPOCH, EXCHANGE_CLOCKS, CALL_NOT_SET ->
           Responses.createError(ErrorCode.INTERNAL, "the sequencer does not know this request");
     };
+  }
+
+  /**
+   * A client that reads the refusal of {@code key#N} starts the next run. If the refusal expired
+   * during that run, a repeat of the job would commit under {@code key#N} as well.
+   */
+  private SequencerResponse answerAfterRenewal(String key, Supplier<SequencerResponse> answer) {
+    SequencerResponse response = answer.get();
+    if (!response.getFinished().hasRefusal() || !OutcomeIndex.isRunKey(key)) {
+      return response;
+    }
+    outcomes.findExpiringRefusal(key).ifPresent(serialSection::renewRefusal);
+    // The refusal may have expired before its renewal.
+    return answer.get();
   }
 
   private SequencerResponse openAttempt(OpenRequest request) {
