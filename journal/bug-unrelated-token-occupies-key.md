@@ -30,7 +30,17 @@ Simpler designs were examined on paper, and each lets a retry commit twice or br
 
 ## Failed attempts
 
-None.
+Outcomes with a scope were built in the commit module, tested through `Committer`, and reverted. Each outcome recorded its token's writable datasets, and was
+invisible to a token with none of them. A key's newest record carried its earlier outcomes, so that none expired before a later one. Two datasets then
+committed under one key, and a retry replayed its own version. But a lookup names only the key, so a token with rights on both cannot say which it means:
+
+| Variant | Result |
+|---|---|
+| All outcomes have a scope | A double commit. The writer of `other` was refused under `job#0`. An admin's job on `billing` read that refusal, and committed `job#1`. Its repeat with a token for `billing` found `job#0` absent, and committed again. The admin's lookup of `job#0` also changed from `refused` to `committed`, although both are final. |
+| Only commits have a scope | No double commit in that sequence, but any writer still occupies a key by causing a conflict under it. |
+| Both | After `other` had committed a key as version 3 and `billing` as version 4, an admin's lookup gave version 3. As `min_version`, that misses the commit to `billing`. |
+
+So the lookup would have to name a dataset, which changes the API. Intents were not reached: a key has one catalog path, which a sequencer of the previous release relies on.
 
 ## Cost
 
