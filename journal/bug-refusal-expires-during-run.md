@@ -7,7 +7,7 @@
 
 ## Symptom
 
-Not seen on a cluster. By the code, a job that restarts about 25 h after its refusal can read `key#0` as refused, and commit `key#1` after that refusal has expired. A repeat then commits again under `key#0`.
+A job that restarted 24 h after its refusal read `key#0` as refused, and committed `key#1` after that refusal had expired. A repeat then committed again under `key#0`.
 
 ## Cause
 
@@ -36,4 +36,4 @@ Reading the refusal of a `key#N` from a sealed run waits for one batch, so it ge
 
 `EarlierRefusalsTest.keepsRefusalsDuringTheRunThatFollowsTheirLookup` failed without the fix. It replaces the expected failure, which demanded that an
 unread refusal is written back. `LockstepClientTest.commitsLongRunOnlyWhileEarlierRunIsRefused` and Python's
-`test_commits_long_run_only_while_earlier_run_is_refused` cover the clients.
+`test_commits_long_run_only_while_earlier_run_is_refused` cover the clients. With real processes and libfaketime, the job committed twice before the fix, and once after it.
