@@ -2,9 +2,8 @@
 
 - Ids: transactions-19
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing transactions
-- Known issue: On the PostgreSQL port, a transaction that renames a table or column fails with `40001` if a concurrent commit creates or drops a table in any readable dataset.
 
 ## Symptom
 
@@ -16,8 +15,11 @@ A transaction that renames a table or a column fails with `40001` if another com
 
 ## Fix
 
-It needs a `Definition` for the views of all datasets, which is part of the stored change set and must be understood by the sequencer. Not recording the
-listings would let a concurrent `CREATE VIEW` pass the check.
+The rename records one `Definition.ViewSearch`: the views of all datasets whose text has the names of the dataset, the table and the column as
+words. Only a change of that set is a conflict, so a concurrent `CREATE VIEW` on the table still is one.
+
+It is stored as a read of the dataset list with one more field. A sequencer of `989b95bc` ignores that field, finds another digest, and refuses
+the commit as a conflict. A new kind would have made the change set unreadable for it.
 
 ## Failed attempts
 
@@ -25,8 +27,9 @@ None.
 
 ## Cost
 
-Not fixed.
+One new protobuf field. While the sequencer is a node of `989b95bc`, a rename on the PostgreSQL port of an upgraded node fails with `40001`.
+The sequencer lists all datasets for each such rename, as it did for an admin's. Not measured.
 
 ## Tests
 
-`TransactionTest.renamesDespiteANewTableInAnotherDataset` is expected to fail.
+`TransactionTest.renamesDespiteANewTableInAnotherDataset`, which failed before, and `refusesARenameAfterAConcurrentViewHasNamedTheTable`. The reproduction holds.

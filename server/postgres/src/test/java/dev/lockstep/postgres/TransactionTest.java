@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -110,15 +109,22 @@ class TransactionTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-rename-conflicts-with-other-datasets.md",
-      withExceptions = AssertionError.class)
   void renamesDespiteANewTableInAnotherDataset() throws SQLException {
     execute("CREATE SCHEMA unrelated");
     execute("BEGIN; ALTER TABLE events RENAME TO history");
-    execute(other, "CREATE TABLE unrelated.t (id BIGINT)");
+    execute(other, "CREATE TABLE unrelated.t (id BIGINT); CREATE TABLE old_events (id BIGINT)");
+    execute(other, "CREATE SCHEMA later; CREATE VIEW old_view AS TABLE old_events");
 
     assertThatCode(() -> execute("COMMIT")).doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesARenameAfterAConcurrentViewHasNamedTheTable() throws SQLException {
+    execute("BEGIN; ALTER TABLE events RENAME TO history");
+    execute(other, "CREATE SCHEMA reports; CREATE VIEW reports.recent AS TABLE events");
+
+    assertSqlState("40001", () -> execute("COMMIT"));
+    assertThat(query("SELECT count(*) FROM reports.recent")).containsExactly("0");
   }
 
   @Test

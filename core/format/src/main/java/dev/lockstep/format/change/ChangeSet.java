@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.ChangeProtos;
+import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import java.util.List;
@@ -43,7 +44,9 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
   public Optional<Set<String>> findIndependentDatasets() {
     if (!changes.stream()
         .allMatch(
-            change -> change instanceof Change.WriteRows || change instanceof Change.Compact)) {
+            change -> change instanceof Change.WriteRows || change instanceof Change.Compact)
+        || readSet.definitions().stream()
+            .anyMatch(read -> read.definition() instanceof Definition.ViewSearch)) {
       return Optional.empty();
     }
     Stream<String> tableDatasets = listUsedTables().stream().map(TableName::dataset);

@@ -9,6 +9,7 @@ import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -40,10 +41,10 @@ public record DefinitionRead(Definition definition, long digest) {
         isName && currentDigest == ABSENT_DIGEST ? "was dropped or renamed" : "has changed");
   }
 
-  /** Returns the dataset below which {@link #findChange} reads nodes, if any. */
+  /** Returns the only dataset below which {@link #findChange} reads nodes, if there is one. */
   Optional<String> findDataset() {
     return switch (definition) {
-      case Definition.DatasetList _, Definition.DatasetName _ -> Optional.empty();
+      case Definition.DatasetList _, Definition.DatasetName _, Definition.ViewSearch _ -> Optional.empty();
       case Definition.RelationList(String dataset) -> Optional.of(dataset);
       case Definition.RelationName(TableName name) -> Optional.of(name.dataset());
       case Definition.Schema(TableName name) -> Optional.of(name.dataset());
@@ -61,6 +62,9 @@ public record DefinitionRead(Definition definition, long digest) {
               .flatMap(DefinitionRead::listFields);
       case Definition.RelationName(TableName name) ->
           snapshot.findRelation(name).stream().flatMap(DefinitionRead::listFields);
+      case Definition.ViewSearch(List<String> words) ->
+          snapshot.searchViews(words).entrySet().stream()
+              .flatMap(view -> Stream.of(view.getKey().toString(), view.getValue().sql()));
       case Definition.Schema(TableName name) ->
           snapshot.findTable(name).stream()
               .map(table -> table.getId() + "/" + table.getSchema().id());
@@ -84,6 +88,8 @@ public record DefinitionRead(Definition definition, long digest) {
       case Definition.DatasetName(String dataset) -> proto.setDatasetName(dataset);
       case Definition.RelationList(String dataset) -> proto.setRelationList(dataset);
       case Definition.RelationName(TableName name) -> proto.setRelationName(name.toProto());
+      case Definition.ViewSearch(List<String> words) ->
+          proto.setDatasetList(true).addAllViewWords(words);
       case Definition.Schema(TableName name) -> proto.setSchema(name.toProto());
     }
     return proto.build();
@@ -92,7 +98,10 @@ public record DefinitionRead(Definition definition, long digest) {
   static DefinitionRead fromProto(ChangeProtos.DefinitionRead proto) {
     Definition definition =
         switch (proto.getKindCase()) {
-          case DATASET_LIST -> new Definition.DatasetList();
+          case DATASET_LIST ->
+              proto.getViewWordsCount() == 0
+                  ? new Definition.DatasetList()
+                  : new Definition.ViewSearch(proto.getViewWordsList());
           case DATASET_NAME -> new Definition.DatasetName(proto.getDatasetName());
           case RELATION_LIST -> new Definition.RelationList(proto.getRelationList());
           case RELATION_NAME ->

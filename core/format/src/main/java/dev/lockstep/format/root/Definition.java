@@ -1,6 +1,7 @@
 package dev.lockstep.format.root;
 
 import dev.lockstep.format.schema.TableName;
+import java.util.List;
 
 /** A part of a snapshot that only DDL changes. {@code toString} names it in error messages. */
 public sealed interface Definition {
@@ -33,6 +34,18 @@ public sealed interface Definition {
     @Override
     public String toString() {
       return name.toString();
+    }
+  }
+
+  /** The names and SQL of the views that {@link Snapshot#searchViews} finds for {@code words}. */
+  record ViewSearch(List<String> words) implements Definition {
+    public ViewSearch {
+      words = List.copyOf(words);
+    }
+
+    @Override
+    public String toString() {
+      return "the set of views that name " + String.join(".", words);
     }
   }
 

@@ -11,12 +11,14 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,6 +149,32 @@ public final class Snapshot {
     return Relation.TREE.listAll(reader, dataset.relations()).stream()
         .map(Map.Entry::getValue)
         .toList();
+  }
+
+  /**
+   * Returns the views of all datasets whose SQL or dataset has each of {@code words} as a whole
+   * word, in any letter case. The observer sees this search, and not the listings that it reads.
+   */
+  public Map<TableName, Relation.View> searchViews(List<String> words) {
+    observer.accept(new Definition.ViewSearch(words));
+    List<Pattern> patterns =
+        words.stream()
+            .map(word -> Pattern.quote(word.replace("\"", "\"\"")))
+            .map(word -> Pattern.compile("(?i)(?<!\\w)" + word + "(?!\\w)"))
+            .toList();
+    Snapshot unobserved = withObserver(_ -> {});
+    Map<TableName, Relation.View> views = new LinkedHashMap<>();
+    for (Dataset dataset : unobserved.listDatasets()) {
+      for (Relation relation : unobserved.listRelations(dataset)) {
+        if (relation instanceof Relation.View view) {
+          String text = Identifiers.quote(dataset.name()) + " " + view.sql();
+          if (patterns.stream().allMatch(pattern -> pattern.matcher(text).find())) {
+            views.put(new TableName(dataset.name(), view.name()), view);
+          }
+        }
+      }
+    }
+    return views;
   }
 
   /** Returns the tables of {@code dataset} in name order, fetching their manifests concurrently. */

@@ -118,23 +118,19 @@ record SessionEnvironment(
         Stream.concat(Stream.of(table.dataset(), name.getLast()), column.stream())
             .map(Identifiers::normalize)
             .toList();
-    Snapshot snapshot = context.get().snapshot();
-    for (Dataset dataset : snapshot.listDatasets()) {
-      if (statement.principal().grants().canRead(Identifiers.normalize(dataset.name()))) {
-        for (Relation relation : snapshot.listRelations(dataset)) {
-          if (relation instanceof Relation.View view
-              && listIdentifiers(dataset, view).containsAll(expectedNames)) {
-            return Optional.of(dataset.name() + "." + view.name());
-          }
-        }
-      }
-    }
-    return Optional.empty();
+    Grants grants = statement.principal().grants();
+    return context.get().snapshot().searchViews(expectedNames).entrySet().stream()
+        .filter(view -> grants.canRead(Identifiers.normalize(view.getKey().dataset())))
+        .filter(
+            view ->
+                listIdentifiers(view.getKey().dataset(), view.getValue()).containsAll(expectedNames))
+        .map(view -> view.getKey().dataset() + "." + view.getKey().name())
+        .findFirst();
   }
 
-  private static Set<String> listIdentifiers(Dataset dataset, Relation.View view) {
+  private static Set<String> listIdentifiers(String dataset, Relation.View view) {
     return Stream.concat(
-            Stream.of(dataset.name()),
+            Stream.of(dataset),
             Lexer.tokenize(view.sql()).stream()
                 .filter(Token::isIdentifier)
                 .map(Token::getUnquotedText))
