@@ -1,10 +1,9 @@
-# Five rare forms give other results than in PostgreSQL
+# Rare forms give other results than in PostgreSQL
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the PostgreSQL port
-- Known issue: On the PostgreSQL port, `regclass` and `regtype` print as numbers, `ntile` reads its argument in each row, `extra_float_digits` is ignored, a series of days that ends in a repeated hour can have one more row, and a view rounds a product of quotients to 22 decimals.
 
 ## Symptom
 
@@ -21,7 +20,12 @@ setting; the series compares local times; `Numbers.storeNumeric` refuses lost di
 
 ## Fix
 
-Each needs a local change, or a refusal that spares the uses that work today. Not attempted, for lack of time.
+- A `regclass`, `regtype` or `regnamespace` becomes its name as a column of the result, beside `||` and in a cast to text. A table on the search path has no qualifier.
+  [Other uses](bug-oid-alias-printed-as-number.md) remain.
+- `ntile` fails if its argument differs from that of the previous row.
+- `extra_float_digits` accepts only 1 to 3.
+- A series of days fails if it starts in the first pass of a repeated hour, or ends there within an hour of its own time of day.
+- The digits of a view [remain](bug-postgres-quotient-last-digits.md).
 
 ## Failed attempts
 
@@ -33,4 +37,5 @@ None.
 
 ## Tests
 
-Five methods of `KnownDifferenceTest` name this file, and are expected to fail.
+`ValueSemanticsTest.printsAnOidAliasAsItsName`, `RefusedStatementTest.acceptsOnlyExactFloatDigits` and three cases of `refusesAndChangesNothing`, whose
+statements gave wrong results before. The last section of `rewrites.sql` has the neighboring forms that must work.

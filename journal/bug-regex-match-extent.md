@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the PostgreSQL port
-- Known issue: On the PostgreSQL port, a regular expression extracts less than the longest match if a repetition can consume the start of an optional group after it, and a repeated group keeps captures of earlier repetitions.
 
 ## Symptom
 
@@ -17,8 +16,9 @@ detects that only for alternatives and mixed quantifiers.
 
 ## Fix
 
-It needs an engine with the rules of POSIX, or a test for overlap between a repetition and an optional group
-after it that spares ordinary patterns. Not attempted, for lack of time.
+Both forms are refused. `RegexAutomaton` builds an automaton of the pattern, and of each capture group, and searches it for a text on which the
+first match ends elsewhere than the longest, or the shortest for lazy quantifiers. So a pattern whose parts overlap harmlessly, such as `\d*\.?\d+`, still works.
+Its alphabet is ASCII, the pattern's own characters and six others. `Regex.checkCapture` refuses to read a capture that a repetition around it can omit.
 
 ## Failed attempts
 
@@ -26,9 +26,8 @@ None.
 
 ## Cost
 
-None.
+The search runs in each translation of an extracting pattern, and refuses one that needs over 5 million steps, such as `.*a.{40}`. Not measured.
 
 ## Tests
 
-`KnownDifferenceTest.extractsTheLongestMatch` and `KnownDifferenceTest.capturesOnlyTheLastRepetition` are
-expected to fail.
+Five cases of `RefusedStatementTest.refusesAndChangesNothing`; the two of the symptom gave wrong text before. The last case of `rewrites.sql` has ordinary patterns that must work.

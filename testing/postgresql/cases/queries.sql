@@ -144,3 +144,4 @@ WITH RECURSIVE r(n, path) AS (SELECT 1, ARRAY[1.0] UNION ALL SELECT 2, path || 0
 count(*) FROM events TABLESAMPLE SYSTEM (101)
 CREATE VIEW scratch AS SELECT payload::jsonb AS document FROM events WHERE id = 5 ;; SELECT document || '{"b": 2}' FROM scratch
 row_to_json(t) FROM customers t (x)
+ntile(id) OVER (ORDER BY id) FROM events

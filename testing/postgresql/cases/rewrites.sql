@@ -78,3 +78,16 @@ to_char(day, 'MMSP') FROM events
 customer_id FROM customers c WHERE NOT EXISTS (SELECT FROM events e WHERE e.customer_id = c.customer_id)
 timestamp 'epoch' + (1772345730500 + id) * interval '1 millisecond' FROM events
 to_date('2026-03-01 06:15:30', 'YYYY-MM-DD'), to_date('01/03/2026T06:15', 'DD/MM/YYYY'), to_timestamp('2026-03-01', 'YYYY-MM-DD HH24:MI')
+-- Forms next to those that are refused because DuckDB would compute them differently.
+ntile(k) OVER (PARTITION BY k ORDER BY id) FROM (SELECT id, id % 2 + 1 AS k FROM events) s
+ntile((SELECT count(*)::int FROM customers)) OVER (ORDER BY id) FROM events
+generate_series(timestamptz '2026-10-30', '2026-11-01 01:45-04', '1 day')
+g FROM generate_series(timestamptz '2026-10-30 01:30', '2026-11-01 01:15-05', '1 day') g
+'int8'::regtype, CAST('text' AS regtype), 'events'::regclass AS r, 'differential.events'::regclass::text, 'in ' || 'differential'::regnamespace
+to_regclass('events'), to_regclass('missing'), to_regtype('int4') AS t, to_regclass('events') IS NULL, 'pg_class'::regclass
+oid::regclass::text FROM pg_class WHERE oid = 'events'::regclass
+substring(v FROM '\d+(?:\.\d+)?'), substring(v FROM '-?\d*\.?\d+(?:[eE][-+]?\d+)?'), regexp_match(v, '^(.*)/([^/]*)$'),
+  regexp_match(v, '^(?:https?://)?(?:www\.)?([^/]+)'), regexp_match(v, '(\d{1,3})(?:\.(\d{1,3})){3}'), substring(v FROM '.{0,20}org.{0,20}'),
+  substring(v FROM '[\w.+-]+@[\w-]+(?:\.[\w-]+)+'), regexp_replace(v, '(?:(a)|(o))+', '_', 'g'), substring(v FROM '//(.*?)/'),
+  regexp_replace(v, '\s*[[:punct:]]+\s*', ' ', 'g'), regexp_match(v, '^([a-z]+)://([^:/]+)(?::([[:digit:]]+))?(/[^?]*)?(?:\?(.*))?')
+  FROM (VALUES ('https://www.a.org:80/x/12.5e3?q=1'), ('bo@a.org, 10.0.12.1')) t (v)

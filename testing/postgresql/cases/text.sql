@@ -134,3 +134,7 @@ code::bytea FROM events
 coalesce(digest, '\x0102') FROM events
 id FROM events WHERE digest IN ('\xdeadbeef', 'a')
 get_byte('\x0102', 1)
+substring('34.7' FROM '\d*(?:\d\.\d)?')
+regexp_match('abb', '(a?(?:ab)?)(b*)')
+regexp_match('xy', '(?:(x)|(y))+')
+regexp_replace('xyy', '(?:(x)?y)+', '\1')

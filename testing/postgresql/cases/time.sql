@@ -138,3 +138,6 @@ ts - age(ts, '2025-01-31 12:00') FROM events
 g FROM generate_series(timestamptz '2026-03-01 06:00', '2025-12-15', '-1 month -12 hours') g
 (local_ts - timestamp '2020-01-01') / 60 / 60 / id FROM events
 extract(epoch FROM avg(local_ts - timestamp '2020-01-01') / 60 / 60), to_char(avg(ts - '2020-01-01') / 60, 'HH24:MI:SS') FROM events
+generate_series(timestamptz '2026-10-31 01:30', '2026-11-01 01:45-04', '1 day')
+generate_series(timestamptz '2026-11-01 01:30-04', '2026-11-03', '1 day')
+generate_series(timestamptz '2026-11-03 01:30', '2026-11-01 01:45-04', '-1 day')

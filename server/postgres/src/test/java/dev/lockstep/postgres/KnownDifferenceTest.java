@@ -20,58 +20,10 @@ class KnownDifferenceTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-regex-match-extent.md",
+      value = "journal/bug-oid-alias-printed-as-number.md",
       withExceptions = AssertionError.class)
-  void extractsTheLongestMatch() throws SQLException {
-    assertThat(query("SELECT substring('34.7' FROM '\\d*(?:\\d\\.\\d)?')")).containsExactly("34.7");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-regex-match-extent.md",
-      withExceptions = AssertionError.class)
-  void capturesOnlyTheLastRepetition() throws SQLException {
-    assertThat(query("SELECT (regexp_match('xy', '(?:(x)|(y))+'))[1]")).containsExactly("null");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-rare-silent-differences.md",
-      withExceptions = AssertionError.class)
-  void printsARegtypeAsItsName() throws SQLException {
-    assertThat(query("SELECT 'int8'::regtype")).containsExactly("bigint");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-rare-silent-differences.md",
-      withExceptions = AssertionError.class)
-  void readsTheArgumentOfNtileOnce() throws SQLException {
-    assertThat(
-            query(
-                "SELECT max(tile) FROM (SELECT ntile(g) OVER (ORDER BY g) AS tile FROM generate_series(1, 4) g) t"))
-        .containsExactly("1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-rare-silent-differences.md",
-      withExceptions = AssertionError.class)
-  void appliesExtraFloatDigits() throws SQLException {
-    execute("SET extra_float_digits = 0");
-    assertThat(query("SELECT 1.1::float8 + 2.2::float8")).containsExactly("3.3");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-rare-silent-differences.md",
-      withExceptions = AssertionError.class)
-  void endsASeriesInTheRepeatedHour() throws SQLException {
-    execute("SET TimeZone = 'Europe/Berlin'");
-    assertThat(
-            query(
-                "SELECT count(*) FROM generate_series(timestamptz '2026-10-24 02:30', '2026-10-25 02:45+02', '1 day')"))
-        .containsExactly("1");
+  void printsTheRegtypeOfASubqueryAsItsName() throws SQLException {
+    assertThat(query("SELECT t FROM (SELECT 'int8'::regtype AS t) s")).containsExactly("bigint");
   }
 
   @Test

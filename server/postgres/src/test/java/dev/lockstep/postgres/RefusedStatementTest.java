@@ -34,6 +34,14 @@ class RefusedStatementTest extends EndpointTestBase {
         "SELECT (SELECT b.id FROM orders o, (SELECT o.id) b) FROM orders o",
         "SELECT regexp_replace('(a) (b)', '\\(.*?\\)|x', '')",
         "SELECT regexp_match('xabc', '(.*?)(abc|b)')",
+        "SELECT substring('34.7' FROM '\\d*(?:\\d\\.\\d)?')",
+        "SELECT regexp_match('abb', '(a?(?:ab)?)(b*)')",
+        "SELECT regexp_match('xy', '(?:(x)|(y))+')",
+        "SELECT regexp_replace('xyy', '(?:(x)?y)+', '\\1')",
+        "SELECT substring('x' FROM '.*a.{40}')",
+        "SELECT ntile(g) OVER (ORDER BY g) FROM generate_series(1, 4) g",
+        "SET TimeZone = 'Europe/Berlin'; SELECT generate_series(timestamptz '2026-10-24 02:30', '2026-10-25 02:45+02', '1 day')",
+        "SET TimeZone = 'Europe/Berlin'; SELECT generate_series(timestamptz '2026-10-25 02:30+02', '2026-10-27', '1 day')",
         "SELECT regexp_match('ab,c,', '(a|x).*?,')",
         "SELECT regexp_match(E'a\\nb', 'a.*?(\\n|$)', 'n')"
       })
@@ -51,6 +59,13 @@ class RefusedStatementTest extends EndpointTestBase {
                   substring('x=1&y=2' FROM 'y=(.*?)(?:&|$)'),
                   regexp_replace('a.jpg,b.png', '(.+?)[.](jpg|png)', '<\\1>', 'g')"""))
         .containsExactly("1|2|<a><,b>");
+  }
+
+  @Test
+  void acceptsOnlyExactFloatDigits() throws SQLException {
+    assertSqlState("22023", () -> execute("SET extra_float_digits = 0"));
+    execute("SET extra_float_digits = 2");
+    assertThat(query("SELECT 1.1::float8 + 2.2::float8")).containsExactly("3.3000000000000003");
   }
 
   @Test

@@ -113,7 +113,7 @@ class SecurityTest extends EndpointTestBase {
   void hidesOtherDatasetsInCatalogFunctions() throws SQLException {
     String sql =
         "SELECT to_regclass('secret.secret_table'), pg_get_viewdef(%s), has_schema_privilege('secret', 'usage')"
-            .formatted(query("SELECT 'secret.secret_view'::regclass").getFirst());
+            .formatted(query("SELECT 'secret.secret_view'::regclass::oid").getFirst());
 
     assertThat(query(sql).getFirst()).doesNotContain("null");
     assertThat(query(limited, sql)).containsExactly("null|null|null");

@@ -79,6 +79,14 @@ class ValueSemanticsTest extends EndpointTestBase {
   }
 
   @Test
+  void printsAnOidAliasAsItsName() throws SQLException {
+    execute("CREATE TABLE t (id int)");
+
+    assertThat(query("SELECT 'int8'::regtype, to_regclass('t'), 'a ' || CAST('t' AS regclass)"))
+        .containsExactly("bigint|t|a t");
+  }
+
+  @Test
   void givesAnUntypedParameterOneTypeBeforeAndAfterItIsDescribed() throws SQLException {
     try (PreparedStatement statement =
         connection.prepareStatement(

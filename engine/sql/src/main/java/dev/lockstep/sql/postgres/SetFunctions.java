@@ -162,7 +162,11 @@ final class SetFunctions {
     }
     ZoneId zone = context.getTimeZone();
     return new Series(
-        call.render(call.name(), context.toLocal(start, zone), context.toLocal(stop, zone), step),
+        call.render(
+            call.name(),
+            context.toLocal(start, zone),
+            zone.getRules().isFixedOffset() ? context.toLocal(stop, zone) : checkLocalStop(context, start, stop),
+            step),
         local -> {
           // After a skipped local time, PostgreSQL continues from the shifted one.
           Expression instant = context.toInstant(local, zone);
@@ -176,5 +180,28 @@ final class SetFunctions {
               local,
               instant);
         });
+  }
+
+  /**
+   * Returns the local time of {@code stop}. A repeated local time converts back to its later
+   * instant, so this fails if a bound is the earlier one and an element can be in the same hour.
+   */
+  private static Expression checkLocalStop(
+      Context context, Expression start, Expression stop) {
+    ZoneId zone = context.getTimeZone();
+    Expression localStart = context.toLocal(start, zone);
+    Expression localStop = context.toLocal(stop, zone);
+    return context.format(
+        SqlType.TIMESTAMP,
+        Templates.failIf(
+            "%1$s <> %2$s OR (%3$s <> %4$s AND abs(epoch(CAST(%5$s AS TIME)) - epoch(CAST(%6$s AS TIME))) NOT BETWEEN 3600 AND 82800)",
+            "0A000: a series of days with a bound in the hour that the zone repeats is not supported; generate values of type timestamp",
+            "%6$s"),
+        context.toInstant(localStart, zone),
+        start,
+        context.toInstant(localStop, zone),
+        stop,
+        localStart,
+        localStop);
   }
 }

@@ -40,6 +40,7 @@ public final class CatalogRewriter {
     final String functionName;
 
     boolean isInFromClause;
+    boolean isInSelectList;
 
     Scope(int start, String functionName) {
       this.start = start;
@@ -53,6 +54,7 @@ public final class CatalogRewriter {
   private final @Nullable String[] pieces;
 
   private final Map<Integer, List<String>> prefixes = new HashMap<>();
+  private final Map<Integer, String> suffixes = new HashMap<>();
   private final Deque<Scope> scopes = new ArrayDeque<>(List.of(new Scope(0, "")));
   private final Set<String> objectNames = new HashSet<>();
   private final Map<Integer, String> oidParameterTypes = new HashMap<>();
@@ -120,7 +122,12 @@ public final class CatalogRewriter {
     if (token.getNestingChange() > 0) {
       openScope(index);
     } else if (token.getNestingChange() < 0 && scopes.size() > 1) {
-      operandStart = scopes.pop().start;
+      Scope closed = scopes.pop();
+      operandStart = closed.start;
+      String function = closed.functionName;
+      if (function.startsWith("to_") && OID_ALIAS_TYPES.contains(function.substring(3))) {
+        showName(function.substring(3), closed.start, index, scopes.size(), function);
+      }
     } else if (token.isIdentifier()) {
       visitIdentifier(index, getName(tokens, index));
     } else if (token.text().equals("0")
@@ -167,8 +174,10 @@ public final class CatalogRewriter {
       scope.isInFromClause =
           !isAt(index - 1, "DISTINCT")
               && !Set.of("trim", "extract", "substring").contains(scope.functionName);
+      scope.isInSelectList &= !scope.isInFromClause;
     } else if (isKeyword && KEYWORDS_AFTER_FROM.contains(name)) {
       scope.isInFromClause = false;
+      scope.isInSelectList = name.equals("select");
     }
   }
 
@@ -200,13 +209,40 @@ public final class CatalogRewriter {
     usesCatalog = true;
     // Such a type is both a number and a name. A column is cast to show its name, and any other
     // expression to look up its number.
-    boolean showsName = index >= 2 && tokens.get(index - 2).isIdentifier();
+    boolean isColumn = index >= 2 && tokens.get(index - 2).isIdentifier();
     boolean isPostfix = isAt(index - 1, "::");
-    addPrefix(
-        isPostfix ? operandStart : Math.min(index, scopes.element().start + 2),
-        useMacro((showsName ? "from_" : "to_") + name) + "(");
+    int operand = isPostfix ? operandStart : Math.min(index, scopes.element().start + 2);
+    int start = isPostfix ? operandStart : scopes.element().start;
+    int end = isPostfix ? index : index + 1;
+    int depth = scopes.size() - (isPostfix ? 0 : 1);
+    addPrefix(operand, useMacro((isColumn ? "from_" : "to_") + name) + "(");
     pieces[index - 1] = isPostfix ? ")::" : ") AS";
-    pieces[index] = showsName ? "VARCHAR" : "INTEGER";
+    pieces[index] = isColumn ? "VARCHAR" : "INTEGER";
+    if (!isColumn) {
+      showName(name, start, end, depth, name);
+    }
+  }
+
+  /**
+   * Converts the OID of {@code type} in the tokens from {@code start} to {@code end} to its name, if
+   * it is a column of the result or becomes text.
+   */
+  private void showName(String type, int start, int end, int depth, String label) {
+    boolean isUnnamed = end + 1 == tokens.size() || isAt(end + 1, ",") || isAt(end + 1, "FROM");
+    boolean isResult =
+        depth == 1
+            && scopes.getLast().isInSelectList
+            && Stream.of("SELECT", "DISTINCT", ",").anyMatch(text -> isAt(start - 1, text))
+            && (isUnnamed || isAt(end + 1, "AS"));
+    boolean isText =
+        isAt(start - 1, "||")
+            || isAt(end + 1, "||")
+            || ((isAt(end + 1, "::") || (isAt(end + 1, "AS") && isAt(start - 2, "CAST")))
+                && getName(tokens, end + 2).matches("text|varchar|name"));
+    if (end < tokens.size() && (isResult || isText)) {
+      addPrefix(start, useMacro("from_" + type) + "(");
+      suffixes.put(end, isResult && isUnnamed ? ") AS " + label : ")");
+    }
   }
 
   private String useMacro(String name) {
@@ -241,6 +277,7 @@ public final class CatalogRewriter {
       sql.append(
           Objects.requireNonNullElse(
               pieces[index], token.kind() == Kind.WORD ? getName(tokens, index) : token.text()));
+      sql.append(suffixes.getOrDefault(index, ""));
     }
     return sql + (needsColumnOrder() ? " ORDER BY attnum" : "");
   }

@@ -41,7 +41,7 @@ enum Setting {
 
   // Clients set these as a matter of course. No value changes any behavior.
   CLIENT_MIN_MESSAGES("client_min_messages", "notice", Syntax.TEXT),
-  EXTRA_FLOAT_DIGITS("extra_float_digits", "1", Syntax.TEXT),
+  EXTRA_FLOAT_DIGITS("extra_float_digits", "1", Syntax.FLOAT_DIGITS),
   JIT("jit", "off", Syntax.BOOLEAN),
   LOCK_TIMEOUT("lock_timeout", "0", Syntax.DURATION),
 
@@ -98,6 +98,7 @@ enum Setting {
     DURATION,
     TIMESTAMP,
     TIME_ZONE,
+    FLOAT_DIGITS,
     FIXED,
     READ_ONLY
   }
@@ -158,6 +159,10 @@ enum Setting {
       case DURATION -> Long.toString(parseMillis(value));
       case TIMESTAMP -> value.isEmpty() ? value : parseTimestamp(value);
       case TIME_ZONE -> parseTimeZone(value);
+      case FLOAT_DIGITS -> {
+        checkValue(value, "[1-3]", "1, 2 or 3, since a float is always sent with its exact digits");
+        yield value;
+      }
       case FIXED -> {
         checkValue(
             value, acceptedPattern, "'%s', the only supported value".formatted(defaultValue));

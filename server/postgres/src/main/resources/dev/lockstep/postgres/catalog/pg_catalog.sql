@@ -234,8 +234,12 @@ CREATE TEMP MACRO postgres_to_regclass(given_name) AS
   coalesce(TRY_CAST(given_name AS INTEGER), (SELECT min(path_oid) FROM lockstep_relation_paths
     WHERE path_parts = postgres_parse_ident(lower(given_name::VARCHAR))));
 CREATE TEMP MACRO postgres_from_regclass(given_oid) AS
-  (SELECT min(postgres_quote_ident(nsp_name) || '.' || postgres_quote_ident(rel_name))
-    FROM lockstep_named_relations WHERE rel_oid = given_oid);
+  coalesce(
+    (SELECT min(postgres_quote_ident(rel_name))
+      FROM lockstep_visible_relations WHERE rel_oid = given_oid AND nsp_path_position > 0),
+    (SELECT min(postgres_quote_ident(nsp_name) || '.' || postgres_quote_ident(rel_name))
+      FROM lockstep_named_relations WHERE rel_oid = given_oid),
+    CASE WHEN given_oid = 1259 THEN 'pg_class' END);
 CREATE TEMP MACRO postgres_to_regnamespace(given_name) AS
   coalesce(TRY_CAST(given_name AS INTEGER), (SELECT min(nsp_oid) FROM lockstep_schemas
     WHERE lower(nsp_name) = lower(trim(given_name::VARCHAR, '"'))));

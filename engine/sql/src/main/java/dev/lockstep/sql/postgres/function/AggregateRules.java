@@ -42,7 +42,7 @@ final class AggregateRules {
     rules.addRule("every", call -> call.render("bool_and", resolveArgument(call, 0, BOOLEAN)));
     rules.addEquivalent("bit_and bit_or bit_xor");
     StatisticRules.addRules(rules);
-    rules.addWithResultCast("ntile", INTEGER, INTEGER);
+    rules.addRule("ntile", AggregateRules::translateTile);
     rules.addRule(
         "first_value last_value",
         call ->
@@ -136,6 +136,22 @@ final class AggregateRules {
             "list_filter(%s, lambda lockstep_candidate: lockstep_candidate = %s)[-1]",
             call.render("list", call.arguments()),
             extreme);
+  }
+
+  /** PostgreSQL reads the argument in the first row of a partition, and DuckDB in each row. */
+  private static Expression translateTile(Call call) {
+    Expression tile = castResult(renderResolved(call, INTEGER), INTEGER);
+    Expression count = resolveArgument(call, 0, INTEGER);
+    if (count.findConstant().isPresent() || count.isNull() || count.isUnboundParameter()) {
+      return tile;
+    }
+    return Expression.of(
+        failIf(
+                "%s IS DISTINCT FROM %s",
+                "0A000: an argument of ntile that varies within a partition is not supported; write a constant",
+                "%s")
+            .formatted(count, call.render("lag", count, Expression.ofInteger(1), count), tile),
+        INTEGER);
   }
 
   private static Expression translateNthValue(Call call) {

@@ -17,6 +17,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A PostgreSQL regular expression in the syntax of RE2, which DuckDB uses.
@@ -166,7 +167,7 @@ record Regex(String flags, List<String> tokens) {
 
   /**
    * Refuses a pattern where RE2's first match can differ from PostgreSQL's longest one: with
-   * alternatives that can match at the same index, or with both greedy and lazy quantifiers.
+   * alternatives that can match at the same index, with both greedy and lazy quantifiers, or with overlapping repetitions.
    */
   void checkMatchLength() {
     long preferenceCount =
@@ -198,9 +199,72 @@ record Regex(String flags, List<String> tokens) {
         branchStarts.getFirst().add(next);
       }
     }
+    checkFirstMatch();
   }
 
-  private static boolean isLazy(String token) {
+  private void checkFirstMatch() {
+    boolean isLazy = tokens.stream().anyMatch(Regex::isLazy);
+    Stream<Regex> groups =
+        IntStream.range(0, tokens.size())
+            .filter(index -> tokens.get(index).equals("("))
+            .mapToObj(start -> new Regex(flags, tokens.subList(start + 1, findGroupEnd(start))));
+    if (Stream.concat(Stream.of(this), groups)
+        .anyMatch(part -> RegexAutomaton.hasOtherFirstMatch(part, isLazy))) {
+      throw DialectException.createUnsupported(
+          "extracting text with a repetition that can consume the start of an optional part after it",
+          "make the parts start with different characters, as in \\d+(?:\\.\\d+)?");
+    }
+  }
+
+  /** Returns the index of the parenthesis that closes the one at {@code start}. */
+  private int findGroupEnd(int start) {
+    int index = start + 1;
+    for (int depth = 1; index < tokens.size(); index++) {
+      depth += tokens.get(index).startsWith("(") ? 1 : tokens.get(index).equals(")") ? -1 : 0;
+      if (depth == 0) {
+        break;
+      }
+    }
+    return index;
+  }
+
+  /**
+   * Refuses to read the capture {@code group} if a repetition around it can omit it. RE2 would
+   * return the text of an earlier repetition, and PostgreSQL NULL.
+   */
+  void checkCapture(int group) {
+    if (group == 0) {
+      return;
+    }
+    int start =
+        IntStream.range(0, tokens.size())
+            .filter(index -> tokens.get(index).equals("("))
+            .toArray()[group - 1];
+    boolean isOptional = false;
+    for (int index = start; index >= 0; index--) {
+      int end = tokens.get(index).startsWith("(") ? findGroupEnd(index) : -1;
+      if (end > start) {
+        String quantifier = getToken(end + 1);
+        isOptional |= index < start && hasAlternatives(index, end);
+        if (isOptional && isQuantifier(quantifier) && !quantifier.startsWith("?")) {
+          throw DialectException.createUnsupported(
+              "an optional capture group within a repeated group",
+              "capture all repetitions in one group, and write (?: for the inner ones");
+        }
+        isOptional |= quantifier.matches("[*?].*|\\{0.*");
+      }
+    }
+  }
+
+  private boolean hasAlternatives(int start, int end) {
+    int index = start + 1;
+    while (index < end && !tokens.get(index).equals("|")) {
+      index = (tokens.get(index).startsWith("(") ? findGroupEnd(index) : index) + 1;
+    }
+    return index < end;
+  }
+
+  static boolean isLazy(String token) {
     return isQuantifier(token) && token.length() > 1 && token.endsWith("?");
   }
 

@@ -92,6 +92,7 @@ final class RegexRules {
 
   /** Unlike regexp_extract, regexp_extract_all returns NULL for a group that did not match. */
   private static String listGroups(Regex regex, String matchIndex) {
+    IntStream.rangeClosed(1, regex.countGroups()).forEach(regex::checkCapture);
     return IntStream.rangeClosed(Math.min(1, regex.countGroups()), regex.countGroups())
         .mapToObj(group -> "regexp_extract_all(%1$s, %2$s, " + group + ")[" + matchIndex + "]")
         .collect(joining(", ", "[", "]"));
@@ -103,6 +104,7 @@ final class RegexRules {
           "substring with SIMILAR", "use substring(text FROM 'regular expression')");
     }
     Regex regex = parseExtractingPattern(call, "");
+    regex.checkCapture(Math.min(1, regex.countGroups()));
     return expandTemplate(
         TEXT,
         "regexp_extract_all(%s, %s, " + Math.min(1, regex.countGroups()) + ")[1]",
@@ -181,9 +183,16 @@ final class RegexRules {
                     switch (match.group()) {
                       case "\\&" -> "\\0";
                       case "\\", "\\\\" -> "\\\\";
-                      default ->
-                          match.group().charAt(1) - '0' <= regex.countGroups() ? match.group() : "";
+                      default -> convertGroupReference(match.group().charAt(1) - '0', regex);
                     }));
+  }
+
+  private static String convertGroupReference(int group, Regex regex) {
+    if (group > regex.countGroups()) {
+      return "";
+    }
+    regex.checkCapture(group);
+    return "\\" + group;
   }
 
   private static Expression translateSplit(Call call) {
