@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the PostgreSQL port
-- Known issue: The PostgreSQL port refuses some valid SQL that its manual does not list, such as `DROP TABLE ... CASCADE`, `DROP INDEX`, `ANALYZE`, a `timestamp(3)` column and a row `IN` a correlated subquery.
 
 ## Symptom
 
@@ -23,7 +22,8 @@ The engine or DuckDB lacks these forms. Each is an error that applies nothing.
 
 ## Fix
 
-Most are new features. Not attempted.
+The forms stay refused, since each would be a new feature. [The manual](../docs/postgresql-refusals.md) lists them with an example each, together with the
+other kinds of refusal that the differential test meets, and the functions that are missing.
 
 ## Failed attempts
 
@@ -35,5 +35,5 @@ None.
 
 ## Tests
 
-`KnownDifferenceTest.acceptsCascade` and `KnownDifferenceTest.comparesARowWithACorrelatedSubquery` are
-expected to fail. The other forms have no test.
+`bin/test-postgresql` requires that PostgreSQL accepts each example and Lockstep refuses it. This replaces `KnownDifferenceTest.acceptsCascade` and
+`comparesARowWithACorrelatedSubquery`. No test detects a new refusal that the page lacks, or checks its list of missing functions.

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from contextlib import ExitStack, closing
 from pathlib import Path
 
-from differential.cases import Case, read_written_cases
+from differential.cases import Case, read_documented_refusals, read_written_cases
 from differential.generator import Generator
 from differential.report import find_absent_names, write_report
 from differential.runner import Outcome, Runner
@@ -55,6 +55,7 @@ def main() -> int:
             case for _ in rounds for case in generator.generate_nested_calls(absent_names)
         )
         outcomes += run_selected(read_written_cases())
+        outcomes += run_selected(read_documented_refusals())
     return 1 if write_report(outcomes, absent_names, OUTPUT_DIRECTORY) else 0
 
 

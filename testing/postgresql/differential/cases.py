@@ -8,6 +8,7 @@ from pathlib import Path
 from differential.session import Parameter, Statement
 
 CASE_DIRECTORY = Path(__file__).parents[1] / "cases"
+REFUSAL_PAGE = Path(__file__).parents[3] / "docs" / "postgresql-refusals.md"
 TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
 STATEMENT_START = re.compile(r"(SELECT|WITH|VALUES|TABLE|CREATE|BEGIN|INSERT|UPDATE|DELETE)\b")
 
@@ -36,6 +37,14 @@ def read_written_cases() -> Iterator[Case]:
             script = line if STATEMENT_START.match(line) else f"SELECT {line}"
             statements = tuple(map(parse_statement, script.split(" ;; ")))
             yield from (Case(path.name, "", statements, zone) for zone in TIME_ZONES)
+
+
+def read_documented_refusals() -> Iterator[Case]:
+    """Yields the example in each table row of the manual, in a transaction that is rolled back."""
+    for row in re.findall(r"^\| (?!Refused \|)(.*) \|$", REFUSAL_PAGE.read_text(), re.MULTILINE):
+        script = row.split(" | ")[1].strip("`").replace("\\|", "|")
+        statements = tuple(map(Statement, ["BEGIN", *script.split("; ")]))
+        yield Case(REFUSAL_PAGE.name, "", statements, "UTC")
 
 
 def parse_statement(text: str) -> Statement:

@@ -3,6 +3,7 @@
 from collections import Counter
 from pathlib import Path
 
+from differential.cases import REFUSAL_PAGE
 from differential.comparison import Verdict
 from differential.runner import Outcome
 from differential.session import Failure, Result, get_type_name
@@ -23,6 +24,7 @@ REQUIRED_VERDICTS = {
     "quotients.sql": Verdict.SAME,
     "rewrites.sql": Verdict.SAME,
     "errors.sql": Verdict.SAME_ERROR,
+    REFUSAL_PAGE.name: Verdict.REFUSED,
 }
 
 
@@ -85,7 +87,8 @@ def write_report(outcomes: list[Outcome], absent_names: set[str], output_directo
         (output_directory / f"{name}.tsv").write_text("".join(f"{line}\n" for line in lines))
     for line in failures[:MAX_PRINTED_FAILURES]:
         print(line.replace("\t", "\n    "))
-    print_summary("Written", [outcome for outcome in compared if not outcome.case.subject])
+    written = [outcome for outcome in compared if outcome.case.source.endswith(".sql")]
+    print_summary("Written", written)
     print_summary("Generated", [outcome for outcome in compared if outcome.case.subject])
     print(f"{len(absent_names)} functions and operators are always refused, and not counted above")
     print(f"{len(failures)} failures; see {output_directory}")

@@ -45,24 +45,4 @@ class KnownDifferenceTest extends EndpointTestBase {
                 "SELECT max(CASE WHEN n <> 0 THEN (SELECT 8 / n) END) FROM (VALUES (0), (2)) v(n)"))
         .containsExactly("4");
   }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-undocumented-postgres-refusals.md",
-      withExceptions = SQLException.class)
-  void acceptsCascade() throws SQLException {
-    execute("DROP TABLE IF EXISTS missing CASCADE");
-    assertThat(query("SELECT 1")).containsExactly("1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-undocumented-postgres-refusals.md",
-      withExceptions = SQLException.class)
-  void comparesARowWithACorrelatedSubquery() throws SQLException {
-    assertThat(
-            query(
-                "SELECT count(*) FROM generate_series(1, 2) g WHERE (g, 1) IN (SELECT h, 1 FROM generate_series(1, 3) h WHERE h = g)"))
-        .containsExactly("2");
-  }
 }
