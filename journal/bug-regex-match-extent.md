@@ -18,7 +18,8 @@ detects that only for alternatives and mixed quantifiers.
 
 Both forms are refused. `RegexAutomaton` builds an automaton of the pattern, and of each capture group, and searches it for a text on which the
 first match ends elsewhere than the longest, or the shortest for lazy quantifiers. So a pattern whose parts overlap harmlessly, such as `\d*\.?\d+`, still works.
-Its alphabet is ASCII, the pattern's own characters and six others. `Regex.checkCapture` refuses to read a capture that a repetition around it can omit.
+If only the whole of a greedy pattern can differ, the error is raised for a text in which the match ends before the text does.
+Its alphabet is ASCII, the pattern's own characters and six others. `Regex.checkCapture` refuses to read a capture that a repetition around it can omit, or whose repetitions can divide the text in several ways.
 
 ## Failed attempts
 
@@ -30,4 +31,4 @@ The search runs in each translation of an extracting pattern, and refuses one th
 
 ## Tests
 
-Five cases of `RefusedStatementTest.refusesAndChangesNothing`; the two of the symptom gave wrong text before. The last case of `rewrites.sql` has ordinary patterns that must work.
+Six cases of `RefusedStatementTest.refusesAndChangesNothing`; the two of the symptom gave wrong text before. The last case of `rewrites.sql` has ordinary patterns that must work.

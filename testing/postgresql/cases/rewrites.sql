@@ -83,9 +83,9 @@ ntile(k) OVER (PARTITION BY k ORDER BY id) FROM (SELECT id, id % 2 + 1 AS k FROM
 ntile((SELECT count(*)::int FROM customers)) OVER (ORDER BY id) FROM events
 generate_series(timestamptz '2026-10-30', '2026-11-01 01:45-04', '1 day')
 g FROM generate_series(timestamptz '2026-10-30 01:30', '2026-11-01 01:15-05', '1 day') g
-'int8'::regtype, CAST('text' AS regtype), 'events'::regclass AS r, 'differential.events'::regclass::text, 'in ' || 'differential'::regnamespace
+'int8'::regtype, CAST('text' AS regtype), 'events'::regclass AS r, 'differential.events'::regclass::text AS t, 'in ' || 'differential'::regnamespace
 to_regclass('events'), to_regclass('missing'), to_regtype('int4') AS t, to_regclass('events') IS NULL, 'pg_class'::regclass
-oid::regclass::text FROM pg_class WHERE oid = 'events'::regclass
+oid::regclass::text AS t FROM pg_class WHERE oid = 'events'::regclass
 substring(v FROM '\d+(?:\.\d+)?'), substring(v FROM '-?\d*\.?\d+(?:[eE][-+]?\d+)?'), regexp_match(v, '^(.*)/([^/]*)$'),
   regexp_match(v, '^(?:https?://)?(?:www\.)?([^/]+)'), regexp_match(v, '(\d{1,3})(?:\.(\d{1,3})){3}'), substring(v FROM '.{0,20}org.{0,20}'),
   substring(v FROM '[\w.+-]+@[\w-]+(?:\.[\w-]+)+'), regexp_replace(v, '(?:(a)|(o))+', '_', 'g'), substring(v FROM '//(.*?)/'),

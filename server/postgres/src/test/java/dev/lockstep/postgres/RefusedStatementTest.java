@@ -36,6 +36,7 @@ class RefusedStatementTest extends EndpointTestBase {
         "SELECT regexp_match('xabc', '(.*?)(abc|b)')",
         "SELECT substring('34.7' FROM '\\d*(?:\\d\\.\\d)?')",
         "SELECT regexp_match('abb', '(a?(?:ab)?)(b*)')",
+        "SELECT regexp_match('aaa', '(a+)+')",
         "SELECT regexp_match('xy', '(?:(x)|(y))+')",
         "SELECT regexp_replace('xyy', '(?:(x)?y)+', '\\1')",
         "SELECT substring('x' FROM '.*a.{40}')",

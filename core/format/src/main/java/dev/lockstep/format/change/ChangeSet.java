@@ -43,8 +43,8 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
    */
   public Optional<Set<String>> findIndependentDatasets() {
     if (!changes.stream()
-        .allMatch(
-            change -> change instanceof Change.WriteRows || change instanceof Change.Compact)
+            .allMatch(
+                change -> change instanceof Change.WriteRows || change instanceof Change.Compact)
         || readSet.definitions().stream()
             .anyMatch(read -> read.definition() instanceof Definition.ViewSearch)) {
       return Optional.empty();

@@ -44,7 +44,8 @@ public record DefinitionRead(Definition definition, long digest) {
   /** Returns the only dataset below which {@link #findChange} reads nodes, if there is one. */
   Optional<String> findDataset() {
     return switch (definition) {
-      case Definition.DatasetList _, Definition.DatasetName _, Definition.ViewSearch _ -> Optional.empty();
+      case Definition.DatasetList _, Definition.DatasetName _, Definition.ViewSearch _ ->
+          Optional.empty();
       case Definition.RelationList(String dataset) -> Optional.of(dataset);
       case Definition.RelationName(TableName name) -> Optional.of(name.dataset());
       case Definition.Schema(TableName name) -> Optional.of(name.dataset());

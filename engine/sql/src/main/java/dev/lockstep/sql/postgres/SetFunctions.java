@@ -165,7 +165,9 @@ final class SetFunctions {
         call.render(
             call.name(),
             context.toLocal(start, zone),
-            zone.getRules().isFixedOffset() ? context.toLocal(stop, zone) : checkLocalStop(context, start, stop),
+            zone.getRules().isFixedOffset()
+                ? context.toLocal(stop, zone)
+                : checkLocalStop(context, start, stop),
             step),
         local -> {
           // After a skipped local time, PostgreSQL continues from the shifted one.
@@ -186,8 +188,7 @@ final class SetFunctions {
    * Returns the local time of {@code stop}. A repeated local time converts back to its later
    * instant, so this fails if a bound is the earlier one and an element can be in the same hour.
    */
-  private static Expression checkLocalStop(
-      Context context, Expression start, Expression stop) {
+  private static Expression checkLocalStop(Context context, Expression start, Expression stop) {
     ZoneId zone = context.getTimeZone();
     Expression localStart = context.toLocal(start, zone);
     Expression localStop = context.toLocal(stop, zone);

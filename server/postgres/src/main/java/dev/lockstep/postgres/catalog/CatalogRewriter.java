@@ -224,8 +224,8 @@ public final class CatalogRewriter {
   }
 
   /**
-   * Converts the OID of {@code type} in the tokens from {@code start} to {@code end} to its name, if
-   * it is a column of the result or becomes text.
+   * Converts the OID of {@code type} in the tokens from {@code start} to {@code end} to its name,
+   * if it is a column of the result or becomes text.
    */
   private void showName(String type, int start, int end, int depth, String label) {
     boolean isUnnamed = end + 1 == tokens.size() || isAt(end + 1, ",") || isAt(end + 1, "FROM");
@@ -235,8 +235,8 @@ public final class CatalogRewriter {
             && Stream.of("SELECT", "DISTINCT", ",").anyMatch(text -> isAt(start - 1, text))
             && (isUnnamed || isAt(end + 1, "AS"));
     boolean isText =
-        isAt(start - 1, "||")
-            || isAt(end + 1, "||")
+        isAt(start - 1, "|")
+            || isAt(end + 1, "|")
             || ((isAt(end + 1, "::") || (isAt(end + 1, "AS") && isAt(start - 2, "CAST")))
                 && getName(tokens, end + 2).matches("text|varchar|name"));
     if (end < tokens.size() && (isResult || isText)) {

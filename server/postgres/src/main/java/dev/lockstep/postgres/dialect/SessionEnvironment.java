@@ -123,7 +123,8 @@ record SessionEnvironment(
         .filter(view -> grants.canRead(Identifiers.normalize(view.getKey().dataset())))
         .filter(
             view ->
-                listIdentifiers(view.getKey().dataset(), view.getValue()).containsAll(expectedNames))
+                listIdentifiers(view.getKey().dataset(), view.getValue())
+                    .containsAll(expectedNames))
         .map(view -> view.getKey().dataset() + "." + view.getKey().name())
         .findFirst();
   }

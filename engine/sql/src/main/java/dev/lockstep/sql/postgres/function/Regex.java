@@ -26,6 +26,10 @@ import java.util.stream.Stream;
  * @param tokens the atoms and operators
  */
 record Regex(String flags, List<String> tokens) {
+  static final String OVERLAP_ERROR =
+      "extracting text with a repetition that can consume the start of an optional part after it is"
+          + " not supported; end the pattern with $, or start the parts with different characters";
+
   private static final Pattern TOKEN =
       Pattern.compile(
           "(?s)\\[\\^?+]?+(?:\\[:\\w+:]|\\\\.|[^]])*+]|\\\\u\\p{XDigit}{4}|\\\\.|\\(\\?<?.|(?:[*+?]|\\{\\d+,?\\d*})\\??|.");
@@ -167,7 +171,8 @@ record Regex(String flags, List<String> tokens) {
 
   /**
    * Refuses a pattern where RE2's first match can differ from PostgreSQL's longest one: with
-   * alternatives that can match at the same index, with both greedy and lazy quantifiers, or with overlapping repetitions.
+   * alternatives that can match at the same index, with both greedy and lazy quantifiers, or with
+   * overlapping repetitions in a group. The caller checks {@link #canMatchLess}.
    */
   void checkMatchLength() {
     long preferenceCount =
@@ -208,12 +213,18 @@ record Regex(String flags, List<String> tokens) {
         IntStream.range(0, tokens.size())
             .filter(index -> tokens.get(index).equals("("))
             .mapToObj(start -> new Regex(flags, tokens.subList(start + 1, findGroupEnd(start))));
-    if (Stream.concat(Stream.of(this), groups)
+    if (Stream.concat(isLazy ? Stream.of(this) : Stream.empty(), groups)
         .anyMatch(part -> RegexAutomaton.hasOtherFirstMatch(part, isLazy))) {
-      throw DialectException.createUnsupported(
-          "extracting text with a repetition that can consume the start of an optional part after it",
-          "make the parts start with different characters, as in \\d+(?:\\.\\d+)?");
+      throw new DialectException("0A000", OVERLAP_ERROR);
     }
+  }
+
+  /**
+   * Returns whether RE2's match of this greedy pattern is shorter than PostgreSQL's in some text.
+   */
+  boolean canMatchLess() {
+    return tokens.stream().noneMatch(Regex::isLazy)
+        && RegexAutomaton.hasOtherFirstMatch(this, false);
   }
 
   /** Returns the index of the parenthesis that closes the one at {@code start}. */
@@ -229,8 +240,8 @@ record Regex(String flags, List<String> tokens) {
   }
 
   /**
-   * Refuses to read the capture {@code group} if a repetition around it can omit it. RE2 would
-   * return the text of an earlier repetition, and PostgreSQL NULL.
+   * Refuses to read the capture {@code group} if a repetition around it can omit it, where RE2
+   * keeps an earlier text, or can divide its text in several ways, where the systems differ too.
    */
   void checkCapture(int group) {
     if (group == 0) {
@@ -246,9 +257,13 @@ record Regex(String flags, List<String> tokens) {
       if (end > start) {
         String quantifier = getToken(end + 1);
         isOptional |= index < start && hasAlternatives(index, end);
-        if (isOptional && isQuantifier(quantifier) && !quantifier.startsWith("?")) {
+        if (isQuantifier(quantifier)
+            && !quantifier.startsWith("?")
+            && (isOptional
+                || RegexAutomaton.hasAmbiguousRepetition(
+                    new Regex(flags, tokens.subList(index + 1, end))))) {
           throw DialectException.createUnsupported(
-              "an optional capture group within a repeated group",
+              "a capture within a repetition that can omit it, or can divide the text in several ways,",
               "capture all repetitions in one group, and write (?: for the inner ones");
         }
         isOptional |= quantifier.matches("[*?].*|\\{0.*");

@@ -75,7 +75,9 @@ final class RegexAutomaton {
         CODE_POINT
             .matcher(token)
             .results()
-            .forEach(match -> samples.appendCodePoint(Integer.parseInt(match.group(1), 16)));
+            .forEach(
+                match ->
+                    samples.appendCodePoint(Integer.parseInt(requireNonNull(match.group(1)), 16)));
       }
     }
     alphabet = samples.codePoints().distinct().mapToObj(Character::toString).toList();
@@ -87,6 +89,14 @@ final class RegexAutomaton {
     RegexAutomaton automaton = new RegexAutomaton(regex);
     return automaton.searchDifference(
         automaton.readBranches(0).applyAsInt(ACCEPTING_STATE), prefersShortest);
+  }
+
+  /**
+   * Returns whether a match of {@code regex} can be empty, or continue as the next one can start.
+   */
+  static boolean hasAmbiguousRepetition(Regex regex) {
+    RegexAutomaton automaton = new RegexAutomaton(regex);
+    return automaton.searchOverlap(automaton.readBranches(0).applyAsInt(ACCEPTING_STATE));
   }
 
   /** Like the other readers, returns a function that adds states before a given successor. */
@@ -146,11 +156,13 @@ final class RegexAutomaton {
   private static String convertAtom(String atom) {
     return atom.startsWith("[")
         ? "["
-            + BRACKET_SYNTAX.matcher(atom.substring(1)
-                .replace("[:digit:]", "\\d")
-                .replace("[:xdigit:]", "\\p{XDigit}")
-                .replace("[:blank:]", " \\t")
-                .replace("[:ascii:]", "\\p{ASCII}"))
+            + BRACKET_SYNTAX
+                .matcher(
+                    atom.substring(1)
+                        .replace("[:digit:]", "\\d")
+                        .replace("[:xdigit:]", "\\p{XDigit}")
+                        .replace("[:blank:]", " \\t")
+                        .replace("[:ascii:]", "\\p{ASCII}"))
                 .replaceAll("\\\\$1$2")
         : atom;
   }
@@ -222,6 +234,28 @@ final class RegexAutomaton {
             new Position(
                 consumeCharacter(preferred, character),
                 new HashSet<>(consumeCharacter(reachable, character)));
+        if (visited.add(next)) {
+          queue.add(next);
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean searchOverlap(int start) {
+    List<Integer> distinctCharacters = listDistinctCharacters();
+    List<Integer> first = expandStates(List.of(start), false);
+    Set<List<Integer>> visited = new HashSet<>(List.of(first));
+    Deque<List<Integer>> queue = new ArrayDeque<>(visited);
+    while (!queue.isEmpty()) {
+      List<Integer> current = queue.remove();
+      for (int character : distinctCharacters) {
+        List<Integer> next = expandStates(consumeCharacter(current, character), false);
+        if (current.contains(ACCEPTING_STATE)
+            && !next.isEmpty()
+            && !consumeCharacter(first, character).isEmpty()) {
+          return true;
+        }
         if (visited.add(next)) {
           queue.add(next);
         }

@@ -90,6 +90,20 @@ final class RegexRules {
         prefix.toLiteral());
   }
 
+  /** Like {@link #getSubject}. A first match that reaches the end of the text is the longest. */
+  private static Expression getExtractedSubject(Call call, Regex regex) {
+    Expression text = getSubject(call, regex);
+    return regex.canMatchLess()
+        ? expandTemplate(
+            TEXT,
+            failIf(
+                "regexp_matches(%1$s, %2$s) AND right(regexp_replace(%1$s, %2$s, 'x'), 1) = right(regexp_replace(%1$s, %2$s, 'y'), 1)",
+                "0A000: " + Regex.OVERLAP_ERROR, "%1$s"),
+            text,
+            regex.toLiteral())
+        : text;
+  }
+
   /** Unlike regexp_extract, regexp_extract_all returns NULL for a group that did not match. */
   private static String listGroups(Regex regex, String matchIndex) {
     IntStream.rangeClosed(1, regex.countGroups()).forEach(regex::checkCapture);
@@ -108,7 +122,7 @@ final class RegexRules {
     return expandTemplate(
         TEXT,
         "regexp_extract_all(%s, %s, " + Math.min(1, regex.countGroups()) + ")[1]",
-        getSubject(call, regex),
+        getExtractedSubject(call, regex),
         regex.toLiteral());
   }
 
@@ -117,7 +131,7 @@ final class RegexRules {
     return expandTemplate(
         TEXT_ARRAY,
         "(CASE WHEN regexp_matches(%1$s, %2$s) THEN " + listGroups(regex, "1") + " END)",
-        getSubject(call, regex),
+        getExtractedSubject(call, regex),
         regex.toLiteral());
   }
 
@@ -138,7 +152,7 @@ final class RegexRules {
                 + "), lambda lockstep_match_index: "
                 + listGroups(regex, "lockstep_match_index")
                 + ")",
-            getSubject(call, regex),
+            getExtractedSubject(call, regex),
             regex.toLiteral()));
   }
 
@@ -165,7 +179,8 @@ final class RegexRules {
               "regexp_matches('', %2$s) AND regexp_replace(%1$s, %2$s, '', 'g') <> %1$s",
               describeEmptyMatch(call), template);
     }
-    return expandTemplate(TEXT, template, getSubject(call, regex), regex.toLiteral(), replacement);
+    return expandTemplate(
+        TEXT, template, getExtractedSubject(call, regex), regex.toLiteral(), replacement);
   }
 
   private static String describeEmptyMatch(Call call) {
@@ -207,7 +222,7 @@ final class RegexRules {
         regex.tokens().isEmpty()
             ? template
             : failIf("regexp_matches('', %2$s)", describeEmptyMatch(call), template),
-        getSubject(call, regex),
+        getExtractedSubject(call, regex),
         regex.toLiteral());
   }
 }
