@@ -9,6 +9,8 @@ import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.AccessPolicy;
@@ -80,6 +82,42 @@ class ExpiredBaseTest extends WarehouseTestBase {
                 .commits())
         .extracting(CommitInfo::version)
         .containsExactly(initialVersion);
+  }
+
+  @Test
+  void logOmitsAVersionThatExpiresWhileItIsListed() {
+    long latestVersion = warehouse.execute("TRUNCATE " + EVENTS);
+    CommitLog log = createLogWithMissingObject(initialVersion, this::expireInitialVersion);
+
+    assertThat(log.listCommits(null, Long.MAX_VALUE, 10, AccessPolicy.ALLOW_ALL).commits())
+        .extracting(CommitInfo::version)
+        .containsExactly(latestVersion);
+  }
+
+  @Test
+  void logReportsAMissingObjectOfARetainedVersion() {
+    warehouse.execute("TRUNCATE " + EVENTS);
+    CommitLog log = createLogWithMissingObject(initialVersion, () -> {});
+
+    assertThatThrownBy(() -> log.listCommits(null, Long.MAX_VALUE, 10, AccessPolicy.ALLOW_ALL))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+  }
+
+  /** Runs {@code beforeFailure} when the log reads the root manifest of {@code version}. */
+  private CommitLog createLogWithMissingObject(long version, Runnable beforeFailure) {
+    NodeRef root = warehouse.getSnapshot(version).getRootRef();
+    NodeReader reader = warehouse.getSnapshot(version).getReader();
+    NodeReader failingReader =
+        refs -> {
+          if (refs.contains(root)) {
+            beforeFailure.run();
+            throw new ObjectNotFoundException(root.pack().getObjectKey());
+          }
+          return reader.readNodes(refs);
+        };
+    SnapshotResolver resolver = warehouse.startResolver(failingReader);
+    resolver.close();
+    return new CommitLog(resolver);
   }
 
   private void expireInitialVersion() {

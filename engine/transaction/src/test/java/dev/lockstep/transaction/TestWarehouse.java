@@ -16,6 +16,7 @@ import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.input.JsonRows;
@@ -76,8 +77,8 @@ public final class TestWarehouse implements AutoCloseable {
         new ConcurrentRangeReader(store::getRange, SystemScheduler.INSTANCE), NODE_CACHE_BYTES);
   }
 
-  public SnapshotResolver startResolver(NodeCache nodeCache) {
-    return SnapshotResolver.start(retention, commitService, nodeCache, SystemScheduler.INSTANCE);
+  public SnapshotResolver startResolver(NodeReader reader) {
+    return SnapshotResolver.start(retention, commitService, reader, SystemScheduler.INSTANCE);
   }
 
   /** Creates the write path of another node, which has its own caches and queues. */

@@ -29,6 +29,7 @@ public final class CommitLog {
   private static final int MAX_VISITED_VERSION_COUNT = 16_384;
 
   private static final int BATCH_SIZE = 256;
+  private static final int MAX_ATTEMPT_COUNT = 5;
 
   /**
    * One page of the log.
@@ -59,7 +60,34 @@ public final class CommitLog {
     if (table != null) {
       DatasetRights.ofReader(policy).checkReadable(table.dataset());
     }
+    // The log holds no lease, which would keep every listed version for another period.
     RangeSet<Long> retained = resolver.readRetainedVersions().ranges();
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      try {
+        return readPage(retained, table, maxVersion, limit, policy);
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+          throw e;
+        }
+        RangeSet<Long> remaining = resolver.readRetainedVersions().ranges();
+        if (remaining.equals(retained)) {
+          throw e;
+        }
+        retained = remaining;
+      }
+    }
+    throw new LockstepException(
+        ErrorCode.UNAVAILABLE,
+        "versions expired during each of %d attempts to read the log; retry"
+            .formatted(MAX_ATTEMPT_COUNT));
+  }
+
+  private Page readPage(
+      RangeSet<Long> retained,
+      @Nullable TableName table,
+      long maxVersion,
+      int limit,
+      AccessPolicy policy) {
     long version = Math.min(maxVersion, readLatestVersion());
     VersionIndex index = resolver.readVersionIndex();
     List<CommitInfo> commits = new ArrayList<>();
