@@ -40,6 +40,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitterTest {
   private final TestCluster cluster = new TestCluster();
@@ -187,6 +189,34 @@ class CommitterTest {
 
     assertThat(outcome).isEqualTo(new Committed(4));
     assertThat(checkedRanges).containsExactly(List.of(1L, 2L), List.of(2L, 3L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void asksCheckerOnceAboutDropDuringValidation(boolean findsVersion) {
+    commits.commitChanges(first, "before", appendFiles(0));
+    Attempt attempt = openAttempt(second, "reader");
+    List<Long> checkedVersions = new ArrayList<>();
+    ConflictChecker checker =
+        (_, _, snapshot) -> {
+          checkedVersions.add(snapshot.getVersion());
+          if (checkedVersions.size() == 1) {
+            commits.commitChanges(
+                first, "drop", _ -> ChangeSet.of(new Change.DropTable(getTarget(0))));
+            return Optional.empty();
+          }
+          commits.commitChanges(first, "other" + checkedVersions.size(), appendFiles(1));
+          return Optional.of("dropped as of version 3").filter(_ -> findsVersion);
+        };
+
+    Outcome outcome =
+        second
+            .getCommitter()
+            .submit(attempt, commits.stageChanges(attempt, appendAfterRead(0, 1)), checker);
+
+    assertThat(checkedVersions).containsExactly(2L, 3L);
+    assertThat(((Refused) outcome).message())
+        .contains(findsVersion ? "as of version 3" : "was dropped or renamed");
   }
 
   @Test

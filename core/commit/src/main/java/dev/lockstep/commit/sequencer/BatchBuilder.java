@@ -262,11 +262,9 @@ final class BatchBuilder {
               commit.nodeSource(),
               pool::runAll);
     } catch (ChangeRefusedException e) {
-      long baseVersion = changeSet.readSet().baseVersion();
       if (commit.recordsSchemaConflict()
-          && baseVersion > 0
-          && commit.validatedVersion() == baseVersion
-          && baseVersion < editor.getSnapshot(commit.nodeSource()).getVersion()) {
+          && changeSet.readSet().baseVersion() > 0
+          && commit.validatedVersion() < intent.recordRefusingVersion(editor.getVersion())) {
         // Only the writer's checker can afford to search for the version that caused the conflict.
         intent.cancelDeciding();
         return latestPublication.thenApply(Responses::createNeedsValidation);

@@ -65,6 +65,7 @@ final class OpenIntent {
   private long renewedAtNanos;
   private Duration downtime = Duration.ZERO;
   private @Nullable Deadline deferralDeadline;
+  private long firstRefusingVersion = Long.MAX_VALUE;
 
   /** Set while a retry has waited for this attempt since the last renewal. */
   private @Nullable Deadline awaitedLeaseDeadline;
@@ -220,6 +221,12 @@ final class OpenIntent {
       deferralDeadline = Deadline.createAfter(clock, maxDeferral);
     }
     return !deferralDeadline.hasPassed();
+  }
+
+  /** Records that the change set does not apply to {@code version}, and returns the first such. */
+  synchronized long recordRefusingVersion(long version) {
+    firstRefusingVersion = Math.min(firstRefusingVersion, version);
+    return firstRefusingVersion;
   }
 
   synchronized void renewLease() {
