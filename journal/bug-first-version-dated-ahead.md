@@ -24,8 +24,7 @@ None.
 
 ## Cost
 
-No request. A slow store clock backdates the empty version 0, and no other. A node that commits before any other node reports to it
-still has only its own clock, like a cluster of one node.
+No request. A slow store clock backdates the empty version 0, and no other. Commits before any other node has reported had [the same bug](bug-lone-sequencer-dates-ahead.md).
 
 ## Tests
 

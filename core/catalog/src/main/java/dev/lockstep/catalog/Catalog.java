@@ -1,5 +1,6 @@
 package dev.lockstep.catalog;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -68,6 +69,14 @@ public interface Catalog extends AutoCloseable {
    */
   default long getConnectionId() {
     return 0;
+  }
+
+  /**
+   * Returns the catalog's wall time, to within about a second, if this client's updates have
+   * revealed it. Does no I/O.
+   */
+  default Optional<Instant> estimateServerTime() {
+    return Optional.empty();
   }
 
   /**

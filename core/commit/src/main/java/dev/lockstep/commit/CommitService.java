@@ -53,7 +53,9 @@ public final class CommitService implements AutoCloseable {
     Scheduler scheduler = config.scheduler();
     NodeIdentity identity = config.identity();
     this.catalog = catalog;
-    this.clusterClock = new ClusterClock(identity.name(), scheduler, store::estimateServerTime);
+    this.clusterClock =
+        new ClusterClock(
+            identity.name(), scheduler, store::estimateServerTime, catalog::estimateServerTime);
     this.changeHistory =
         new ChangeHistory(nodeCache, store, MemoryBudget.CHANGE_HISTORY_BYTES, scheduler);
     this.locator = new LeaseLocator(catalog, scheduler);

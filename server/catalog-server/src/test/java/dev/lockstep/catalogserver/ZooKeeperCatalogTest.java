@@ -6,6 +6,7 @@ import static dev.lockstep.catalogserver.Fixtures.toBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Operation;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -67,6 +69,21 @@ final class ZooKeeperCatalogTest extends CatalogContractTest {
   void expireSession(Catalog client, String ephemeralPath) {
     String znode = chroot + "/entries" + ephemeralPath.replace("/members/", "/members.d/");
     getServer(0).expire(getStat(0, znode).getEphemeralOwner());
+  }
+
+  @Test
+  void learnsLeaderTimeFromUpdate() {
+    Revision revision = createEntry(catalog, "/root", "0");
+    assertThat(catalog.estimateServerTime()).isEmpty();
+
+    // A slow response does not count.
+    for (int count = 0; count < 100 && catalog.estimateServerTime().isEmpty(); count++) {
+      Update update = new Update("/root", revision, toBytes("1"));
+      revision = ((Applied) catalog.transact(update)).getRevision("/root");
+    }
+
+    assertThat(catalog.estimateServerTime().orElseThrow())
+        .isCloseTo(Instant.now(), within(Duration.ofMinutes(10)));
   }
 
   @ParameterizedTest

@@ -13,11 +13,13 @@ import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.catalog.TransactionResult.Reason;
 import dev.lockstep.catalog.TransactionResult.Rejected;
 import dev.lockstep.catalog.TransactionResult.Unknown;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -78,6 +80,16 @@ final class MultiRequest {
       }
     }
     return new Applied(newRevisions);
+  }
+
+  /** Returns the leader's wall time of the transaction, if that updated a persistent entry. */
+  static Optional<Instant> findUpdateTime(List<OpResult> results) {
+    for (OpResult result : results) {
+      if (result instanceof OpResult.SetDataResult update) {
+        return Optional.of(Instant.ofEpochMilli(update.getStat().getMtime()));
+      }
+    }
+    return Optional.empty();
   }
 
   /** The paths of the revision markers are random, so no other request creates them. */

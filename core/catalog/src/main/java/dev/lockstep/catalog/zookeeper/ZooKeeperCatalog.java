@@ -10,7 +10,9 @@ import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.RemoteClock;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.ACL;
 
@@ -28,6 +31,7 @@ import org.apache.zookeeper.data.ACL;
  */
 public final class ZooKeeperCatalog implements Catalog {
   private final MonotonicClock clock = MonotonicClock.SYSTEM;
+  private final RemoteClock leaderClock = new RemoteClock(clock);
   private final RandomGenerator random = new SecureRandom();
   private final Listeners sessionListeners = new Listeners();
   private final ZooKeeperCatalogConfig config;
@@ -100,8 +104,12 @@ public final class ZooKeeperCatalog implements Catalog {
     try {
       Connection connection = session.awaitConnection(deadlineNanos);
       request.getParentZnodes().forEach(znode -> connection.createIfAbsent(znode, acl));
-      return request.decodeResponse(
-          connection.awaitResponse(connection.multi(request.getOps()), deadlineNanos));
+      long sentAtNanos = clock.getNanos();
+      List<OpResult> results =
+          connection.awaitResponse(connection.multi(request.getOps()), deadlineNanos);
+      MultiRequest.findUpdateTime(results)
+          .ifPresent(time -> leaderClock.recordResponse(time, sentAtNanos));
+      return request.decodeResponse(results);
     } catch (ExecutionException | TimeoutException e) {
       return new TransactionResult.Unknown(Throwables.getRootCause(e).toString());
     } catch (InterruptedException e) {
@@ -124,6 +132,11 @@ public final class ZooKeeperCatalog implements Catalog {
   @Override
   public long getConnectionId() {
     return session.getConnectionCount();
+  }
+
+  @Override
+  public Optional<Instant> estimateServerTime() {
+    return leaderClock.estimateTime();
   }
 
   @Override

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * a time the object store's clock decides, and without that it is the lower one, because version
  * times never decrease, and a clock that is ahead would spoil them until real time has caught up.
  * See journal/bug-version-times.md.
+ *
+ * <p>While no node reports, as after a restart of all nodes, the clocks of the object store and the
+ * catalog take their place.
  */
 public final class ClusterClock {
   private static final int MAX_PEER_COUNT = 8;
@@ -56,11 +59,17 @@ public final class ClusterClock {
   private final long processId;
   private final Scheduler scheduler;
   private final Supplier<Optional<Instant>> storeTime;
+  private final Supplier<Optional<Instant>> catalogTime;
   private final Map<String, Sample> samplesByNode = new ConcurrentHashMap<>();
   private volatile @Nullable Sample agreedTime;
   private volatile @Nullable Anchor anchor;
 
-  public ClusterClock(String nodeName, Scheduler scheduler, Supplier<Optional<Instant>> storeTime) {
+  public ClusterClock(
+      String nodeName,
+      Scheduler scheduler,
+      Supplier<Optional<Instant>> storeTime,
+      Supplier<Optional<Instant>> catalogTime) {
+    this.catalogTime = catalogTime;
     this.storeTime = storeTime;
     this.nodeName = nodeName;
     this.processId = scheduler.getRandom().nextLong();
@@ -149,11 +158,8 @@ public final class ClusterClock {
   private Estimate estimateTime() {
     long nowNanos = scheduler.getNanos();
     Instant ownTime = scheduler.getWallTime();
-    Stream<Instant> peerTimes =
-        samplesByNode.values().stream()
-            .filter(sample -> !sample.hasExpiredAt(nowNanos))
-            .map(sample -> sample.getTimeAt(nowNanos));
-    List<Instant> times = Stream.concat(Stream.of(ownTime), peerTimes).sorted().toList();
+    List<Instant> times =
+        Stream.concat(Stream.of(ownTime), listOtherTimes(nowNanos).stream()).sorted().toList();
     Instant lower = times.get((times.size() - 1) / 2);
     Instant upper = times.get(times.size() / 2);
     Sample agreed = agreedTime;
@@ -169,6 +175,22 @@ public final class ClusterClock {
     boolean isConfirmed = hasAgreement || (expected != null && isClose(expected, median));
     return new Estimate(
         isClose(ownTime, median) ? ownTime : median, isConfirmed, !isConfirmed && times.size() > 1);
+  }
+
+  private List<Instant> listOtherTimes(long nowNanos) {
+    List<Instant> peerTimes =
+        samplesByNode.values().stream()
+            .filter(sample -> !sample.hasExpiredAt(nowNanos))
+            .map(sample -> sample.getTimeAt(nowNanos))
+            .toList();
+    if (!peerTimes.isEmpty()) {
+      return peerTimes;
+    }
+    // Either one alone is as likely to be wrong as this node's clock.
+    return storeTime
+        .get()
+        .flatMap(store -> catalogTime.get().map(catalog -> List.of(store, catalog)))
+        .orElse(List.of());
   }
 
   private static boolean isClose(Instant first, Instant second) {

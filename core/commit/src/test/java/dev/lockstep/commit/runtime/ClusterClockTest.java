@@ -8,6 +8,8 @@ import dev.lockstep.format.schema.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,7 +18,8 @@ final class ClusterClockTest {
   @ParameterizedTest
   @CsvSource({"-2, -2", "2, 0", "-2 -2, -2", "2 0, 0", "-2 0, 0", "2 2, 2"})
   void followsTheMajorityAndNeverOneClockThatIsAhead(String peerOffsetHours, long expectedHours) {
-    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty);
+    ClusterClock clock =
+        new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty, Optional::empty);
     int peerIndex = 0;
     for (String hours : peerOffsetHours.split(" ", -1)) {
       Instant time = Instant.now().plus(Duration.ofHours(Long.parseLong(hours)));
@@ -30,7 +33,8 @@ final class ClusterClockTest {
 
   @Test
   void isNotSetBackByLateRequestOrResponse() {
-    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty);
+    ClusterClock clock =
+        new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty, Optional::empty);
     long hourAgoNanos = System.nanoTime() - Duration.ofHours(1).toNanos();
     Instant now = Instant.now();
 
@@ -47,7 +51,8 @@ final class ClusterClockTest {
 
   @Test
   void reportsDisputeOfTwoClocksThatNeverAgreed() {
-    ClusterClock clock = new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty);
+    ClusterClock clock =
+        new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty, Optional::empty);
     assertThat(clock.isDisputed()).isFalse();
 
     clock.recordRequestReading(createReading(clock, "peer", Instant.now().minusSeconds(3600)));
@@ -61,13 +66,46 @@ final class ClusterClockTest {
     Duration storeOffset = Duration.ofHours(storeOffsetHours);
     ClusterClock clock =
         new ClusterClock(
-            "self", SystemScheduler.INSTANCE, () -> Optional.of(Instant.now().plus(storeOffset)));
+            "self",
+            SystemScheduler.INSTANCE,
+            () -> Optional.of(Instant.now().plus(storeOffset)),
+            Optional::empty);
 
     clock.recordRequestReading(
         createReading(clock, "peer", Instant.now().plus(Duration.ofHours(peerOffsetHours))));
 
     assertThat(clock.getTime())
         .isCloseTo(Instant.now().plus(storeOffset), within(Duration.ofSeconds(100)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-1, -1, -1",
+    "1, 1, 1",
+    "-1, 0, 0",
+    "1, 0, 0",
+    "0, -1, 0",
+    "0, 1, 0",
+    "-1, , 0",
+    ", -1, 0"
+  })
+  void followsStoreAndCatalogTogetherWhileNoNodeReports(
+      @Nullable Long storeOffsetHours, @Nullable Long catalogOffsetHours, long expectedHours) {
+    ClusterClock clock =
+        new ClusterClock(
+            "self",
+            SystemScheduler.INSTANCE,
+            createServerTime(storeOffsetHours),
+            createServerTime(catalogOffsetHours));
+
+    assertThat(clock.getTime())
+        .isCloseTo(
+            Instant.now().plus(Duration.ofHours(expectedHours)), within(Duration.ofMinutes(10)));
+  }
+
+  private static Supplier<Optional<Instant>> createServerTime(@Nullable Long offsetHours) {
+    return () ->
+        Optional.ofNullable(offsetHours).map(hours -> Instant.now().plus(Duration.ofHours(hours)));
   }
 
   /** Returns what a node reports whose wall clock shows {@code time} now. */
