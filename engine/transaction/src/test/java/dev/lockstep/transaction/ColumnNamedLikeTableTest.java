@@ -81,4 +81,21 @@ class ColumnNamedLikeTableTest extends WarehouseTestBase {
         .isInstanceOf(LockstepException.class)
         .hasMessageContaining("ambiguous");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH q AS (SELECT 1 AS k, {id: 44} AS t) MERGE INTO e.t USING q ON e.t.id = k WHEN MATCHED THEN UPDATE SET n = (SELECT e.t.id FROM q)",
+        "WITH q AS (SELECT 1 AS k, * FROM a.documents) MERGE INTO e.t USING q ON e.t.id = k WHEN MATCHED AND EXISTS (FROM q WHERE k = e.t.id) THEN UPDATE SET n = 1",
+        "WITH q AS (FROM a.scalars) MERGE INTO e.t USING q ON e.t.id = k WHEN MATCHED THEN UPDATE SET n = (SELECT e.t.id FROM q)",
+        "WITH q AS (FROM a.structs) INSERT INTO e.t SELECT 1, 0 FROM q ON CONFLICT DO UPDATE SET n = (SELECT e.t.id FROM q)"
+      })
+  void readsTheTargetBesideAColumnOfASharedCte(String sql) {
+    warehouse.execute(
+        "CREATE SCHEMA e", "CREATE TABLE e.t PRIMARY KEY (id) AS SELECT 1 AS id, 0 AS n");
+
+    warehouse.execute(sql);
+
+    assertThat(warehouse.query("SELECT n FROM e.t")).containsExactly("1");
+  }
 }

@@ -11,6 +11,7 @@ import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.transaction.dml.DmlExecutor;
 import dev.lockstep.transaction.sql.DdlStatement;
@@ -119,20 +120,13 @@ public final class DdlExecutor {
                     name, description.columns(), create.columnNames(), create.maxLengths()),
                 create.primaryKey(),
                 create.clustering());
-    // The query may read the table that it replaces, so the new one is filled under another name.
-    boolean replacesTable = findTable(name, true).isPresent();
-    TableName initialName =
-        replacesTable ? new TableName(name.dataset(), name.name() + "$" + generateTableId()) : name;
-    BoundTable table = replaceTable(initialName, schema);
-    OptionalLong rowCount =
+    // The query may read the replaced table or the catalog, so it must not see the new table.
+    QueryContext queryContext = workspace.getQueryContext();
+    BoundTable table = replaceTable(name, schema);
+    return OptionalLong.of(
         create.withData()
-            ? new DmlExecutor(workspace).insertQueryResult(initialName, create.query())
-            : OptionalLong.of(0);
-    if (replacesTable) {
-      dropTable(workspace.resolveTable(name));
-      renameTable(table, name);
-    }
-    return rowCount;
+            ? new DmlExecutor(workspace).insertQueryResult(table, create.query(), queryContext)
+            : 0);
   }
 
   private void alterTable(BoundTable table, List<DdlStatement.Alteration> alterations) {

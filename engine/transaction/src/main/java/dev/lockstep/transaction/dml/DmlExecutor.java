@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.transaction.sql.DmlStatement;
 import dev.lockstep.transaction.sql.DmlStatement.Delete;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +76,17 @@ public final class DmlExecutor {
     return execute(new Delete(new Target(table, null, null), null, where), false);
   }
 
-  public OptionalLong insertQueryResult(TableName table, SqlFragment query) {
-    DmlStatement.QuerySource source = new DmlStatement.QuerySource(query, false);
-    return execute(new Insert(new Target(table, null, null), List.of(), source, null), false);
+  /** Inserts the rows that {@code select} returns in {@code context}, and returns their count. */
+  public long insertQueryResult(BoundTable table, SqlFragment select, QueryContext context) {
+    Target target = new Target(table.name(), null, null);
+    Insert insert =
+        new Insert(target, List.of(), new DmlStatement.QuerySource(select, false), null);
+    return runInSession(
+            insert,
+            target,
+            _ -> workspace.openSession(table, context),
+            (query, session) -> new InsertExecutor(workspace, session, query).execute(insert))
+        .orElseThrow();
   }
 
   private long executeUpdate(Update update, ChangeQuery query, TableSession session) {
@@ -200,12 +210,20 @@ public final class DmlExecutor {
 
   private OptionalLong runInSession(
       DmlStatement statement, Target target, ToLongBiFunction<ChangeQuery, TableSession> executor) {
+    return runInSession(statement, target, workspace::openSession, executor);
+  }
+
+  private OptionalLong runInSession(
+      DmlStatement statement,
+      Target target,
+      Function<BoundTable, TableSession> sessionFactory,
+      ToLongBiFunction<ChangeQuery, TableSession> executor) {
     BoundTable table = workspace.resolveWritableTable(target.table());
     boolean hasOtherTables =
         (statement instanceof Update update && update.from() != null)
             || (statement instanceof Delete delete && delete.using() != null)
             || (statement instanceof Merge merge && merge.hasDuplicateName());
-    try (TableSession session = workspace.openSession(table)) {
+    try (TableSession session = sessionFactory.apply(table)) {
       ValueOrigins origins =
           ValueOrigins.analyzeStatement(
               target,

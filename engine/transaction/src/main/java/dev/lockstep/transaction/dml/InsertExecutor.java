@@ -5,12 +5,14 @@ import static dev.lockstep.format.schema.Identifiers.quote;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.query.sql.Scan;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.transaction.sql.DmlStatement.CopySourceRow;
 import dev.lockstep.transaction.sql.DmlStatement.DoNothing;
@@ -28,12 +30,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one INSERT, with or without ON CONFLICT. */
 final class InsertExecutor {
   private static final String INPUT = "lockstep_input";
+  private static final String EXCLUDED = "excluded";
 
   /**
    * The rows to insert.
@@ -141,34 +145,29 @@ final class InsertExecutor {
         schema.columns().stream().collect(toImmutableMap(Column::getPhysicalName, Column::type)),
         input.relation());
     String target = session.exposeTable(session.computeValueFilter(INPUT, keyColumns));
-    // As a struct, `excluded` leaves unqualified names to the target, as in DuckDB.
-    String source =
-        session.exposeRelation(
-            "(SELECT struct_pack(%s) AS excluded FROM %s %s)"
-                .formatted(
-                    joinColumns(
-                        schema.columns(), c -> quote(c.name()) + " := " + c.getPhysicalName()),
-                    INPUT,
-                    renderDeduplication(onConflict)));
+    String rowName = chooseRowName(onConflict);
+    String source = exposeInput(onConflict, rowName);
+    Function<Column, String> renderInput = column -> rowName + "." + quote(column.name());
     String join =
         "JOIN %s ON %s"
             .formatted(
                 query.renderTarget(target),
                 keyColumns.stream()
                     .map(
-                        column -> query.renderTargetColumn(column) + " = " + renderExcluded(column))
+                        column ->
+                            query.renderTargetColumn(column) + " = " + renderInput.apply(column))
                     .collect(joining(" AND ")));
     String sql =
         "SELECT %s FROM %s ANTI %s"
             .formatted(
-                query.renderInsertion(Maps.toMap(schema.columns(), InsertExecutor::renderExcluded)),
+                query.renderInsertion(Maps.toMap(schema.columns(), renderInput::apply)),
                 source,
                 join);
     if (!(onConflict.action() instanceof DoNothing)) {
       Map<Column, String> values =
           onConflict.action() instanceof UpdateRow(var assignments)
               ? query.bindAssignments(assignments)
-              : Maps.toMap(input.listedColumns(), InsertExecutor::renderExcluded);
+              : Maps.toMap(input.listedColumns(), renderInput::apply);
       sql +=
           " UNION ALL SELECT %s FROM %s %s WHERE (%s)"
               .formatted(
@@ -178,6 +177,37 @@ final class InsertExecutor {
                   onConflict.where() == null ? "TRUE" : onConflict.where());
     }
     return session.bindSelect(ChangeQuery.addWithClause(with, sql));
+  }
+
+  /** Returns the name of the proposed row, which only the text of DO UPDATE can refer to. */
+  private String chooseRowName(OnConflict onConflict) {
+    if (!(onConflict.action() instanceof UpdateRow)) {
+      return Scan.EXPOSED_PREFIX + "row";
+    }
+    if (Ascii.equalsIgnoreCase(query.target().getVisibleName(), EXCLUDED)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "table %s: the name %s is ambiguous between the target and the proposed row; give the target another alias"
+              .formatted(query.table().name(), EXCLUDED));
+    }
+    return EXCLUDED;
+  }
+
+  /** Returns a FROM item in which {@code rowName.column} is a value of the input. */
+  private String exposeInput(OnConflict onConflict, String rowName) {
+    String rows = "(FROM %s %s)".formatted(INPUT, renderDeduplication(onConflict));
+    if (schema.findColumn(rowName).isPresent()) {
+      return "%s AS %s(%s)"
+          .formatted(
+              session.exposeRelation(rows),
+              rowName,
+              joinColumns(schema.columns(), column -> quote(column.name())));
+    }
+    // As a struct, the row leaves unqualified names to the target, as in DuckDB.
+    String fields =
+        joinColumns(schema.columns(), c -> quote(c.name()) + " := " + c.getPhysicalName());
+    return session.exposeRelation(
+        "(SELECT struct_pack(%s) AS %s FROM %s)".formatted(fields, rowName, rows));
   }
 
   /** Of several input rows with one key, DO NOTHING keeps the first and OR REPLACE the last. */
@@ -204,9 +234,5 @@ final class InsertExecutor {
               .formatted(
                   query.table().name(), Lists.transform(schema.getKeyColumns(), Column::name)));
     }
-  }
-
-  private static String renderExcluded(Column column) {
-    return "excluded." + quote(column.name());
   }
 }

@@ -173,7 +173,12 @@ public final class Workspace {
   }
 
   public TableSession openSession(BoundTable table) {
-    return new TableSession(this, engine.openSession(getQueryContext()), table);
+    return openSession(table, getQueryContext());
+  }
+
+  /** Opens a session whose user SQL reads {@code context}, an earlier {@link #getQueryContext}. */
+  public TableSession openSession(BoundTable table, QueryContext context) {
+    return new TableSession(this, engine.openSession(context), table);
   }
 
   public BoundTable resolveWritableTable(TableName name) {
