@@ -26,7 +26,7 @@ None.
 
 ## Cost
 
-The comparison happens within a second of a sequencer's start, instead of with the first request. The stopped process closes its HTTP port, but does not exit.
+The comparison happens within a second of a sequencer's start, instead of with the first request.
 
 ## Tests
 

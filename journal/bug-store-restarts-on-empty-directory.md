@@ -32,3 +32,4 @@ One header each way with an unreplicated bundled store. If such a store is rebui
 ## Tests
 
 `UnmountedDiskTest.refusesEarlierClientUntilItsDiskReturns`, which fails without the fix.
+With real processes, commits now get 503 until the directory returns, and `verify` passes afterwards.

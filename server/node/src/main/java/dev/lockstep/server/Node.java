@@ -1,5 +1,8 @@
 package dev.lockstep.server;
 
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.api.HttpApi;
 import dev.lockstep.server.http.HttpServer;
@@ -10,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +26,7 @@ public final class Node implements AutoCloseable {
   private final NodeServices services;
   private final List<Route> routes;
   private final ShutdownSequence shutdown;
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
   private Node(
       NodeConfig config,
@@ -53,13 +58,15 @@ public final class Node implements AutoCloseable {
     }
     shutdown.add(services.membership()).start(services.commits()::isSequencer);
     shutdown
-        .add(new RestoreWatch(services.commits().getHeadTracker(), backends.store(), this::close))
+        .add(
+            new RestoreWatch(
+                services.commits().getHeadTracker(), backends.store(), this::stopServing))
         .start();
     if (warmsUp) {
       shutdown.add(WarmUp.start(config, services, MonotonicClock.SYSTEM));
       shutdown.add(HeapPrefault.start());
     }
-    shutdown.add(assembly.createStoreWatch(this::close)).start();
+    shutdown.add(assembly.createStoreWatch(this::stopServing)).start();
   }
 
   /**
@@ -107,6 +114,20 @@ public final class Node implements AutoCloseable {
   public void close() {
     services.admission().startDraining();
     shutdown.close();
+    termination.complete(true);
+  }
+
+  /** Blocks until the node is closed. Throws instead if it has stopped serving by itself. */
+  public void awaitTermination() {
+    Futures.await(termination);
+  }
+
+  private void stopServing() {
+    termination.completeExceptionally(
+        new LockstepException(
+            ErrorCode.INVALID_REQUEST,
+            "the node has stopped serving; its log says why its catalog or store is the wrong one"));
+    close();
   }
 
   private void drainRequests() {

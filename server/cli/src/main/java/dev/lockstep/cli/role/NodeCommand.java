@@ -138,7 +138,7 @@ public final class NodeCommand implements Callable<Integer> {
   private Set<Optimization> disabledOptimizations = Set.of();
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() {
     NodeConfig nodeConfig = createNodeConfig();
 
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
@@ -165,7 +165,7 @@ public final class NodeCommand implements Callable<Integer> {
                         storeConfig.withEndpoints(endpoints), ENDPOINT_CHECK_TIMEOUT)),
             services -> List.of(IcebergApi.createRouteGroup(services)));
     postgres.serve(node.getServices());
-    ServerProcess.runUntilShutdown(
+    ServerProcess.closeOnShutdown(
         () -> {
           try (store;
               catalog;
@@ -175,6 +175,7 @@ public final class NodeCommand implements Callable<Integer> {
             node.close();
           }
         });
+    node.awaitTermination();
     return CommandLine.ExitCode.OK;
   }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.cli.role;
 
-import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,26 +9,17 @@ final class ServerProcess {
 
   private ServerProcess() {}
 
-  /** Blocks until the process receives SIGTERM or SIGINT and {@code server} has closed. */
-  static void runUntilShutdown(AutoCloseable server) throws InterruptedException {
-    closeOnShutdown(server).await();
+  /** Closes {@code server} when the JVM exits, as on SIGTERM or SIGINT. */
+  static void closeOnShutdown(AutoCloseable server) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServer(server), "shutdown"));
   }
 
-  /** Returns a latch that opens once the JVM has begun to exit and {@code server} has closed. */
-  static CountDownLatch closeOnShutdown(AutoCloseable server) {
-    CountDownLatch closed = new CountDownLatch(1);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServer(server, closed), "shutdown"));
-    return closed;
-  }
-
-  private static void closeServer(AutoCloseable server, CountDownLatch closed) {
+  private static void closeServer(AutoCloseable server) {
     try {
       server.close();
       LOG.info("stopped");
     } catch (Exception e) {
       LOG.error("shutdown failed", e);
-    } finally {
-      closed.countDown();
     }
   }
 }
