@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of stored rows
-- Known issue: After dozens of deletes that each spell out thousands of composite keys as `(a = 1 AND b = 2) OR ...`, scans of that table can take minutes until compaction has applied them; the form `(a, b) IN (...)` is not affected.
 
 ## Symptom
 
@@ -14,13 +13,13 @@ the count took 0.2 s.
 
 ## Cause
 
-`Junction` tests each block of rows against every operand. The compiled filters also seem to exceed the cache together,
+`Junction` tested each block of rows against every operand. The compiled filters also seem to exceed the cache together,
 at an estimated 600 bytes for each operand: a thread dump showed a scan compiling one again, for the bounds of a segment.
 
 ## Fix
 
-A list of composite keys needs a compact form with a hash lookup, as a list of single values has. Alternatively, such a
-DELETE can be evaluated when it commits, as the `IN` form is.
+Over 256 operands of an OR that compare the same columns with single values become a `KeyList`. It sorts the stored operands and compiles none of them. A list of each column's values selects the candidate rows, and a binary search decides each.
+Operands of other forms, such as ranges, are still tested one by one.
 
 ## Failed attempts
 
@@ -29,8 +28,8 @@ results matched a model, but `count(*)` still had not answered after 140 s. It w
 
 ## Cost
 
-None so far.
+Such a list prunes files by the values of each column, no longer by their combinations.
 
 ## Tests
 
-`LongDisjunctionTest.testsFewOperandsForOneRow` is expected to fail.
+`LongDisjunctionTest.testsFewOperandsForOneRow` failed without the fix. `RandomScanTest.matchesModelWithLongListsOfCompositeKeys` compares scans and deletes with a model, for nine types.

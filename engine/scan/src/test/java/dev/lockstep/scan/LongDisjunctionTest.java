@@ -12,13 +12,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LongDisjunctionTest {
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-long-disjunctions-stall-scans.md",
-      withExceptions = AssertionError.class)
   void testsFewOperandsForOneRow() {
     List<Filter> keys =
         LongStream.range(0, 10_000)
@@ -38,6 +34,7 @@ class LongDisjunctionTest {
 
     assertThat(matches).isTrue();
     assertThat(testCount.get()).isLessThan(100);
+    assertThat(filter.estimateHeapBytes()).isLessThan(100L * keys.size());
   }
 
   private static Filter createEqual(int columnId, long value) {

@@ -1,10 +1,14 @@
 package dev.lockstep.scan.column;
 
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.filter.Value;
 import dev.lockstep.parquet.VectorDecoder;
 import dev.lockstep.scan.vector.Vector;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.UUID;
 
 /** The values of one column of a segment. Widening the column's type does not change them. */
 public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, DictionaryColumn {
@@ -75,6 +79,22 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
 
   /** Returns an object that is equal for values that are equal in SQL. The row is not NULL. */
   abstract Object getKey(int row);
+
+  /** Returns the value of {@code row}, which is not NULL, in the encoding of filters. */
+  public final Value encodeRow(int row) {
+    return encodeValue(getKey(row));
+  }
+
+  static Value encodeValue(Object value) {
+    return switch (value) {
+      case String text -> Value.ofString(text);
+      case ByteString bytes -> new Value(bytes);
+      case UUID uuid -> Value.ofUuid(uuid);
+      case Long integer -> Value.ofLong(integer);
+      case Double number -> Value.ofDouble(number);
+      default -> Value.ofUnscaled((BigInteger) value);
+    };
+  }
 
   /** Returns a number that is equal for equal results of {@link #getKey}. */
   abstract long hashKey(int row);

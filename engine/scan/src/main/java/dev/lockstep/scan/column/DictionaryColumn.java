@@ -7,13 +7,11 @@ import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.scan.vector.Vector;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,16 +116,6 @@ public final class DictionaryColumn extends DecodedColumn {
         new PackedCodes(rankCodes, codes.copyNulls()),
         values.toArray(Object[]::new),
         keys.toArray(Value[]::new));
-  }
-
-  private static Value encodeValue(Object value) {
-    return switch (value) {
-      case String text -> Value.ofString(text);
-      case ByteString bytes -> new Value(bytes);
-      case UUID uuid -> Value.ofUuid(uuid);
-      case Long integer -> Value.ofLong(integer);
-      default -> Value.ofUnscaled((BigInteger) value);
-    };
   }
 
   /** Returns the codes of the values in {@code ranges}. The dictionary must be sorted. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link Filter} in which adjacent conditions on one column are one sorted set of ranges.
  * Immutable.
  */
-public sealed interface CompiledFilter permits ColumnFilter, Junction {
+public sealed interface CompiledFilter permits ColumnFilter, Junction, KeyList {
   /** Compiles {@code filter}, given the type of each column by its id. */
   static CompiledFilter compile(Filter filter, IntFunction<ColumnType> types) {
     return switch (filter) {
@@ -30,7 +30,7 @@ public sealed interface CompiledFilter permits ColumnFilter, Junction {
       case Filter.Or(var operands) when areRangesOfOneColumn(operands) ->
           ColumnFilter.ofRanges(Lists.transform(operands, Filter.Range.class::cast), types);
       case Filter.Or(var operands) ->
-          Junction.combine(false, Lists.transform(operands, operand -> compile(operand, types)));
+          Junction.combine(false, KeyList.compileOperands(operands, types));
       case Filter.Range range -> ColumnFilter.ofRanges(List.of(range), types);
       case Filter.IsNull(int columnId) ->
           new ColumnFilter(columnId, types.apply(columnId), List.of(), true);
