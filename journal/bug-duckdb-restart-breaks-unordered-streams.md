@@ -4,22 +4,24 @@
 - Rank: 2
 - Status: open
 - Finder: an independent tester (a model), testing the known issues
-- Known issue: A statement that crashes or exhausts DuckDB, or times out inside one of its functions, ends another client's streaming DuckDB result with a retryable error if its rows or their order differ in a second execution, or after a second crash.
+- Known issue: A statement that crashes or exhausts DuckDB, or times out inside one of its functions, ends another client's streaming DuckDB result with a retryable error if it has random values, or is a large join or aggregation without a total `ORDER BY`, or after a second crash.
 
 ## Symptom
 
-A result that has begun ends with `UNAVAILABLE` if it is volatile, or has no total order and its scan or its threads yield another order. A
+A result that has begun ends with `UNAVAILABLE` if it is volatile, or has no total order and its threads, or two passes over the same columns of one scan, yield another order. A
 slow reader in the isolated process makes other isolated statements wait.
 
 ## Cause
 
-A stream [continues](bug-duckdb-restart-breaks-streams.md) only if its repetition starts with the same bytes. A scan yields files in the
-order in which they arrive from the store.
+A stream [continues](bug-duckdb-restart-breaks-streams.md) only if its repetition starts with the same bytes. The [order of a scan](bug-duckdb-restart-reorders-scan.md) is repeated, but not random values or the scheduling of DuckDB's threads.
 
 ## Fix
 
-After a timeout, move new statements to a new process and let the old one drain. That keeps the cancelled statement on a core for as long as
-the slowest reader takes. A crash needs a process for each long stream.
+Each of these was rejected without a trial, because it costs more than a retryable error:
+
+- Letting the old process drain after a timeout keeps the cancelled statement on a core for as long as the slowest reader takes, and does not help after a crash.
+- A process for each long stream takes about 100 MiB and its own share of the query memory.
+- Storing the rest of a result on disk would read a whole table for a client that stops early.
 
 ## Failed attempts
 

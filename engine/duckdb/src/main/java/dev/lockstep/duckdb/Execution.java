@@ -225,6 +225,11 @@ public final class Execution implements AutoCloseable {
     return source.renderScan(id, rowSources.size() - 1);
   }
 
+  /** Returns whether the current query runs again, and so must return the rows that it has sent. */
+  public boolean isRepeatingResult() {
+    return session != null && session.isResuming();
+  }
+
   RowSource getRowSource(int index) {
     return rowSources.get(index);
   }

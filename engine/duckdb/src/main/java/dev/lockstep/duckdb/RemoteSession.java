@@ -49,6 +49,7 @@ final class RemoteSession {
 
   private @Nullable Message currentRequest;
   private ResultPrefix prefix = new ResultPrefix();
+  private boolean isResuming;
   private int resumptionCount;
   private boolean hasResumedAfterFailure;
   private boolean stateObserved;
@@ -73,6 +74,7 @@ final class RemoteSession {
   Message sendRequest(Message request) {
     currentRequest = request;
     prefix = new ResultPrefix();
+    isResuming = false;
     return prefix.addPart(startRequest(request));
   }
 
@@ -119,11 +121,10 @@ final class RemoteSession {
 
   /** Returns the next part of the current result. */
   Message receivePart() {
-    boolean isResuming = false;
-    ExitCause cause = ExitCause.STOPPED;
+    ExitCause cause = null;
     while (true) {
       try {
-        if (!isResuming) {
+        if (cause == null) {
           return prefix.addPart(readPart());
         }
         Optional<Message> next =
@@ -137,6 +138,11 @@ final class RemoteSession {
         isResuming = true;
       }
     }
+  }
+
+  /** Returns whether the current request has been repeated after a part of its result. */
+  boolean isResuming() {
+    return isResuming;
   }
 
   private Message readPart() {

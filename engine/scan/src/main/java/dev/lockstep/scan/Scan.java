@@ -41,6 +41,12 @@ public interface Scan extends BatchSource {
    */
   BatchSource reopen(List<Column> columns);
 
+  /**
+   * Like {@link #reopen}, in the order of the latest pass over the same {@code columns}, as far as
+   * that pass came. Otherwise the order depends on what is cached, and on the store's latencies.
+   */
+  BatchSource repeatPass(List<Column> columns);
+
   /** Consumes the scan and returns its row count, from manifests and footers where they suffice. */
   long countRows();
 

@@ -16,6 +16,7 @@ import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.storage.RequestType;
+import dev.lockstep.scan.vector.BatchSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;
@@ -184,6 +185,22 @@ class LazyScanTest extends ScanTestBase {
                 .filter(row -> row[0] != null)
                 .map(Arrays::asList)
                 .toList());
+  }
+
+  @Test
+  void repeatsAPassThatEndedWithinADividedRowGroup() {
+    history.createTable(0, List.of(BIGINT));
+    int rowCount = 1_100_000;
+    history.writeEntries(
+        history.stageRows(LongStream.range(0, rowCount).mapToObj(id -> new Object[] {id}).toList(), rowCount));
+    try (Scan scan = scanner.openScan(this, createRequest(Filter.all(), 1))) {
+      try (BatchSource interrupted = scan.reopen(history.getColumns())) {
+        assertThat(interrupted.readBatch()).isNotNull();
+      }
+
+      assertThat(readRows(scan.repeatPass(history.getColumns())).stream().mapToLong(row -> (Long) row.getFirst()).sorted().toArray())
+          .isEqualTo(LongStream.range(0, rowCount).toArray());
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.service.ScanService;
+import dev.lockstep.scan.vector.BatchSource;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares scans of a seeded random history with a list of rows to which each change is applied.
@@ -165,6 +167,73 @@ class RandomScanTest extends ScanTestBase {
           checkScan(scanner, new Version(history.getTable(), model));
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void matchesModelWithLongListsOfCompositeKeys(long seed) {
+    random = new Random(seed);
+    history.createTable(0, TYPES);
+    List<Object[]> model = new ArrayList<>();
+    for (int columnId = 2; columnId <= TYPES.size(); columnId++) {
+      List<Object[]> rows = createRandomRows(300);
+      model.addAll(rows);
+      history.writeEntries(history.stageRows(rows, random.nextInt(1, 200)));
+      Filter filter = createKeyList(columnId, rows);
+      long matchCount = model.stream().filter(row -> matches(filter, row)).count();
+      assertThat(matchCount).isBetween(1L, model.size() - 1L);
+      assertThat(scanRows(filter, 1)).hasSize((int) matchCount);
+
+      history.writeEntries(history.createDelete(filter));
+
+      model.removeIf(row -> matches(filter, row));
+      checkScan(scanner, new Version(history.getTable(), model));
+    }
+  }
+
+  /** Returns 300 keys of the id and another column, and some operands of other forms. */
+  private Filter createKeyList(int columnId, List<Object[]> rows) {
+    List<Filter> operands = new ArrayList<>();
+    for (int index = 0; index < 303; index++) {
+      int otherId = index % 101 == 0 ? 2 : columnId;
+      Object id = rows.get(random.nextInt(rows.size()))[0];
+      operands.add(
+          Filter.and(
+              List.of(Filter.equalTo(otherId, encodeValue(chooseValue(otherId), otherId)), Filter.equalTo(1, encodeValue(id, 1)))));
+    }
+    operands.add(Filter.and(List.of(new Filter.IsNull(columnId), selectIds(0, 20))));
+    return Filter.or(operands);
+  }
+
+  /** A warm or differently delayed pass would read the files in another order. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, false", "2, 1, false", "3, 0, true", "4, 1, true"})
+  void repeatsTheOrderOfAColdPass(long seed, int keyColumnCount, boolean hasLargeFiles) {
+    history.minPaddedRowCount = hasLargeFiles ? 4 : Integer.MAX_VALUE;
+    random = new Random(seed);
+    keyCount = keyColumnCount;
+    history.createTable(keyCount, TYPES);
+    List<Object[]> model = new ArrayList<>();
+    for (int step = 0; step < 20; step++) {
+      history.commit(createWrite(model));
+    }
+    List<Column> columns = history.getColumns();
+    // The rows of these ids are cached, so the first pass reads their files first.
+    scanRows(selectIds(100, 120), 1, 2, 3, 4, 5, 6, 7, 8, 9);
+
+    try (Scan scan = scanner.openScan(this, ScanRequest.of(history.getTable(), columns, Filter.all()))) {
+      List<List<Object>> firstRows;
+      try (BatchSource interrupted = scan.reopen(columns)) {
+        firstRows = listRows(interrupted.readBatch());
+      }
+      List<List<Object>> allRows = readRows(scan.repeatPass(columns));
+
+      assertThat(allRows.subList(0, firstRows.size())).isEqualTo(firstRows);
+      assertThat(HashMultiset.create(allRows))
+          .isEqualTo(HashMultiset.create(readRows(scan)))
+          .hasSize(model.size());
+      assertThat(readRows(scan.repeatPass(columns))).isEqualTo(allRows);
     }
   }
 

@@ -8,6 +8,9 @@ import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.Workload;
+import dev.lockstep.duckdb.process.ExitCause;
+import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
@@ -60,6 +64,35 @@ class StreamingResultTest extends EngineTestBase {
     byte[] bytes = output.toByteArray();
     assertThat(HexFormat.of().formatHex(bytes, bytes.length - 8, bytes.length))
         .isNotEqualTo("ffffffff00000000");
+  }
+
+  /** The first scan reads the cached sixth file early, and a second, warm scan would not. */
+  @Test
+  void continuesAnUnorderedScanAfterARestart() {
+    int fileRowCount = 20_000;
+    int rowCount = 20 * fileRowCount;
+    warehouse.createTable("f.t", "id INTEGER");
+    for (int first = 0; first < rowCount; first += fileRowCount) {
+      warehouse.write(
+          "f.t",
+          warehouse.stagePaddedRows(
+              "f.t", IntStream.range(first, first + fileRowCount).mapToObj(id -> row(id)).toList(), fileRowCount));
+    }
+    engine = openEngine(UnaryOperator.identity());
+    query("SELECT sum(id) FROM f.t WHERE id BETWEEN 100000 AND 119999");
+    List<Object> ids = new ArrayList<>();
+
+    try (QueryResult result = execute("SELECT [id][1] FROM f.t")) {
+      for (List<Object> row = result.readRow(); row != null; row = result.readRow()) {
+        ids.add(row.getFirst());
+        if (ids.size() == 10 * fileRowCount) {
+          Supervisor.getInstance().getGroup(Workload.QUERIES).getSharedProcess().kill(ExitCause.STOPPED);
+        }
+      }
+    }
+
+    assertThat(ids.stream().mapToInt(Integer.class::cast).sorted().toArray())
+        .isEqualTo(IntStream.range(0, rowCount).toArray());
   }
 
   @Test

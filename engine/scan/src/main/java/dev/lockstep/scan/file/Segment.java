@@ -68,6 +68,7 @@ public final class Segment implements BoundsSource {
   private final Source source;
   private final RowGroupInfo rowGroup;
   private final long firstRow;
+  private final long baseRow;
   private final int rowCount;
   private final AtomicReferenceArray<@Nullable CacheSlot<DecodedColumn>> columnSlots;
   private final Map<List<ColumnRef>, CacheSlot<KeyIndex>> keyIndexes = new ConcurrentHashMap<>(1);
@@ -79,6 +80,11 @@ public final class Segment implements BoundsSource {
   private Map<FileRange, byte[]> fetchedChunks = Map.of();
 
   Segment(Source source, RowGroupInfo rowGroup, long firstRow, int rowCount) {
+    this(source, rowGroup, firstRow, firstRow, rowCount);
+  }
+
+  private Segment(Source source, RowGroupInfo rowGroup, long baseRow, long firstRow, int rowCount) {
+    this.baseRow = baseRow;
     this.source = source;
     this.rowGroup = rowGroup;
     this.firstRow = firstRow;
@@ -91,6 +97,7 @@ public final class Segment implements BoundsSource {
   private Segment(Segment shared, Map<FileRange, byte[]> fetchedChunks) {
     this.source = shared.source;
     this.rowGroup = shared.rowGroup;
+    this.baseRow = shared.baseRow;
     this.firstRow = shared.firstRow;
     this.rowCount = shared.rowCount;
     this.columnSlots = shared.columnSlots;
@@ -128,7 +135,7 @@ public final class Segment implements BoundsSource {
    * Returns a segment with the rows from {@code start} to before {@code end}, and nothing decoded.
    */
   public Segment createSlice(int start, int end) {
-    return new Segment(source, rowGroup, firstRow + start, end - start);
+    return new Segment(source, rowGroup, baseRow, firstRow + start, end - start);
   }
 
   /** Returns the slot for a slice that has all rows that match {@code lookup}. */
@@ -152,6 +159,11 @@ public final class Segment implements BoundsSource {
 
   public int getRowGroupIndex() {
     return rowGroup.index;
+  }
+
+  /** Identifies a segment within its row group. A slice has the base row of its segment. */
+  public long getBaseRow() {
+    return baseRow;
   }
 
   public boolean isInLargeFile() {

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.table;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
@@ -19,6 +20,7 @@ import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.scan.file.RowGroupWriter;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.RowMatcher;
+import dev.lockstep.scan.table.ReadOrder.SegmentKey;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
 import java.io.IOException;
@@ -27,14 +29,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +64,7 @@ public final class LiveRowScan implements Scan {
   private final long initialDecodedCount;
   private final long tableFileCount;
   private final Set<RowGroupKey> extractedRowGroups = new HashSet<>();
+  private final Map<List<Column>, ReadOrder> ordersByColumns = new ConcurrentHashMap<>();
 
   /** The scan's filter until one of its passes has counted the files, and then null. */
   private final AtomicReference<@Nullable Filter> uncountedFilter;
@@ -167,9 +173,37 @@ public final class LiveRowScan implements Scan {
 
   @Override
   public BatchSource reopen(List<Column> columns) {
+    return openRemainingPass(columns, new ReadOrder());
+  }
+
+  @Override
+  public BatchSource repeatPass(List<Column> columns) {
+    ReadOrder order = ordersByColumns.getOrDefault(columns, new ReadOrder()).copyOrder();
+    Iterator<BatchSource> repeatedSegments =
+        Iterators.transform(
+            order.getEntriesBySegment().entrySet().iterator(),
+            read -> openPass(columns, List.of(read.getValue()), split -> SegmentKey.of(split).equals(read.getKey())));
+    return new ConcatenatedSource(
+        Iterators.concat(repeatedSegments, Iterators.singletonIterator(openRemainingPass(columns, order))));
+  }
+
+  /** Opens a pass over the segments that {@code order} lacks, and appends them to it. */
+  private BatchSource openRemainingPass(List<Column> columns, ReadOrder order) {
+    ordersByColumns.put(List.copyOf(columns), order);
+    Set<SegmentKey> readKeys = order.getEntriesBySegment().keySet();
+    LiveRowScan pass =
+        openPass(
+            columns,
+            request.entries(),
+            split -> !extractedRowGroups.contains(RowGroupKey.of(split)) && !readKeys.contains(SegmentKey.of(split)));
+    pass.queue.setReadOrder(order);
+    return pass;
+  }
+
+  private LiveRowScan openPass(
+      List<Column> columns, @Nullable List<FileEntry> entries, Predicate<SegmentSplit> isSelected) {
     ScanRequest passRequest =
-        new ScanRequest(
-            request.table(), columns, Filter.all(), request.orderHint(), request.entries());
+        new ScanRequest(request.table(), columns, Filter.all(), request.orderHint(), entries);
     LiveRowScan pass = new LiveRowScan(context, view, passRequest, uncountedFilter);
     pass.queue.narrowFilter(queue.getFilter());
     if (isReadInFull) {
@@ -177,8 +211,7 @@ public final class LiveRowScan implements Scan {
     }
     pass.queue.setInterceptor(
         split ->
-            split instanceof SegmentSplit segment
-                && extractedRowGroups.contains(RowGroupKey.of(segment)));
+            split instanceof SegmentSplit segment && !isSelected.test(segment));
     return pass;
   }
 

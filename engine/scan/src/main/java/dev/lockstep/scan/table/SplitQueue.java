@@ -42,6 +42,7 @@ final class SplitQueue {
 
   private final List<ColumnRef> usedColumns;
   private Predicate<Split> interceptor = _ -> false;
+  private @Nullable ReadOrder readOrder;
   private Demand demand;
 
   /** Null while all splits have been in memory. */
@@ -117,6 +118,11 @@ final class SplitQueue {
     interceptor = newInterceptor;
   }
 
+  /** Appends each segment that is returned from now on to {@code order}. */
+  synchronized void setReadOrder(ReadOrder order) {
+    readOrder = order;
+  }
+
   /** Adds the members of {@code node}. Without an order hint, they are read next, oldest first. */
   synchronized void addNode(IndexNode node) {
     for (int i = node.entries().size() - 1; i >= 0; i--) {
@@ -145,6 +151,9 @@ final class SplitQueue {
       CompletableFuture<Boolean> completion;
       synchronized (this) {
         SegmentSplit split = findLocalSegment(mayBlock);
+        if (split != null && readOrder != null) {
+          readOrder.addSegment(split);
+        }
         if (readAhead == null) {
           return split;
         }
