@@ -1,22 +1,22 @@
-# Two rare forms of a join compare all pairs of rows
+# A join whose key has two spellings compares all pairs of rows
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of SQL answers
-- Known issue: A join that DuckDB runs compares all pairs of rows, and can time out, if the branches of its `OR` spell the key both with and without its table, or if it is a CTE without a condition that two readers filter; write the key once, in the join.
 
 ## Symptom
 
-The rest of [bug-unsimplified-join-condition.md](bug-unsimplified-join-condition.md). Neither gives a wrong answer.
+A join on `(k = j AND ...) OR (a.k = j AND ...)` compared all pairs of rows, without a wrong answer. This was a part of the rest of [bug-unsimplified-join-condition.md](bug-unsimplified-join-condition.md); [the other](bug-shared-cross-product-not-filtered.md) is open.
 
 ## Cause
 
-`ImpliedJoinKeys` compares names before they are bound, and `k` need not be `a.k`. `cte_filter_pusher` is off.
+`ImpliedJoinKeys` compares names before they are bound, and `k` need not be `a.k`.
 
 ## Fix
 
-It needs bound names, or a DuckDB whose optimizer keeps results.
+`QualifiedJoinKeys` looks for keys in a copy of the condition in which `k` is `a.k`. It does so only where both must be one column: `a` is one of the condition's own FROM items, no other visible item and no column
+has that name, and no join has `USING` or is `NATURAL`. The written condition stays, so an ambiguous `k` is still refused.
 
 ## Failed attempts
 
@@ -24,8 +24,8 @@ None.
 
 ## Cost
 
-None.
+A statement with both spellings in an `OR` is refused if one of its tables has a JSON column with the qualifier's name, since `a.k` could be a field. Where a name is in doubt, the join still compares all pairs.
 
 ## Tests
 
-`JoinPlanTest.hashesAJoinWhoseKeyHasTwoSpellings` is expected to fail. The CTE has no test.
+The first case of `JoinPlanTest.hashesAJoinWhoseKeyHasTwoSpellings` failed without the fix. `impliesNoKeyFromSpellingsOfDifferentColumns` and `refusesAKeyThatMayBeAFieldOfAStoredColumn` are its controls.

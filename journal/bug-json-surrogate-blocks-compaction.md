@@ -17,8 +17,8 @@ Ingest accepted the escape in a value, and DuckDB's cast to JSON does not.
 ## Fix
 
 Ingest refuses the escape. If a rewrite of a table with JSON columns fails in DuckDB with `INVALID_SQL`, it runs again
-with those columns as text, which copies stored values unchanged. Statements that read such a stored value remain open,
-in bug-stored-json-surrogate-fails-queries.md.
+with those columns as text, which copies stored values unchanged. For statements that read such a stored value,
+see bug-stored-json-surrogate-fails-queries.md.
 
 ## Failed attempts
 

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: a developer (a model), generating correlated ROLLUP queries
-- Known issue: A LATERAL or correlated subquery that selects both an aggregate without `GROUP BY` (or with `ROLLUP`) and a further correlated subquery can fail with `INTERNAL`; move the inner subquery to the outer query.
 
 ## Symptom
 
@@ -12,20 +11,21 @@
 
 ## Cause
 
-Plain DuckDB 2.0.0.1 fails with "Failed to bind column reference", with and without its optimizer.
+Plain DuckDB 2.0.0.1 fails with "Failed to bind column reference", with and without its optimizer. Of about 25 aggregates tried, only those that are 0 without input rows cause it: `count`, `approx_count_distinct`, `regr_count` and `entropy`.
 
 ## Fix
 
-It needs a fix of DuckDB's decorrelation.
+If a subquery selects one of these and a further subquery, the binder lets DuckDB plan the statement. Only if that fails with an internal error, `CorrelatedCounts` replaces them with a `sum` or a `list` inside `coalesce`.
+Such a statement runs in DuckDB.
 
 ## Failed attempts
 
-None.
+Repeating the statement with `delim_join_as_cte = false` worked in plain DuckDB, but failed in the same way with the nodes' optimizer passes.
 
 ## Cost
 
-None.
+One more binding for a statement of that form, and a logged internal error for each that needs the rewrite. There, a distinct count keeps its values in a list, which cannot spill. A statement of over 256 KiB and `count(COLUMNS(...))` are not rewritten.
 
 ## Tests
 
-`CorrelatedGroupingTest.selectsASubqueryBesideTheTotal` is expected to fail.
+`CorrelatedGroupingTest.selectsASubqueryBesideTheTotal` failed without the fix, as did the eight cases that `matchesTheUncorrelatedQueriesBesideANestedSubquery` then had. It compares with one uncorrelated query for each outer row.

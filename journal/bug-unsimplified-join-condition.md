@@ -24,7 +24,7 @@ On two tables of 150,000 rows, each of these took under 0.3 s before the passes 
 
 When a statement is bound for DuckDB, `ConditionSimplifier` evaluates the constant operands of each WHERE and ON condition, removes the branches that they decide, and spells the negated and wrapped equalities plainly.
 A removed branch stays under `CASE WHEN false`, so its names are still checked. `ImpliedJoinKeys` also adds a range that all branches share.
-Two forms remain: see [bug-join-key-not-recognized.md](bug-join-key-not-recognized.md).
+Two forms remained: see [bug-join-key-not-recognized.md](bug-join-key-not-recognized.md) and [bug-shared-cross-product-not-filtered.md](bug-shared-cross-product-not-filtered.md).
 
 ## Failed attempts
 

@@ -54,6 +54,7 @@ public final class StatementBinder {
   private final Set<String> exposedRelations = new HashSet<>();
   private long reservedLength;
   private boolean hasShadowedKeywords;
+  private boolean hasRewrittenCounts;
   private boolean hasNarrowedParameters;
 
   /** What binding one statement finds, in its views too. */
@@ -187,11 +188,33 @@ public final class StatementBinder {
                       createRenderer(probe, escaped, relations).render(BoundScan::renderEmpty),
                       RepeatedTotals::checkProbeError);
             });
-    Fragment body = ValueRewriter.rewriteBody(execution, template, escaped);
+    boolean rewritesCounts =
+        template.hasCountBesideSubquery()
+            && !canPlan(createRenderer(template.body(), escaped, relations));
+    hasRewrittenCounts |= rewritesCounts;
+    Fragment body = ValueRewriter.rewriteBody(execution, template, escaped, rewritesCounts);
     if (!body.equals(template.body())) {
       reserveRepeatedRelations(body, escaped, relations, findings);
     }
     return createRenderer(body, escaped, relations);
+  }
+
+  private boolean canPlan(BoundStatement.Renderer renderer) {
+    try {
+      var _ = describeParameters(renderer.render(BoundScan::renderEmpty), _ -> {});
+      return true;
+    } catch (LockstepException e) {
+      execution.checkActive();
+      if (e.getCode() != ErrorCode.INTERNAL) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Returns whether DuckDB could plan a statement only after its counts were replaced. */
+  boolean hasRewrittenCounts() {
+    return hasRewrittenCounts;
   }
 
   /** A rewrite may repeat a subquery, which nested views would multiply at each level. */

@@ -32,7 +32,10 @@ final class ImpliedJoinKeys {
 
   /** Extends the WHERE or ON condition of {@code node}, if it has one. */
   static void addKeys(ObjectNode node) {
-    List<JsonNode> keys = findKeys(node);
+    addConjuncts(node, findKeys(node));
+  }
+
+  static void addConjuncts(ObjectNode node, List<JsonNode> keys) {
     if (!keys.isEmpty()) {
       String field = getConditionField(node);
       ObjectNode conjunction = node.objectNode().put("class", "CONJUNCTION").put("type", AND);
@@ -46,7 +49,7 @@ final class ImpliedJoinKeys {
     return Ast.getText(node, "ref_type").equals("REGULAR") ? "condition" : "where_clause";
   }
 
-  private static List<JsonNode> findKeys(JsonNode node) {
+  static List<JsonNode> findKeys(JsonNode node) {
     List<JsonNode> keys = new ArrayList<>();
     for (JsonNode conjunct : listOperands(node.path(getConditionField(node)), AND)) {
       List<JsonNode> branches = listOperands(conjunct, OR);

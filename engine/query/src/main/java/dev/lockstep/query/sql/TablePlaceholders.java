@@ -160,6 +160,7 @@ final class TablePlaceholders {
         shared.hasRandomFilter(),
         shared.hasAliasedSeries(),
         shared.hasSimplifiableCondition(),
+        shared.hasCountBesideSubquery(),
         shared.correlationProbe(),
         shared.keywords(),
         shared.slots());

@@ -70,6 +70,18 @@ final class TableReferences {
     return shadowing.getOuterQualifiers(table);
   }
 
+  /**
+   * Returns false if the text of {@code query} may define a column {@code name}. Otherwise, binding
+   * will refuse a table or view that has such a column with fields.
+   */
+  boolean excludeColumnName(ObjectNode query, String name) {
+    if (shadowing.mayDefineColumn(List.of(query), name)) {
+      return false;
+    }
+    shadowing.addOuterQualifier(List.of(query), name);
+    return true;
+  }
+
   private JsonNode findCteDefinition(JsonNode table) {
     Cte cte = ctesByUse.get(table);
     return cte == null ? MissingNode.getInstance() : cte.definition();

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param hasRandomFilter whether an ON condition calls a random function
  * @param hasAliasedSeries whether the alias of a table function also names its column
  * @param hasSimplifiableCondition whether {@link ConditionSimplifier} may change it
+ * @param hasCountBesideSubquery whether it may need {@link CorrelatedCounts}
  * @param correlationProbe the statement that {@link RepeatedTotals} binds, with the same scans
  */
 public record Template(
@@ -23,6 +24,7 @@ public record Template(
     boolean hasRandomFilter,
     boolean hasAliasedSeries,
     boolean hasSimplifiableCondition,
+    boolean hasCountBesideSubquery,
     Optional<Fragment> correlationProbe,
     SessionKeywords keywords,
     SlotAnalysis slots) {}

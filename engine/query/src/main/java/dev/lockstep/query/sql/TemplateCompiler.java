@@ -47,6 +47,7 @@ final class TemplateCompiler {
           .ifPresent(value -> Ast.replaceWithColumn(node, slots.addIdentifier(value.toVariable())));
     }
     TableReferences references = new TableReferences(query, slots);
+    QualifiedJoinKeys.addKeys(query, name -> references.excludeColumnName(query, name));
     ColumnUsage usage = new ColumnUsage(query);
     ConditionPushdown pushdown =
         new ConditionPushdown(query, references, new ConditionParser(execution, slots));
@@ -73,6 +74,7 @@ final class TemplateCompiler {
         Ast.containsNode(query, RandomFilters::hasRandomJoinCondition),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
         Ast.containsNode(query, ConditionSimplifier::appliesTo),
+        CorrelatedCounts.mayApplyTo(query),
         RepeatedTotals.formatProbe(execution, query).map(slots::split),
         keywords,
         new SlotAnalysis(query, slots));
@@ -136,6 +138,7 @@ final class TemplateCompiler {
         || ClockFunctions.appliesTo(node)
         || GroupingCalls.appliesTo(node)
         || ImpliedJoinKeys.appliesTo(node)
+        || QualifiedJoinKeys.appliesTo(node)
         || RandomFilters.appliesTo(node)
         || RowCounts.isRowCount(node)
         || SessionValue.find(node).isPresent();

@@ -14,11 +14,11 @@ public final class ValueRewriter {
   private ValueRewriter() {}
 
   /** Returns the body of {@code template}, which is valid only for {@code arguments}. */
-  public static Fragment rewriteBody(Execution execution, Template template, Arguments arguments) {
+  public static Fragment rewriteBody(Execution execution, Template template, Arguments arguments, boolean rewritesCounts) {
     boolean hasLongDecimal =
         Stream.concat(arguments.literals().stream(), arguments.parameters().stream())
             .anyMatch(LongDecimals::occursIn);
-    if (!hasLongDecimal && !template.hasSimplifiableCondition()) {
+    if (!hasLongDecimal && !rewritesCounts && !template.hasSimplifiableCondition()) {
       return template.body();
     }
     Slots slots = new Slots();
@@ -39,6 +39,9 @@ public final class ValueRewriter {
         .forEach(item -> unnamedItems.put((ObjectNode) item, item.deepCopy()));
     if (hasLongDecimal) {
       LongDecimals.rewriteQuery(query);
+    }
+    if (rewritesCounts) {
+      CorrelatedCounts.rewriteQuery(query);
     }
     ConditionSimplifier.simplifyQuery(execution, query);
     if (query.equals(original)) {

@@ -1,15 +1,19 @@
 package dev.lockstep.query.engine;
 
 import static dev.lockstep.query.engine.TestWarehouse.row;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.sql.ResultColumn;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The total row of ROLLUP in a correlated subquery, for an outer row that matches no row. */
 final class CorrelatedGroupingTest extends EngineTestBase {
@@ -51,15 +55,60 @@ final class CorrelatedGroupingTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-nested-correlation-beside-aggregate.md",
-      withExceptions = LockstepException.class)
   void selectsASubqueryBesideTheTotal() {
     assertThat(
             query(
                 "FROM (VALUES (2)) c(id), LATERAL (SELECT (SELECT count(*) FROM f.orders WHERE"
                     + " customer < c.id), count(*) FROM f.orders WHERE customer = c.id)"))
         .isEqualTo("2,2,0");
+  }
+
+  /** {@code %1$s} is the outer row's id. With a literal for it, nothing is correlated. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT %2$s, count(DISTINCT status), max(status) %3$s",
+        "SELECT %2$s, count(nullif(status, 'open')), count(*) FILTER (status = 'paid'), count(DISTINCT nullif(customer, 1)) %3$s",
+        "SELECT %2$s, entropy(status), regr_count(customer, nullif(length(status), 4)) %3$s",
+        "SELECT count(*) + %2$s %3$s",
+        "SELECT count(*) %3$s HAVING count(*) < %2$s",
+        "SELECT count(*) %3$s ORDER BY %2$s",
+        "SELECT count(*) AS n, (SELECT n + 1) %3$s",
+        "SELECT approx_count_distinct(status), EXISTS (FROM f.orders WHERE customer < %1$s) %3$s",
+        "SELECT status, grouping(status), %2$s, count(*) %3$s GROUP BY ROLLUP (status)",
+        "SELECT status, customer, %2$s, count(*) %3$s GROUP BY CUBE (status, customer)"
+      })
+  void matchesTheUncorrelatedQueriesBesideANestedSubquery(String format) {
+    UnaryOperator<String> render =
+        id ->
+            format.formatted(
+                id,
+                "(SELECT count(*) FROM f.orders WHERE customer < %s)".formatted(id),
+                "FROM f.orders WHERE customer = " + id);
+    String expected =
+        Stream.of("0", "1", "2")
+            .map(id -> "FROM (SELECT %s), (%s)".formatted(id, render.apply(id)))
+            .collect(joining(" UNION ALL ", "", " ORDER BY ALL"));
+    String sql = "FROM (VALUES (0), (1), (2)) c(id), LATERAL (%s) ORDER BY ALL".formatted(render.apply("c.id"));
+
+    assertThat(query(sql)).isNotEmpty().isEqualTo(query(expected));
+    assertThat(describeTypes(sql)).isEqualTo(describeTypes(expected));
+    try (InternalSession session = engine.openSession(createContext())) {
+      session.execute("CREATE TEMP TABLE t AS FROM " + session.bindSelect(sql, List.of()));
+      assertThat(format(session.query("FROM t").readAllRows())).isEqualTo(query(expected));
+    }
+  }
+
+  private List<String> describeTypes(String sql) {
+    return engine.describe(createContext(), sql).columns().stream().map(ResultColumn::type).toList();
+  }
+
+  @Test
+  void keepsTheNameOfACountBesideANestedSubquery() {
+    assertThat(
+            query(
+                "SELECT \"count_star()\" FROM (VALUES (1)) c(id), LATERAL (SELECT (SELECT c.id), count(*) FROM f.orders WHERE customer = c.id)"))
+        .isEqualTo("2");
   }
 
   @Test

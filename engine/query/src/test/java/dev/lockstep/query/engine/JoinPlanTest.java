@@ -2,6 +2,7 @@ package dev.lockstep.query.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.query.InternalSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,13 +78,50 @@ final class JoinPlanTest extends EngineTestBase {
         .doesNotContainPattern(ALL_PAIRS_OPERATOR);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a JOIN b AS c(j) ON (k = j AND k < 3) OR (a.k = j AND k > 2)",
+        "a, b AS c(j) WHERE (A.k = c.j AND k < 3) OR (j = K AND k > 2)"
+      })
+  void hashesAJoinWhoseKeyHasTwoSpellings(String join) {
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  /** {@code k} is 1, and {@code a.k} is 2 or NULL, so both rows of {@code c} match. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT 1 AS k) b FULL JOIN (SELECT 2 AS k WHERE false) a USING (k), %s WHERE k = j OR a.k = j OR a.k IS NULL AND j IS NULL",
+        "(SELECT 1 AS k, {'k': 2} AS a) a2, (SELECT 0 AS x) a, %s WHERE k = j OR a.k = j",
+        "(SELECT 2 AS k) a, LATERAL (FROM (SELECT 0 AS x) a, (SELECT 1 AS k), %s WHERE k = j OR a.k = j)",
+        "(SELECT 2 AS k) a, LATERAL (FROM (SELECT 1 AS k) JOIN %s ON k = j OR a.k = j)",
+        "(SELECT 2 AS k) a, %s WHERE list_transform([1], lambda k: k)[1] = j OR list_transform([1], lambda k: a.k)[1] = j"
+      })
+  void impliesNoKeyFromSpellingsOfDifferentColumns(String from) {
+    String values = from.contains("USING") ? "(VALUES (1), (NULL)) c(j)" : "(VALUES (1), (2)) c(j)";
+
+    assertThat(query("SELECT count(*) FROM " + from.formatted(values))).isEqualTo("2");
+  }
+
+  @Test
+  void refusesAKeyThatMayBeAFieldOfAStoredColumn() {
+    warehouse.createTable("f.t", "k INTEGER, a JSON");
+
+    assertFails(
+        ErrorCode.INVALID_SQL,
+        () -> query("FROM f.t, (SELECT 0 AS x) a, range(3) c(j) WHERE k = j OR a.k = j"));
+  }
+
   @Test
   @ExpectedToFail(
-      value = "journal/bug-join-key-not-recognized.md",
+      value = "journal/bug-shared-cross-product-not-filtered.md",
       withExceptions = AssertionError.class)
-  void hashesAJoinWhoseKeyHasTwoSpellings() {
-    assertThat(explainJoin("a JOIN b AS c(j) ON (k = j AND k < 3) OR (a.k = j AND k > 2)", 1000))
-        .doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  void hashesTheCrossProductOfACteThatTwoReadersFilter() {
+    String join =
+        "(WITH p AS (SELECT a.k, b.k AS j FROM a, b) FROM p WHERE k = j AND k < 3 UNION ALL FROM p WHERE k = j AND k > 2)";
+
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
   }
 
   private String explainJoin(String join, int expectedRowCount) {
