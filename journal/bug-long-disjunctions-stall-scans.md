@@ -33,3 +33,4 @@ Such a list prunes files by the values of each column, no longer by their combin
 ## Tests
 
 `LongDisjunctionTest.testsFewOperandsForOneRow` failed without the fix. `RandomScanTest.matchesModelWithLongListsOfCompositeKeys` compares scans and deletes with a model, for nine types.
+On one node with a 1 GiB heap, the count after 41 such deletes on 1 million rows took 2.5 s, and 0.5 s the second time (one run).

@@ -15,8 +15,8 @@ import dev.lockstep.parquet.ParquetDecoder;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.file.RecentCopies;
-import dev.lockstep.storage.RequestType;
 import dev.lockstep.scan.vector.BatchSource;
+import dev.lockstep.storage.RequestType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;
@@ -192,13 +192,18 @@ class LazyScanTest extends ScanTestBase {
     history.createTable(0, List.of(BIGINT));
     int rowCount = 1_100_000;
     history.writeEntries(
-        history.stageRows(LongStream.range(0, rowCount).mapToObj(id -> new Object[] {id}).toList(), rowCount));
+        history.stageRows(
+            LongStream.range(0, rowCount).mapToObj(id -> new Object[] {id}).toList(), rowCount));
     try (Scan scan = scanner.openScan(this, createRequest(Filter.all(), 1))) {
       try (BatchSource interrupted = scan.reopen(history.getColumns())) {
         assertThat(interrupted.readBatch()).isNotNull();
       }
 
-      assertThat(readRows(scan.repeatPass(history.getColumns())).stream().mapToLong(row -> (Long) row.getFirst()).sorted().toArray())
+      assertThat(
+              readRows(scan.repeatPass(history.getColumns())).stream()
+                  .mapToLong(row -> (Long) row.getFirst())
+                  .sorted()
+                  .toArray())
           .isEqualTo(LongStream.range(0, rowCount).toArray());
     }
   }

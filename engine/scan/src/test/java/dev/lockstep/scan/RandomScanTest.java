@@ -200,7 +200,9 @@ class RandomScanTest extends ScanTestBase {
       Object id = rows.get(random.nextInt(rows.size()))[0];
       operands.add(
           Filter.and(
-              List.of(Filter.equalTo(otherId, encodeValue(chooseValue(otherId), otherId)), Filter.equalTo(1, encodeValue(id, 1)))));
+              List.of(
+                  Filter.equalTo(otherId, encodeValue(chooseValue(otherId), otherId)),
+                  Filter.equalTo(1, encodeValue(id, 1)))));
     }
     operands.add(Filter.and(List.of(new Filter.IsNull(columnId), selectIds(0, 20))));
     return Filter.or(operands);
@@ -222,7 +224,8 @@ class RandomScanTest extends ScanTestBase {
     // The rows of these ids are cached, so the first pass reads their files first.
     scanRows(selectIds(100, 120), 1, 2, 3, 4, 5, 6, 7, 8, 9);
 
-    try (Scan scan = scanner.openScan(this, ScanRequest.of(history.getTable(), columns, Filter.all()))) {
+    try (Scan scan =
+        scanner.openScan(this, ScanRequest.of(history.getTable(), columns, Filter.all()))) {
       List<List<Object>> firstRows;
       try (BatchSource interrupted = scan.reopen(columns)) {
         firstRows = listRows(interrupted.readBatch());

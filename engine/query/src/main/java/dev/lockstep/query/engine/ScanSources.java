@@ -148,7 +148,11 @@ final class ScanSources {
 
   private String registerScan(Scan scan, List<Column> columns) {
     return execution.registerRowSource(
-        new RowSource(toPhysicalColumns(columns), scan.estimateRowCount(), selected -> execution.isRepeatingResult() ? scan.repeatPass(selected) : scan.reopen(selected)));
+        new RowSource(
+            toPhysicalColumns(columns),
+            scan.estimateRowCount(),
+            selected ->
+                execution.isRepeatingResult() ? scan.repeatPass(selected) : scan.reopen(selected)));
   }
 
   /** Returns the subquery of {@link InternalSession#bindFiles}. */

@@ -31,7 +31,8 @@ final class CorrelatedCounts {
         .map(CorrelatedCounts::listOutputNodes)
         .filter(nodes -> nodes.stream().anyMatch(node -> Ast.hasClass(node, "SUBQUERY")))
         .flatMap(List::stream)
-        .filter(node -> Ast.hasClass(node, "FUNCTION") && FUNCTIONS.contains(Ast.getFunctionName(node)))
+        .filter(
+            node -> Ast.hasClass(node, "FUNCTION") && FUNCTIONS.contains(Ast.getFunctionName(node)))
         .filter(call -> !Ast.containsNode(call, node -> Ast.hasClass(node, "STAR")))
         .toList();
   }
@@ -39,7 +40,9 @@ final class CorrelatedCounts {
   /** Returns the expressions that {@code select} evaluates with or after its aggregation. */
   private static List<ObjectNode> listOutputNodes(JsonNode select) {
     return ColumnUsage.listOwnNodes(
-        ((ObjectNode) select).objectNode().<ObjectNode>setAll((ObjectNode) select)
+        ((ObjectNode) select)
+            .objectNode()
+            .<ObjectNode>setAll((ObjectNode) select)
             .retain("select_list", "having", "qualify", "modifiers"));
   }
 
@@ -52,16 +55,19 @@ final class CorrelatedCounts {
         isEntropy || name.equals("approx_count_distinct") || call.path("distinct").asBoolean()
             ? Ast.createCall(
                 "list_aggregate",
-                List.of(createAggregate("list", arguments, call), Ast.createLiteral("STRING", name)))
+                List.of(
+                    createAggregate("list", arguments, call), Ast.createLiteral("STRING", name)))
             : createAggregate("sum", List.of(createIndicator(arguments)), call);
     Ast.replaceExpression(
         call,
         Ast.createCast(
-            Ast.createOperator("OPERATOR_COALESCE", List.of(value, Ast.createLiteral("INTEGER", "0"))),
+            Ast.createOperator(
+                "OPERATOR_COALESCE", List.of(value, Ast.createLiteral("INTEGER", "0"))),
             isEntropy ? "DOUBLE" : name.equals("regr_count") ? "UINTEGER" : "BIGINT"));
   }
 
-  private static JsonNode createAggregate(String name, List<JsonNode> arguments, JsonNode original) {
+  private static JsonNode createAggregate(
+      String name, List<JsonNode> arguments, JsonNode original) {
     return Ast.createCall(name, arguments)
         .put("distinct", original.path("distinct").asBoolean())
         .set("filter", original.get("filter"));

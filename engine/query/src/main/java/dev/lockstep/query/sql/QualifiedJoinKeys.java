@@ -15,8 +15,9 @@ import java.util.function.Predicate;
 
 /**
  * Adds the {@link ImpliedJoinKeys} of an OR that spells a column both {@code k} and {@code a.k}.
- * Where {@code a} can only be one of the condition's own FROM items and no join merges columns, both
- * are the same column, or {@code k} is ambiguous. The OR stays as written, so DuckDB reports that.
+ * Where {@code a} can only be one of the condition's own FROM items and no join merges columns,
+ * both are the same column, or {@code k} is ambiguous. The OR stays as written, so DuckDB reports
+ * that.
  */
 final class QualifiedJoinKeys {
   private QualifiedJoinKeys() {}
@@ -38,7 +39,10 @@ final class QualifiedJoinKeys {
       Predicate<String> excludeColumnName) {
     boolean isSelect = Ast.hasType(node, "SELECT_NODE");
     List<String> own = isSelect ? listAliases(node.path("from_table")) : selectAliases;
-    Set<String> outer = isSelect ? ImmutableSet.copyOf(Iterables.concat(outerAliases, selectAliases)) : outerAliases;
+    Set<String> outer =
+        isSelect
+            ? ImmutableSet.copyOf(Iterables.concat(outerAliases, selectAliases))
+            : outerAliases;
     for (Map.Entry<String, JsonNode> field : node.properties()) {
       boolean seesOwnItems = !(isSelect && field.getKey().equals("cte_map"));
       visitNode(field.getValue(), seesOwnItems ? own : List.of(), outer, excludeColumnName);
@@ -55,7 +59,11 @@ final class QualifiedJoinKeys {
     qualifiers
         .values()
         .removeIf(
-            name -> !aliases.contains(name) || Collections.frequency(own, name) > 1 || outer.contains(name) || !excludeColumnName.test(name));
+            name ->
+                !aliases.contains(name)
+                    || Collections.frequency(own, name) > 1
+                    || outer.contains(name)
+                    || !excludeColumnName.test(name));
     addQualifiedKeys((ObjectNode) node, qualifiers);
   }
 

@@ -14,7 +14,8 @@ public final class ValueRewriter {
   private ValueRewriter() {}
 
   /** Returns the body of {@code template}, which is valid only for {@code arguments}. */
-  public static Fragment rewriteBody(Execution execution, Template template, Arguments arguments, boolean rewritesCounts) {
+  public static Fragment rewriteBody(
+      Execution execution, Template template, Arguments arguments, boolean rewritesCounts) {
     boolean hasLongDecimal =
         Stream.concat(arguments.literals().stream(), arguments.parameters().stream())
             .anyMatch(LongDecimals::occursIn);

@@ -89,7 +89,9 @@ final class CorrelatedGroupingTest extends EngineTestBase {
         Stream.of("0", "1", "2")
             .map(id -> "FROM (SELECT %s), (%s)".formatted(id, render.apply(id)))
             .collect(joining(" UNION ALL ", "", " ORDER BY ALL"));
-    String sql = "FROM (VALUES (0), (1), (2)) c(id), LATERAL (%s) ORDER BY ALL".formatted(render.apply("c.id"));
+    String sql =
+        "FROM (VALUES (0), (1), (2)) c(id), LATERAL (%s) ORDER BY ALL"
+            .formatted(render.apply("c.id"));
 
     assertThat(query(sql)).isNotEmpty().isEqualTo(query(expected));
     assertThat(describeTypes(sql)).isEqualTo(describeTypes(expected));
@@ -100,7 +102,9 @@ final class CorrelatedGroupingTest extends EngineTestBase {
   }
 
   private List<String> describeTypes(String sql) {
-    return engine.describe(createContext(), sql).columns().stream().map(ResultColumn::type).toList();
+    return engine.describe(createContext(), sql).columns().stream()
+        .map(ResultColumn::type)
+        .toList();
   }
 
   @Test

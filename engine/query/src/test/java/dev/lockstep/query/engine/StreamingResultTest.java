@@ -76,7 +76,9 @@ class StreamingResultTest extends EngineTestBase {
       warehouse.write(
           "f.t",
           warehouse.stagePaddedRows(
-              "f.t", IntStream.range(first, first + fileRowCount).mapToObj(id -> row(id)).toList(), fileRowCount));
+              "f.t",
+              IntStream.range(first, first + fileRowCount).mapToObj(id -> row(id)).toList(),
+              fileRowCount));
     }
     engine = openEngine(UnaryOperator.identity());
     query("SELECT sum(id) FROM f.t WHERE id BETWEEN 100000 AND 119999");
@@ -86,7 +88,10 @@ class StreamingResultTest extends EngineTestBase {
       for (List<Object> row = result.readRow(); row != null; row = result.readRow()) {
         ids.add(row.getFirst());
         if (ids.size() == 10 * fileRowCount) {
-          Supervisor.getInstance().getGroup(Workload.QUERIES).getSharedProcess().kill(ExitCause.STOPPED);
+          Supervisor.getInstance()
+              .getGroup(Workload.QUERIES)
+              .getSharedProcess()
+              .kill(ExitCause.STOPPED);
         }
       }
     }

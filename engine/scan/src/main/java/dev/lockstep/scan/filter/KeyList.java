@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A long list of composite keys, {@code (a = 1 AND b = 2) OR ...}, in which a row is found by binary
- * search. It shares the operands of its filter, and so needs no object for each.
+ * A long list of composite keys, {@code (a = 1 AND b = 2) OR ...}, in which a row is found by
+ * binary search. It shares the operands of its filter, and so needs no object for each.
  */
 final class KeyList implements CompiledFilter {
   /** A shorter list stays a junction, which prunes by each combination of values. */
@@ -61,12 +61,15 @@ final class KeyList implements CompiledFilter {
                 .toList());
   }
 
-  /** Compiles the operands of an OR. The keys on the same columns become one list, if it is long. */
+  /**
+   * Compiles the operands of an OR. The keys on the same columns become one list, if it is long.
+   */
   static List<CompiledFilter> compileOperands(
       List<Filter> operands, IntFunction<ColumnType> types) {
     Map<List<Integer>, List<Filter>> operandsByColumnIds = new LinkedHashMap<>();
     for (Filter operand : operands) {
-      List<Integer> columnIds = operands.size() < MIN_KEY_COUNT ? List.of() : findKeyColumns(operand);
+      List<Integer> columnIds =
+          operands.size() < MIN_KEY_COUNT ? List.of() : findKeyColumns(operand);
       operandsByColumnIds.computeIfAbsent(columnIds, _ -> new ArrayList<>()).add(operand);
     }
     List<CompiledFilter> compiled = new ArrayList<>();
@@ -141,7 +144,8 @@ final class KeyList implements CompiledFilter {
   }
 
   /** {@code envelope} matches no NULL. */
-  private record KeyMatcher(List<List<Value>> keys, RowMatcher envelope, List<DecodedColumn> columns)
+  private record KeyMatcher(
+      List<List<Value>> keys, RowMatcher envelope, List<DecodedColumn> columns)
       implements RowMatcher {
     @Override
     public boolean mayMatchGroup(int group) {

@@ -182,9 +182,14 @@ public final class LiveRowScan implements Scan {
     Iterator<BatchSource> repeatedSegments =
         Iterators.transform(
             order.getEntriesBySegment().entrySet().iterator(),
-            read -> openPass(columns, List.of(read.getValue()), split -> SegmentKey.of(split).equals(read.getKey())));
+            read ->
+                openPass(
+                    columns,
+                    List.of(read.getValue()),
+                    split -> SegmentKey.of(split).equals(read.getKey())));
     return new ConcatenatedSource(
-        Iterators.concat(repeatedSegments, Iterators.singletonIterator(openRemainingPass(columns, order))));
+        Iterators.concat(
+            repeatedSegments, Iterators.singletonIterator(openRemainingPass(columns, order))));
   }
 
   /** Opens a pass over the segments that {@code order} lacks, and appends them to it. */
@@ -195,7 +200,9 @@ public final class LiveRowScan implements Scan {
         openPass(
             columns,
             request.entries(),
-            split -> !extractedRowGroups.contains(RowGroupKey.of(split)) && !readKeys.contains(SegmentKey.of(split)));
+            split ->
+                !extractedRowGroups.contains(RowGroupKey.of(split))
+                    && !readKeys.contains(SegmentKey.of(split)));
     pass.queue.setReadOrder(order);
     return pass;
   }
@@ -210,8 +217,7 @@ public final class LiveRowScan implements Scan {
       pass.expectFullRead();
     }
     pass.queue.setInterceptor(
-        split ->
-            split instanceof SegmentSplit segment && !isSelected.test(segment));
+        split -> split instanceof SegmentSplit segment && !isSelected.test(segment));
     return pass;
   }
 

@@ -10,7 +10,9 @@ final class ReadOrder {
   record SegmentKey(long entryId, int rowGroupIndex, long baseRow) {
     static SegmentKey of(SegmentSplit split) {
       return new SegmentKey(
-          split.entry().getEntry().id(), split.segment().getRowGroupIndex(), split.segment().getBaseRow());
+          split.entry().getEntry().id(),
+          split.segment().getRowGroupIndex(),
+          split.segment().getBaseRow());
     }
   }
 
