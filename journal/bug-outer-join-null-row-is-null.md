@@ -29,4 +29,4 @@ One more translation pass for such a statement. Not measured.
 
 ## Tests
 
-`NameResolutionTest.keepsAMatchedRowWhoseColumnsAreAllNull`, whose form with `count` failed before, and eight cases of `names.sql`.
+`NameResolutionTest.keepsAMatchedRowWhoseColumnsAreAllNull`, whose form with `count` failed before, and nine cases of `names.sql`.

@@ -66,6 +66,7 @@ count(b), count(*) FROM customers c LEFT JOIN (SELECT NULL::int AS n) b ON c.cus
 WITH b AS (SELECT n, code FROM events) SELECT row_to_json(c), to_jsonb(b.*) FROM customers c FULL JOIN b ON c.customer_id = coalesce(b.n, 8)
 c.name, json_agg(e ORDER BY e.id) FROM (SELECT id, n FROM events) e RIGHT JOIN customers c ON c.customer_id = e.n GROUP BY 1
 *, row_to_json(customers) FROM (SELECT customer_id FROM events) e NATURAL LEFT JOIN customers
+count(events), max(differential.events.id) FROM customers LEFT JOIN differential.events USING (customer_id)
 row_to_json(l) FROM events e LEFT JOIN LATERAL (SELECT e.n WHERE e.id > 4) l ON true
 count(g) FROM customers LEFT JOIN unnest(ARRAY[1, NULL]) WITH ORDINALITY g (v, i) ON customer_id = 7
 CREATE VIEW scratch AS SELECT c.*, row_to_json(b) AS j FROM customers c LEFT JOIN (SELECT NULL::int AS n) b ON c.customer_id = 7 ;; TABLE scratch

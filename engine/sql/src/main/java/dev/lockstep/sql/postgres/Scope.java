@@ -374,6 +374,11 @@ final class Scope {
   }
 
   private Expression resolvePath(List<String> path, Context context) {
+    // A table with a match marker is a subquery, which has no dataset.
+    if (path.size() > 2
+        && findRelation(path.get(path.size() - 2)).filter(Relation::hasHiddenColumns).isPresent()) {
+      return resolvePath(path.subList(path.size() - 2, path.size()), context);
+    }
     String name = path.getLast();
     Optional<Expression> functionValue = findFunctionValue(name);
     if (functionValue.isPresent() && path.size() == 1 && findInputColumn(name).isEmpty()) {
