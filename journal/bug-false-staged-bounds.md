@@ -23,10 +23,8 @@ their checksum. It discards the client's bounds, key hashes, decoded size, level
 
 - A file of up to 1 MiB and 524,288 values is decoded, and gets the description that the encoder would give it, unless
   a column exceeds 8 MiB. The stager writes statistics in every larger file.
-- Any other file gets the bounds of its footer, no key hashes and no decoded size, like a large file of DML.
-
-Decoding all files was rejected without a trial: a load of any size would have to pass through one node within the
-client's request timeout. The rest is in bug-malformed-large-staged-file.md.
+- Any other file gets no key hashes and no decoded size, like a large file of DML. For its bounds, see
+  bug-malformed-large-staged-file.md.
 
 Descriptions that are already stored stay until their file is rewritten. `CLUSTER BY` does that for a whole table.
 
@@ -45,8 +43,7 @@ node of a busy machine. Spark was not measured.
 | 400 small files | 1,137, 548 and 356 ms | 2,217, 786 and 424 ms |
 | 4 large files | 75, 65 and 68 ms | 138, 66 and 52 ms |
 
-Until it is rewritten, a file that is not decoded has no upper bound for a floating-point column, no list of values, and
-no bounds for a column whose least or greatest value exceeds 128 bytes. A conflict check reads its keys, and compaction
+Until it is rewritten, a large file has no list of values. A conflict check reads its keys, and compaction
 reads its strings once more to learn their size. These were not measured.
 
 The decoding first delayed other requests; see bug-staged-files-decoded-outside-load-queue.md.

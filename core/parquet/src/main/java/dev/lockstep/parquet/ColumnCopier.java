@@ -65,7 +65,16 @@ public final class ColumnCopier {
       ParquetColumn fileColumn,
       Column column,
       UnaryOperator<Object> converter) {
-    this(ByteSource.ofFile(file), rowGroups, fileColumn, column, converter, Integer.MAX_VALUE);
+    this(ByteSource.ofFile(file), rowGroups, fileColumn, column, converter);
+  }
+
+  ColumnCopier(
+      ByteSource source,
+      List<RowGroup> rowGroups,
+      ParquetColumn fileColumn,
+      Column column,
+      UnaryOperator<Object> converter) {
+    this(source, rowGroups, fileColumn, column, converter, Integer.MAX_VALUE);
   }
 
   private ColumnCopier(
@@ -98,10 +107,15 @@ public final class ColumnCopier {
         footer.getRowGroups(),
         fileColumn,
         column,
-        column.type().kind() == TypeKind.SMALLINT
-            ? value -> ((Integer) value).shortValue()
-            : UnaryOperator.identity(),
+        getIdentityConverter(column),
         minStreamedBytes);
+  }
+
+  /** Returns the converter for a file column that has the type of {@code column}. */
+  public static UnaryOperator<Object> getIdentityConverter(Column column) {
+    return column.type().kind() == TypeKind.SMALLINT
+        ? value -> ((Integer) value).shortValue()
+        : UnaryOperator.identity();
   }
 
   /** Adds values until {@code target} is full or the file ends. */

@@ -1,14 +1,16 @@
 package dev.lockstep.parquet;
 
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
-import java.nio.channels.FileChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -33,7 +35,7 @@ public final class ColumnInspector {
           CompressionCodec.GZIP,
           CompressionCodec.LZ4_RAW);
 
-  private final FileChannel file;
+  private final ByteSource file;
   private final ParquetFooter footer;
   private final ParquetColumn fileColumn;
   private final Column column;
@@ -41,7 +43,7 @@ public final class ColumnInspector {
 
   /** {@code converter} maps a value of the closest column type to the type of {@code column}. */
   public ColumnInspector(
-      FileChannel file,
+      ByteSource file,
       ParquetFooter footer,
       ParquetColumn fileColumn,
       Column column,
@@ -72,15 +74,8 @@ public final class ColumnInspector {
         return Optional.empty();
       }
       ColumnBounds actual = computeBounds(rowGroup);
-      // Scans skip row groups by their statistics.
-      ColumnBounds declared = footer.computeBounds(rowGroup, fileColumn, column.type());
-      if (!declared.union(actual).equals(declared)
-          || mayBeRebased(actual)
-          || hidesNan(chunk, actual)) {
+      if (!hasValidStatistics(rowGroup, actual) || mayBeRebased(actual)) {
         return Optional.empty();
-      }
-      if (actual.hasNulls() && !column.nullable()) {
-        throw InvalidInputException.forNullValue(column);
       }
       total = total == null ? actual : total.union(actual);
     }
@@ -98,19 +93,49 @@ public final class ColumnInspector {
     };
   }
 
+  /** Scans skip row groups by their statistics, which must therefore cover {@code actual}. */
+  public boolean hasValidStatistics(RowGroup rowGroup, ColumnBounds actual) {
+    ColumnBounds declared = footer.computeBounds(rowGroup, fileColumn, column.type());
+    return declared.union(actual).equals(declared)
+        && !hidesNan(fileColumn.getChunk(rowGroup), actual);
+  }
+
   private ColumnBounds computeBounds(RowGroup rowGroup) {
+    List<ColumnBounds> parts = new ArrayList<>();
+    visitValues(
+        rowGroup,
+        buffer -> parts.add(new ChunkStatistics(buffer, buffer.getNullCount()).computeBounds()));
+    return parts.stream().reduce(ColumnBounds::union).orElseThrow();
+  }
+
+  /**
+   * Passes all values to {@code visitor}, in order and in small buffers.
+   *
+   * @throws InvalidInputException if a page or a value is invalid
+   */
+  public void visitValues(Consumer<ColumnBuffer> visitor) {
+    footer.getRowGroups().forEach(rowGroup -> visitValues(rowGroup, visitor));
+  }
+
+  private void visitValues(RowGroup rowGroup, Consumer<ColumnBuffer> visitor) {
     ColumnCopier copier = new ColumnCopier(file, List.of(rowGroup), fileColumn, column, converter);
-    ColumnBounds total = null;
     for (long remainingRowCount = rowGroup.getNum_rows(); remainingRowCount > 0; ) {
+      LoadMemory.getCurrent().checkActive();
       ColumnBuffer buffer =
           new ColumnBuffer(
               column, (int) Math.min(BUFFER_ROW_COUNT, remainingRowCount), BUFFER_BYTES);
       copier.fillBuffer(buffer);
       remainingRowCount -= buffer.getRowCount();
-      ColumnBounds bounds = new ChunkStatistics(buffer, buffer.getNullCount()).computeBounds();
-      total = total == null ? bounds : total.union(bounds);
+      if (buffer.getNullCount() > 0 && !column.nullable()) {
+        throw InvalidInputException.forNullValue(column);
+      }
+      visitor.accept(buffer);
     }
-    return total;
+  }
+
+  /** Returns the heap that the decoding of this column needs. */
+  public long measureHeapBytes() {
+    return PageMemory.measureColumn(file, footer, fileColumn) + 2L * BUFFER_BYTES;
   }
 
   private boolean mayBeRebased(ColumnBounds bounds) {

@@ -31,15 +31,11 @@ public final class PageMemory {
    */
   public static boolean reserveForColumnThreads(FileChannel file, ParquetFooter footer) {
     ByteSource source = ByteSource.ofFile(file);
-    List<RowGroup> rowGroups = footer.getRowGroups();
-    long maxChunkBytes = 0;
-    for (RowGroup rowGroup : rowGroups) {
-      for (ParquetColumn column : footer.getColumns()) {
-        long chunkBytes = new PageReader(source, rowGroup, column).measurePageBytes(Long.BYTES);
-        maxChunkBytes = Math.max(maxChunkBytes, chunkBytes);
-      }
-    }
-    long threadBytes = PAGE_COPY_COUNT * maxChunkBytes;
+    long threadBytes =
+        footer.getColumns().stream()
+            .mapToLong(column -> measureColumn(source, footer, column))
+            .max()
+            .orElseThrow();
     long parallelBytes =
         threadBytes
             * Math.min(footer.getColumns().size(), ForkJoinPool.getCommonPoolParallelism() + 1);
@@ -47,6 +43,16 @@ public final class PageMemory {
     LoadMemory.getCurrent()
         .reserveBytes(LoadMemory.Purpose.INPUT, isParallel ? parallelBytes : threadBytes);
     return isParallel;
+  }
+
+  /** Returns the heap for the pages of one {@link ColumnCopier}. */
+  static long measureColumn(ByteSource source, ParquetFooter footer, ParquetColumn column) {
+    return PAGE_COPY_COUNT
+        * footer.getRowGroups().stream()
+            .mapToLong(
+                rowGroup -> new PageReader(source, rowGroup, column).measurePageBytes(Long.BYTES))
+            .max()
+            .orElse(0);
   }
 
   static void checkRowGroup(

@@ -144,7 +144,7 @@ public final class ParquetColumn {
     return annotation;
   }
 
-  boolean isRequired() {
+  public boolean isRequired() {
     return element.getRepetition_type() == FieldRepetitionType.REQUIRED;
   }
 

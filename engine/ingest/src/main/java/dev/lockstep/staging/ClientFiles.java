@@ -3,6 +3,7 @@ package dev.lockstep.staging;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LoadMemory;
+import dev.lockstep.common.LoadQueue;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -10,21 +11,26 @@ import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.parquet.SmallColumns;
 import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
- * Describes the files that a client staged by their content, with one GET for each. The client's
- * own bounds, key hashes and sizes are never used. See journal/bug-false-staged-bounds.md.
+ * Describes the files that a client staged by their content. The client's own bounds, key hashes
+ * and sizes are never used. Thread-safe. See journal/bug-malformed-large-staged-file.md.
  */
 public final class ClientFiles {
   /** Many times the footer of a file that the stager writes. */
@@ -36,39 +42,106 @@ public final class ClientFiles {
   /** A column is held as a page, and twice while its buffer grows. */
   private static final int COLUMN_COPY_COUNT = 3;
 
-  private ClientFiles() {}
+  private final ObjectStore store;
+  private final Path scratchDirectory;
+  private final LoadQueue loadQueue;
+  private final Runnable checkpoint;
+  private final BooleanSupplier hasDeadlinePassed;
 
   /**
-   * Returns the description of {@code file}, whose columns {@code schema} has. It declares its heap
-   * to the current {@link LoadMemory}.
+   * Creates the describer for one request.
+   *
+   * @param checkpoint throws if the request was cancelled
+   * @param hasDeadlinePassed once true, only the required columns of a large file are decoded
+   */
+  public ClientFiles(
+      ObjectStore store,
+      Path scratchDirectory,
+      LoadQueue loadQueue,
+      Runnable checkpoint,
+      BooleanSupplier hasDeadlinePassed) {
+    this.store = store;
+    this.scratchDirectory = scratchDirectory;
+    this.loadQueue = loadQueue;
+    this.checkpoint = checkpoint;
+    this.hasDeadlinePassed = hasDeadlinePassed;
+  }
+
+  private static final class DeadlineException extends RuntimeException {}
+
+  /**
+   * Returns the description of {@code file}, whose columns {@code schema} has. A column has no
+   * bounds if it was not decoded, or if its statistics are false.
    *
    * @throws InvalidInputException if the file is malformed or does not fit {@code schema}
    */
-  public static StagedFile describeFile(ObjectStore store, TableSchema schema, DataFile file) {
-    StoredTail tail = readTail(store, file);
+  public StagedFile describeFile(TableSchema schema, DataFile file) {
+    StoredTail tail = readTail(file);
     ParquetFooter footer = tail.parseFooter();
     checkRowCount(file, footer);
     Map<Column, ParquetColumn> columns = mapColumns(schema, file, footer);
+    if (file.rowCount() == 0) {
+      return describeByBounds(file, Bounds.UNKNOWN);
+    }
+    if (file.location().tail() != null) {
+      return describeLargeFile(schema, file, tail, footer, columns);
+    }
+    StagedColumns content =
+        new StagedColumns(schema, ByteSource.ofRange(tail.getBytes(), 0), _ -> {}, footer, columns);
     boolean isDecodable =
-        file.location().tail() == null
-            && file.rowCount() > 0
+        footer.getRowGroups().size() == 1
             && file.rowCount() <= MAX_DECODED_VALUE_COUNT / Math.max(1, columns.size())
             && columns.entrySet().stream()
                 .allMatch(entry -> entry.getValue().hasTypeOf(entry.getKey()));
     Optional<StagedFile> decoded =
-        isDecodable ? decodeFile(schema, file, tail, footer, columns) : Optional.empty();
-    return decoded.isPresent()
-        ? decoded.get()
-        : describeByBounds(file, footer.computeBounds(columns));
+        isDecodable
+            ? loadQueue.runLoad(
+                checkpoint, () -> decodeFile(schema, file, tail, footer, columns, content))
+            : Optional.empty();
+    return decoded.isPresent() ? decoded.get() : describeByBounds(file, inspectColumns(content));
+  }
+
+  private StagedFile describeLargeFile(
+      TableSchema schema,
+      DataFile file,
+      StoredTail tail,
+      ParquetFooter footer,
+      Map<Column, ParquetColumn> columns) {
+    try (DownloadedChunks chunks =
+        new DownloadedChunks(store, file.location(), tail, scratchDirectory)) {
+      StagedColumns content =
+          new StagedColumns(schema, chunks.getSource(), chunks::downloadChunks, footer, columns);
+      return describeByBounds(file, inspectColumns(content));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot check staged file " + file.location(), e);
+    }
+  }
+
+  private Bounds inspectColumns(StagedColumns content) {
+    Map<Integer, ColumnBounds> bounds =
+        new HashMap<>(loadQueue.runLoad(checkpoint, content::inspectRequiredColumns));
+    try {
+      bounds.putAll(loadQueue.runLoad(this::checkDeadline, content::inspectOptionalColumns));
+    } catch (DeadlineException _) {
+      // The client's request timeout is near. Compaction computes the missing bounds.
+    }
+    return new Bounds(bounds);
+  }
+
+  private void checkDeadline() {
+    checkpoint.run();
+    if (hasDeadlinePassed.getAsBoolean()) {
+      throw new DeadlineException();
+    }
   }
 
   /** Like {@link #describeFile}, but nothing is known about the values. */
-  public static StagedFile describeWithoutSchema(ObjectStore store, DataFile file) {
-    checkRowCount(file, readTail(store, file).parseFooter());
+  public StagedFile describeWithoutSchema(DataFile file) {
+    checkRowCount(file, readTail(file).parseFooter());
     return describeByBounds(file, Bounds.UNKNOWN);
   }
 
-  private static StoredTail readTail(ObjectStore store, DataFile file) {
+  private StoredTail readTail(DataFile file) {
     long length = StoredTail.getLength(file.location());
     if (length <= 0 || length > Math.min(file.location().length(), MAX_TAIL_BYTES)) {
       throw new InvalidInputException("its tail has the invalid length=" + length);
@@ -108,13 +181,14 @@ public final class ClientFiles {
     return columns;
   }
 
-  /** Returns empty if the values of a column are too large. */
+  /** Returns empty if the values of a column are too large, or if its statistics are false. */
   private static Optional<StagedFile> decodeFile(
       TableSchema schema,
       DataFile file,
       StoredTail tail,
       ParquetFooter footer,
-      Map<Column, ParquetColumn> columns) {
+      Map<Column, ParquetColumn> columns,
+      StagedColumns content) {
     Map<Integer, ColumnBounds> bounds = new HashMap<>();
     Map<Column, ColumnBuffer> keyBuffers = new LinkedHashMap<>();
     long decodedBytes = 0;
@@ -129,7 +203,13 @@ public final class ClientFiles {
       // The footer counts the values of a dictionary once.
       decodedBytes += values.get().getDecodedBytes();
       declareLoad(decodedBytes);
-      bounds.put(column.id(), SmallColumns.computeBounds(values.get()));
+      ColumnBounds actual = SmallColumns.computeBounds(values.get());
+      if (!content
+          .createInspector(column)
+          .hasValidStatistics(footer.getRowGroups().getFirst(), actual)) {
+        return Optional.empty();
+      }
+      bounds.put(column.id(), actual);
       if (schema.primaryKey().contains(column.id())) {
         keyBuffers.put(column, values.get());
       }
@@ -137,7 +217,9 @@ public final class ClientFiles {
     return Optional.of(
         new StagedFile(
             describeByBounds(file, new Bounds(bounds)).file().withDecodedBytes(decodedBytes),
-            schema.hasPrimaryKey() ? hashUniqueKeys(schema, keyBuffers) : Optional.empty()));
+            schema.hasPrimaryKey()
+                ? hashUniqueKeys(schema, keyBuffers, content)
+                : Optional.empty()));
   }
 
   private static void declareLoad(long decodedBytes) {
@@ -151,16 +233,15 @@ public final class ClientFiles {
   }
 
   private static Optional<KeyHashes> hashUniqueKeys(
-      TableSchema schema, Map<Column, ColumnBuffer> keyBuffers) {
+      TableSchema schema, Map<Column, ColumnBuffer> keyBuffers, StagedColumns content) {
     PrimaryKey primaryKey =
         new PrimaryKey(schema.getKeyColumns(), List.copyOf(keyBuffers.keySet()));
     List<ColumnBuffer> buffers = List.copyOf(keyBuffers.values());
     int rowCount = buffers.getFirst().getRowCount();
     Optional<KeyHashes> keyHashes = primaryKey.hashColumns(buffers);
     // Distinct hashes prove distinct keys.
-    if (keyHashes.filter(hashes -> hashes.stream().count() < rowCount).isPresent()
-        && primaryKey.deduplicateColumns(buffers).getFirst().getRowCount() < rowCount) {
-      throw new InvalidInputException("it holds several rows with one primary key");
+    if (keyHashes.filter(hashes -> hashes.stream().count() == rowCount).isEmpty()) {
+      content.checkUniqueKeys();
     }
     return keyHashes;
   }

@@ -7,10 +7,14 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.LoadQueue;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetEncoder;
@@ -20,14 +24,18 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientFilesTest extends StagingTestBase {
-  private static final String JOURNAL = "journal/bug-malformed-large-staged-file.md";
   private static final TableSchema SCHEMA = TestRows.createSchema(TestRows.ALL_TYPES);
 
   /** The order of the key differs from that of the columns. */
@@ -37,6 +45,8 @@ class ClientFilesTest extends StagingTestBase {
           List.of(2, 1),
           List.of());
 
+  private BooleanSupplier hasDeadlinePassed = () -> false;
+
   @ParameterizedTest
   @CsvSource({"1,1", "7,2", "9,9", "500,2", "500,400", "3000,40", "15000,3"})
   void describesSmallFileAsItsWriterDoes(int rowCount, int distinctCount) {
@@ -45,7 +55,7 @@ class ClientFilesTest extends StagingTestBase {
             SCHEMA,
             TestRows.generateRows(TestRows.ALL_TYPES, rowCount, distinctCount, new Random(1)));
 
-    assertThat(ClientFiles.describeFile(store, SCHEMA, falsify(staged.file()))).isEqualTo(staged);
+    assertThat(describeFile(SCHEMA, falsify(staged.file()))).isEqualTo(staged);
   }
 
   @Test
@@ -53,20 +63,20 @@ class ClientFilesTest extends StagingTestBase {
     StagedFile staged = stageFile(KEYED_SCHEMA, createKeyedRows(1_000));
 
     assertThat(staged.keyHashes()).isPresent();
-    assertThat(ClientFiles.describeFile(store, KEYED_SCHEMA, falsify(staged.file())))
-        .isEqualTo(staged);
+    assertThat(describeFile(KEYED_SCHEMA, falsify(staged.file()))).isEqualTo(staged);
   }
 
   @Test
-  void describesLargeFileByItsFooter() {
+  void describesLargeFileByItsValues() {
     List<Object[]> rows = TestRows.generateRows(TestRows.ALL_TYPES, 60_000, 60_000, new Random(1));
     StagedFile staged = stageFile(SCHEMA, rows);
 
-    DataFile described = ClientFiles.describeFile(store, SCHEMA, falsify(staged.file())).file();
+    DataFile described = describeFile(SCHEMA, falsify(staged.file())).file();
 
     assertThat(described.location().tail()).isNotNull();
     assertThat(described.decodedBytes()).isZero();
     assertThat(described.level()).isZero();
+    assertThat(described.listUncheckedColumnIds()).isEmpty();
     assertBoundsCoverRows(described.bounds(), SCHEMA, rows);
   }
 
@@ -75,8 +85,7 @@ class ClientFilesTest extends StagingTestBase {
     TableSchema schema = TestRows.createSchema(List.of(VARCHAR));
     List<Object[]> rows = Collections.nCopies(3_000, new Object[] {"x".repeat(4_000)});
 
-    DataFile described =
-        ClientFiles.describeFile(store, schema, falsify(stageFile(schema, rows).file())).file();
+    DataFile described = describeFile(schema, falsify(stageFile(schema, rows).file())).file();
 
     assertThat(described.decodedBytes()).isZero();
     assertBoundsCoverRows(described.bounds(), schema, rows);
@@ -86,10 +95,7 @@ class ClientFilesTest extends StagingTestBase {
   void refusesFileOfAnotherType() {
     DataFile file = stageFile(KEYED_SCHEMA, createKeyedRows(1)).file();
 
-    assertThatThrownBy(
-            () ->
-                ClientFiles.describeFile(
-                    store, TestRows.createSchema(List.of(BIGINT, BIGINT)), file))
+    assertThatThrownBy(() -> describeFile(TestRows.createSchema(List.of(BIGINT, BIGINT)), file))
         .hasMessage("it has no column 'c2' of type BIGINT");
   }
 
@@ -99,13 +105,11 @@ class ClientFilesTest extends StagingTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void refusesRepeatedKeyInLargeFile() {
     assertRepeatedKeyIsRefused(/* rowCount= */ 20_000);
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void ignoresFalseStatisticsOfLargeFile() throws IOException {
     int rowCount = 300_000;
     List<Object[]> rows = createKeyedRows(rowCount);
@@ -119,8 +123,127 @@ class ClientFilesTest extends StagingTestBase {
     DataFile file = adoptFile(KEYED_SCHEMA, Files.write(directory.resolve("file"), content)).file();
     stager.finish(ByteString.EMPTY);
 
-    assertBoundsCoverRows(
-        ClientFiles.describeFile(store, KEYED_SCHEMA, file).file().bounds(), KEYED_SCHEMA, rows);
+    assertBoundsCoverRows(describeFile(KEYED_SCHEMA, file).file().bounds(), KEYED_SCHEMA, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,0", "false,299998", "true,0", "true,299998"})
+  void refusesKeyThatAnotherRowGroupRepeats(boolean isLate, long repeatedId) {
+    hasDeadlinePassed = () -> isLate;
+    List<Object[]> rows = createKeyedRows(299_999);
+    DataFile file =
+        stager
+            .withoutPacking()
+            .stageFile(
+                KEYED_SCHEMA,
+                rows.size() + 1,
+                encoder -> {
+                  encoder.writeRowGroup(createScatteredRows(rows));
+                  encoder.writeRowGroup(
+                      createScatteredRows(List.<Object[]>of(new Object[] {repeatedId, "north"})));
+                });
+
+    assertThat(file.location().tail()).isNotNull();
+    assertThatThrownBy(() -> describeFile(KEYED_SCHEMA, file))
+        .hasMessage("it holds several rows with one primary key");
+  }
+
+  @Test
+  void refusesKeysThatDifferInTheSignOfZero() {
+    TableSchema schema =
+        TableSchema.create(List.of(new Column(1, "id", DOUBLE, false)), List.of(1), List.of());
+    List<Object[]> rows = List.of(new Object[] {0.0}, new Object[] {-0.0});
+    DataFile file =
+        stager.withoutPacking().stageFile(schema, 2, encoder -> encoder.writeRowGroup(rows));
+
+    assertThatThrownBy(() -> describeFile(schema, file))
+        .hasMessage("it holds several rows with one primary key");
+  }
+
+  @Test
+  void acceptsKeysThatDifferInOneColumn() {
+    List<Object[]> rows =
+        LongStream.range(0, 40_000)
+            .mapToObj(id -> new Object[] {id / 200, "r" + id % 200})
+            .toList();
+
+    assertThat(describeFile(KEYED_SCHEMA, stageFile(KEYED_SCHEMA, rows).file()).file().rowCount())
+        .isEqualTo(40_000);
+  }
+
+  /** With {@code checkCount} above 0, the deadline passes during the work on the other column. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 4})
+  void givesBoundsOnlyToKeyAfterDeadline(int checkCount) {
+    TableSchema schema =
+        TableSchema.create(
+            List.of(new Column(1, "amount", BIGINT, true), new Column(2, "id", BIGINT, false)),
+            List.of(2),
+            List.of());
+    Random random = new Random(1);
+    List<Object[]> rows =
+        Stream.generate(() -> new Object[] {random.nextLong(), random.nextLong()})
+            .limit(100_000)
+            .toList();
+    DataFile file = stageFile(schema, rows).file();
+    AtomicInteger remainingCount = new AtomicInteger(checkCount);
+    hasDeadlinePassed = () -> remainingCount.getAndDecrement() <= 0;
+
+    DataFile described = describeFile(schema, file).file();
+
+    assertThat(described.listUncheckedColumnIds()).containsExactly(1);
+    assertThat(described.bounds().findColumn(2)).isEqualTo(file.bounds().findColumn(2));
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesNullInRequiredColumnAfterDeadline() {
+    TableSchema nullable = TestRows.createSchema(List.of(BIGINT));
+    Random random = new Random(1);
+    List<Object[]> rows =
+        LongStream.range(0, 200_000)
+            .mapToObj(index -> new Object[] {index == 199_999 ? null : random.nextLong()})
+            .toList();
+    DataFile file = stageFile(nullable, rows).file();
+    TableSchema schema =
+        TableSchema.create(List.of(new Column(1, "id", BIGINT, false)), List.of(), List.of());
+    hasDeadlinePassed = () -> true;
+
+    assertThatThrownBy(() -> describeFile(schema, file)).hasMessageContaining("NULL");
+  }
+
+  @Test
+  void describesFileOfWidenedKey() {
+    Random random = new Random(1);
+    List<Object[]> rows =
+        IntStream.range(0, 120_000)
+            .mapToObj(id -> new Object[] {id, random.nextLong(), random.nextLong()})
+            .toList();
+    Function<ColumnType, TableSchema> schemas =
+        type ->
+            TableSchema.create(
+                List.of(
+                    new Column(1, "id", type, false),
+                    new Column(2, "a", BIGINT, true),
+                    new Column(3, "b", BIGINT, true)),
+                List.of(1),
+                List.of());
+    DataFile file = stageFile(schemas.apply(ColumnType.of(TypeKind.INTEGER)), rows).file();
+
+    assertThat(describeFile(schemas.apply(BIGINT), file).file().bounds()).isEqualTo(file.bounds());
+  }
+
+  private StagedFile describeFile(TableSchema schema, DataFile file) {
+    LoadQueue loadQueue = new MemoryBudget(1L << 30).getLoadQueue();
+    return new ClientFiles(store, directory, loadQueue, () -> {}, hasDeadlinePassed)
+        .describeFile(schema, file);
+  }
+
+  /** Keeps the ids distinct, and makes them incompressible. */
+  private static List<Object[]> createScatteredRows(List<Object[]> rows) {
+    return rows.stream()
+        .map(row -> new Object[] {new Random((Long) row[0]).nextLong(), row[1]})
+        .toList();
   }
 
   private void assertRepeatedKeyIsRefused(int rowCount) {
@@ -130,7 +253,7 @@ class ClientFilesTest extends StagingTestBase {
             .withoutPacking()
             .stageFile(KEYED_SCHEMA, rowCount, encoder -> encoder.writeRowGroup(rows));
 
-    assertThatThrownBy(() -> ClientFiles.describeFile(store, KEYED_SCHEMA, file))
+    assertThatThrownBy(() -> describeFile(KEYED_SCHEMA, file))
         .isInstanceOf(InvalidInputException.class)
         .hasMessage("it holds several rows with one primary key");
   }

@@ -30,7 +30,8 @@ record Dependencies(
     Committer committer,
     SnapshotResolver resolver,
     QueryEngine engine,
-    ObjectStore store) {
+    ObjectStore store,
+    ClientFileCache clientFileCache) {
   /** The stager's pack is on the heap until the caller closes {@code packMemory}. */
   Stager createStager(StagingPrefix prefix, MemoryBudget.Lease packMemory) {
     return new Stager(

@@ -50,7 +50,7 @@ final class OperationExecutor {
             : null;
     RandomGenerator random = dependencies.config().scheduler().getRandom();
     this.workspace = workspace;
-    this.rowLoader = new RowLoader(dependencies.store(), workspace, clientAttemptId);
+    this.rowLoader = new RowLoader(dependencies, workspace, clientAttemptId);
     this.importLoader = new ImportLoader(dependencies, workspace);
     this.dmlExecutor = new DmlExecutor(workspace);
     this.ddlExecutor = new DdlExecutor(workspace, random);

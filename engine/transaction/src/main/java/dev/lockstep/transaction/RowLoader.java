@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -21,6 +22,7 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,19 +38,26 @@ final class RowLoader {
 
   private static final int MAX_CONCURRENT_READS = 16;
 
-  private final ObjectStore store;
+  /** A quarter of the clients' request timeout, in which the keys must be checked too. */
+  private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(15);
+
+  private final Dependencies dependencies;
   private final Workspace workspace;
   private final @Nullable String clientAttemptId;
+  private final Deadline inspectionDeadline;
 
   /** The sizes of the objects under the client's staging prefix, by object key. */
   private final Supplier<Map<String, Long>> stagedSizes;
 
-  RowLoader(ObjectStore store, Workspace workspace, @Nullable String clientAttemptId) {
+  RowLoader(Dependencies dependencies, Workspace workspace, @Nullable String clientAttemptId) {
     this.stagedSizes =
-        Suppliers.memoize(() -> listStagedSizes(store, requireNonNull(clientAttemptId)));
-    this.store = store;
+        Suppliers.memoize(
+            () -> listStagedSizes(dependencies.store(), requireNonNull(clientAttemptId)));
+    this.dependencies = dependencies;
     this.workspace = workspace;
     this.clientAttemptId = clientAttemptId;
+    this.inspectionDeadline =
+        Deadline.createAfter(dependencies.config().scheduler(), INSPECTION_TIMEOUT);
   }
 
   List<StagedFile> loadRows(BoundTable table, RowInput rows) {
@@ -112,11 +121,18 @@ final class RowLoader {
   }
 
   private StagedFile describeFile(BoundTable table, long tableId, DataFile file) {
+    ClientFiles clientFiles =
+        new ClientFiles(
+            dependencies.store(),
+            dependencies.config().scratchDirectory(),
+            workspace.getEngine().getMemoryBudget().getLoadQueue(),
+            workspace.getCancellation()::checkActive,
+            inspectionDeadline::hasPassed);
     try {
       // The schema of an outdated file is unknown here, and the sequencer refuses its commit.
       return isOutdated(table, tableId, file)
-          ? ClientFiles.describeWithoutSchema(store, file)
-          : workspace.runLoad(() -> ClientFiles.describeFile(store, table.schema(), file));
+          ? clientFiles.describeWithoutSchema(file)
+          : dependencies.clientFileCache().describeFile(clientFiles, table.schema(), file);
     } catch (InvalidInputException e) {
       throw e.withPosition("table %s, staged file %s".formatted(table.name(), file.location()));
     }

@@ -26,7 +26,8 @@ public final class TransactionManager {
       SnapshotResolver resolver,
       QueryEngine engine,
       ObjectStore store) {
-    this.dependencies = new Dependencies(config, committer, resolver, engine, store);
+    this.dependencies =
+        new Dependencies(config, committer, resolver, engine, store, new ClientFileCache());
     this.schemaLoader = new SchemaLoader(resolver, config.scheduler(), schemaCache);
     this.retryQueues = new RetryQueues();
   }

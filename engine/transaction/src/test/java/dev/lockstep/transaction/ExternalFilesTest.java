@@ -2,11 +2,14 @@ package dev.lockstep.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
@@ -14,6 +17,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.JsonRows;
+import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
@@ -26,11 +30,13 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -174,6 +180,39 @@ class ExternalFilesTest extends WarehouseTestBase {
 
     assertThat(warehouse.query("SELECT * FROM fleet.vehicles WHERE id = 2"))
         .containsExactly("2|null|null");
+  }
+
+  /** The second row group ends with the greatest id, and its statistics leave that out. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 100_000})
+  void findsRowThatStatisticsOfStagedFileExclude(int rowGroupSize) throws IOException {
+    long version = warehouse.execute("CREATE TABLE fleet.readings (id BIGINT, value BIGINT)");
+    Table table = warehouse.getSnapshot(version).getTable(TableName.parse("fleet.readings"));
+    Random random = new Random(1);
+    ParquetEncoder encoder = new ParquetEncoder(table.getSchema().columns());
+    for (long firstId : new long[] {1_000_000, 2_000_000}) {
+      encoder.writeRowGroup(
+          LongStream.range(firstId, firstId + rowGroupSize)
+              .mapToObj(id -> new Object[] {id, random.nextLong()})
+              .toList());
+    }
+    long maxId = 2_000_000L + rowGroupSize - 1;
+    int bodyLength = (int) encoder.getSize();
+    byte[] content = encoder.finish();
+    byte[] footer = Arrays.copyOfRange(content, bodyLength, content.length);
+    content[bodyLength + Bytes.indexOf(footer, Longs.toByteArray(Long.reverseBytes(maxId)))]--;
+    Attempt attempt = openAttempt("key");
+    StagedFile file =
+        Stager.createPartial(warehouse.getStore(), attempt.getStagingPrefix(), directory, random)
+            .adoptStandaloneFile(
+                table.getSchema(), LocalFile.write(directory.resolve("file"), content));
+    Operation append =
+        new Operation.Append(table.getName(), new RowInput.Staged(table.getId(), List.of(file)));
+
+    warehouse.getManager().commit(createClientRequest(attempt, append));
+
+    assertThat(warehouse.query("SELECT id FROM fleet.readings WHERE id >= " + maxId))
+        .containsExactly(Long.toString(maxId));
   }
 
   /** Describes the staged file with {@code rowCount} and changed bounds. */

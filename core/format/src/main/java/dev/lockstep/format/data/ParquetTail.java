@@ -184,6 +184,11 @@ public final class ParquetTail {
     return location.length() - requireNonNull(location.tail()).length();
   }
 
+  /** Returns whether each block has a checksum, which a client's file may lack. */
+  public boolean hasAllBlockChecksums() {
+    return Math.ceilDiv(getBodyLength(), blockBytes) <= blockChecksums.remaining() / Integer.BYTES;
+  }
+
   /** Rounds the start of a read down to a block boundary. */
   public long alignStart(long offset) {
     return offset - offset % blockBytes;

@@ -12,8 +12,10 @@ import dev.lockstep.format.proto.SchemaProtos;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +126,13 @@ public final class Bounds {
             .getColumnsList()) {
       visitor.accept(proto.getColumnId(), ColumnBounds.fromProto(proto));
     }
+  }
+
+  /** Returns the columns that have bounds. It retains no decoded form. */
+  public Set<Integer> listColumnIds() {
+    Set<Integer> columnIds = new HashSet<>();
+    forEachColumn((columnId, _) -> columnIds.add(columnId));
+    return columnIds;
   }
 
   /** Returns the bounds of one column. It retains no decoded form, which would be promoted. */

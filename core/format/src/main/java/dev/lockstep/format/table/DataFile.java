@@ -2,12 +2,14 @@ package dev.lockstep.format.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.proto.TableProtos;
 import dev.lockstep.format.schema.Column;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A Parquet file and what is known about its rows.
@@ -130,6 +132,14 @@ public record DataFile(
         decodedBytes,
         level,
         ids);
+  }
+
+  /**
+   * Returns the columns for which the statistics in the footer may be false. A commit stores bounds
+   * for a column of a client's file only if it has compared its statistics with its values.
+   */
+  public Set<Integer> listUncheckedColumnIds() {
+    return Sets.difference(Set.copyOf(columnIds), bounds.listColumnIds());
   }
 
   /** Returns the URI from which the rows were imported, whether in place or by conversion. */

@@ -12,6 +12,7 @@ import dev.lockstep.input.reader.ColumnTasks;
 import dev.lockstep.input.reader.ConvertingReader;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.value.ValueConverter;
+import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.ColumnInspector;
 import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.parquet.InvalidInputException;
@@ -91,7 +92,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
           index -> {
             Column column = requireNonNull(mapping.columns().get(index));
             new ColumnInspector(
-                    channel,
+                    ByteSource.ofFile(channel),
                     footer,
                     footer.getColumns().get(index),
                     column,

@@ -171,7 +171,10 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
     if (!isSealDue(inputs)) {
       inputs = unsealed.subList(0, inputs.size() + 1);
     }
-    boolean mayKeep = inputs.size() == 1 && table.getSchema().getSortColumns().isEmpty();
+    boolean mayKeep =
+        inputs.size() == 1
+            && table.getSchema().getSortColumns().isEmpty()
+            && FileWeights.getFile(inputs.getFirst()).listUncheckedColumnIds().isEmpty();
     return Optional.of(
         new CompactionPlan(
             table, inputs, mayKeep ? Output.INPUT_IF_LIVE : Output.STANDALONE, /* level= */ 1));

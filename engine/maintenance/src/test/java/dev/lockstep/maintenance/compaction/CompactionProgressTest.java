@@ -5,15 +5,18 @@ import static dev.lockstep.maintenance.compaction.CompactionTest.generatePayload
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.maintenance.BacklogThrottle;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +53,45 @@ class CompactionProgressTest {
   @AfterEach
   void stopWarehouse() {
     warehouse.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false"})
+  void computesBoundsOfLargeFileThatHasNone(boolean isKeyed, boolean isClustered) {
+    TableSchema schema = warehouse.getTable(table).getSchema();
+    table =
+        warehouse.createTable(
+            "unchecked",
+            TableSchema.create(
+                schema.columns(),
+                isKeyed ? List.of(1) : List.of(),
+                isClustered ? List.of(2) : List.of()));
+    Random random = new Random(1);
+    List<List<Object>> rows =
+        LongStream.range(0, 9_000)
+            .mapToObj(id -> createRow(id, random.nextLong(), generatePayload(random, 1_000)))
+            .toList();
+    warehouse.commit(
+        stager -> {
+          var write = (Change.WriteRows) warehouse.stageRows(stager, table, rows);
+          DataFile file = Iterables.getOnlyElement(write.contents()).findFile().orElseThrow();
+          return List.of(
+              createWrite(
+                  new EntryContent.Rows(
+                      new DataFile(
+                          file.location(),
+                          file.rowCount(),
+                          file.schemaId(),
+                          file.columnIds(),
+                          List.of(),
+                          Bounds.UNKNOWN))));
+        });
+
+    warehouse.compactFully();
+
+    assertThat(warehouse.getTable(table).findSummary().orElseThrow().bounds().columns())
+        .containsOnlyKeys(1, 2, 3);
+    assertThat(Set.copyOf(warehouse.readRows(table))).isEqualTo(Set.copyOf(rows));
   }
 
   // With 2,500 rows, a file has a dictionary, so its footer understates the decoded size too.

@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.apache.parquet.format.RowGroup;
@@ -94,6 +95,9 @@ record FileFooter(
         new Segment.Source(store, file, blocks, Ints.toArray(file.columnIds()), columns);
     List<Segment> segments = new ArrayList<>();
     List<RowGroup> rowGroups = footer.getRowGroups();
+    Set<Integer> uncheckedIds = rowGroups.size() == 1 ? Set.of() : file.listUncheckedColumnIds();
+    List<Column> checkedColumns =
+        tableColumns.stream().filter(column -> !uncheckedIds.contains(column.id())).toList();
     for (int index = 0; index < rowGroups.size(); index++) {
       RowGroup rowGroup = rowGroups.get(index);
       long rowCount = rowGroup.getNum_rows();
@@ -103,7 +107,7 @@ record FileFooter(
       BoundsSource bounds =
           rowGroups.size() == 1
               ? columnId -> fileBounds.findColumn(columnId)
-              : computeBounds(rowGroup, source, tableColumns);
+              : computeBounds(rowGroup, source, checkedColumns);
       Segment.RowGroupInfo info = new Segment.RowGroupInfo(index, rowCount, chunks, bounds);
       long firstRow = 0;
       for (long endRow : listSegmentEnds(context, source, info)) {

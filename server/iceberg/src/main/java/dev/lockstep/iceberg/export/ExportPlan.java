@@ -44,6 +44,7 @@ record ExportPlan(List<DataFile> referencedFiles, List<List<FileEntry>> rewrites
             dataEntries.stream()
                 .filter(entry -> !misreadEntryIds.contains(entry.id()))
                 .filter(entry -> !getFile(entry).location().isPacked())
+                .filter(entry -> getFile(entry).listUncheckedColumnIds().isEmpty())
                 .filter(entry -> !hasConvertedColumn(schema, getFile(entry)))
                 .toList(),
             schema.primaryKey());
