@@ -1,23 +1,23 @@
-# A load is refused although its long values are in different rows
+# A load was refused although its long values were in different rows
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the memory of loads
-- Known issue: An Arrow upload gets `LIMIT_EXCEEDED` if the longest values of its columns in one record batch sum to more than 3/8 of the heap, even if they are in different rows; write smaller batches.
 
 ## Symptom
 
-A batch of 40 rows and 40 columns, with one value of 10 MiB in each row, is refused on a 1 GiB heap. 989b95bc loaded it.
+A batch of 40 rows and 40 columns, with one value of 10 MiB in each row, was refused on a 1 GiB heap. 989b95bc loaded it.
+With 14 such columns, the fingerprint passed and the encoding was refused.
 
 ## Cause
 
-The column reader can hold the longest value of every column at once, so `BatchMemory` declares twice their sum. By the code,
-`ColumnPipeline` then declares six times the values in its buffers, also those that it does not encode yet; that limit was not measured.
+The column reader can hold the longest value of every column at once. `BatchMemory` declared twice their sum for every reader,
+and `ColumnPipeline` declares six times the values in its buffers.
 
 ## Fix
 
-Declare the longest row for the row reader, and let a load that exceeds the limit in the column reader start again with the row reader.
+A reader of rows declares its longest row. A load that exceeds a limit in the column reader, of Arrow or of Parquet, starts again with the row reader.
 
 ## Failed attempts
 
@@ -25,8 +25,8 @@ None.
 
 ## Cost
 
-None.
+Such a load reads its input twice, and cleanup removes the files of the first pass. The column reader measures its first batch twice. Not measured.
 
 ## Tests
 
-`InputMemoryTest.readsLongValuesInDifferentRowsOfManyColumns` is expected to fail.
+`InputMemoryTest.readsLongValuesInDifferentRowsOfManyColumns` and both cases of `stagesLongValuesInDifferentRowsOfManyColumns` failed without the fix.

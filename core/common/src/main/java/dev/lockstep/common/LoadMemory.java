@@ -56,6 +56,12 @@ public final class LoadMemory {
     }
   }
 
+  /** Forgets all declarations, after the load has dropped what it held. It keeps its grant. */
+  public void clearDeclarations() {
+    bytesByPurpose.clear();
+    declaredBytes = 0;
+  }
+
   /** Declares that the load occupies a thread for long, however little memory it needs. */
   public void markLarge() {
     if (grant != null) {

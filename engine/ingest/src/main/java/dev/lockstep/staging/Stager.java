@@ -42,6 +42,8 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 
 /**
  * Stages the files of one commit attempt. Thread-safe.
@@ -172,6 +174,13 @@ public final class Stager {
       // The row path names the row of a bad value, and ignores unused dictionary entries.
       // The message can quote a value, so it is not logged.
       LOG.info("loading row by row after {}", e.getClass().getSimpleName());
+    } catch (LockstepException e) {
+      // The columns hold their longest values at once, even if those are in different rows.
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+      LOG.info("loading row by row after code={}", e.getCode());
+      LoadMemory.getCurrent().clearDeclarations();
     }
     return stageRowByRow(schema, source);
   }

@@ -28,6 +28,19 @@ import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.lockstep.common.ErrorCode;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.staging.Stager;
+import dev.lockstep.staging.StagedFile;
+import dev.lockstep.storage.InMemoryObjectStore;
 
 /** What readers declare to the memory budget of a node with the least supported heap. */
 class InputMemoryTest {
@@ -84,9 +97,6 @@ class InputMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-long-values-of-many-columns-refused.md",
-      withExceptions = LockstepException.class)
   void readsLongValuesInDifferentRowsOfManyColumns() throws IOException {
     int count = 40;
     RowSource source =
@@ -98,6 +108,43 @@ class InputMemoryTest {
 
     assertThat(budget.getLoadQueue().runLoad(() -> {}, () -> TestInput.computeFingerprint(source)))
         .isEqualTo(TestInput.computeFingerprint(source));
+  }
+
+  /** With 40 columns the reader's declaration exceeds the limit, and with 14 the pipeline's. */
+  @ParameterizedTest
+  @ValueSource(ints = {14, 40})
+  void stagesLongValuesInDifferentRowsOfManyColumns(int count, @TempDir Path directory)
+      throws IOException {
+    RowSource source =
+        encodeIndexes(
+            List.of("a".repeat(10 << 20), "b"),
+            count,
+            count,
+            (column, row) -> column == row ? 0 : 1);
+    TableSchema schema =
+        TestInput.createSchema(
+            IntStream.range(0, count).mapToObj("c%d VARCHAR"::formatted).toArray(String[]::new));
+    Stager stager =
+        new Stager(
+            new InMemoryObjectStore(), new StagingPrefix("0123456789"), directory, new Random(1));
+
+    List<StagedFile> files =
+        budget.getLoadQueue().runLoad(() -> {}, () -> stager.stageRows(schema, source));
+
+    assertThat(files.stream().mapToLong(staged -> staged.file().rowCount()).sum()).isEqualTo(count);
+    assertThat(files.stream().mapToLong(staged -> staged.file().decodedBytes()).sum())
+        .isEqualTo(count * ((10L << 20) + count - 1 + count * DataFile.BYTES_PER_VALUE));
+  }
+
+  @Test
+  void refusesLongValuesInOneRow() throws IOException {
+    RowSource source =
+        encodeIndexes(List.of("a".repeat(10 << 20), "b"), 40, 2, (_, row) -> 1 - row);
+
+    assertThatThrownBy(
+            () ->
+                budget.getLoadQueue().runLoad(() -> {}, () -> TestInput.computeFingerprint(source)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
   }
 
   /** Returns one Arrow batch whose columns share a dictionary of {@code entries}. */

@@ -86,6 +86,7 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
     try {
       ArrowCursor firstBatch = stream.readBatch();
       if (firstBatch != null && hasAllColumns(stream, firstBatch, schema)) {
+        stream.startReadingByColumn();
         reader = new ArrowColumnReader(firstBatch, stream, schema, options);
       }
       return Optional.ofNullable(reader);

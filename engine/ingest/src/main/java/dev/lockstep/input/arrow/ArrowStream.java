@@ -34,7 +34,10 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
   private @Nullable ArrowStreamReader reader;
   private @Nullable ArrowCursor cursor;
   private long earlierRowCount;
-  private long maxRowBytes;
+  private boolean isReadByColumn;
+
+  /** The most bytes of the current batch's values that its reader holds at once. */
+  private long heldValueBytes;
 
   public ArrowStream(InputFile file) {
     this.file = file;
@@ -68,11 +71,22 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
           earlierRowCount = getRowNumber();
           cursor = null;
           ValueVectorUtility.validate(reader.getVectorSchemaRoot());
-          maxRowBytes = BatchMemory.measureLongestValues(reader.getVectorSchemaRoot(), reader);
-          BatchMemory.reserveBatch(allocator.getAllocatedMemory(), maxRowBytes);
+          reserveBatch();
           cursor = new ArrowCursor(reader.getVectorSchemaRoot(), reader);
           return cursor;
         });
+  }
+
+  /** Reserves the memory of a column reader, for the current batch and all later ones. */
+  void startReadingByColumn() throws IOException {
+    isReadByColumn = true;
+    reserveBatch();
+  }
+
+  private void reserveBatch() throws IOException {
+    BatchMemory memory = new BatchMemory(requireNonNull(reader).getVectorSchemaRoot(), reader);
+    heldValueBytes = isReadByColumn ? memory.measureLongestValues() : memory.measureLongestRow();
+    BatchMemory.reserveBatch(allocator.getAllocatedMemory(), heldValueBytes);
   }
 
   /** Valid after the first read. */
@@ -91,7 +105,7 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
     translateErrors(
         () -> {
           for (ArrowCursor batch = readBatch(); batch != null; batch = readBatch()) {
-            if (maxRowBytes <= MAX_PARALLEL_ROW_BYTES) {
+            if (heldValueBytes <= MAX_PARALLEL_ROW_BYTES) {
               ArrowFingerprints.addBatch(batch, fingerprint);
             } else {
               ArrowFingerprints.addRows(batch, batch.getRowCount(), fingerprint);

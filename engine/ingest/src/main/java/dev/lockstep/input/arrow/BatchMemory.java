@@ -11,6 +11,9 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.Dictionary;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /** Reserves the memory that the reader of a record batch holds. */
 final class BatchMemory {
@@ -20,54 +23,78 @@ final class BatchMemory {
   /** A value is copied from its vector, and then decoded or buffered. */
   private static final int VALUE_COPY_COUNT = 2;
 
-  private BatchMemory() {}
+  private final int rowCount;
 
-  /** {@code maxRowBytes} is the result of {@link #measureLongestValues}. */
-  static void reserveBatch(long batchBytes, long maxRowBytes) {
+  /** For each column of text or bytes, the length of the value in a row. */
+  private final List<IntUnaryOperator> columnLengths;
+
+  BatchMemory(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
+    this.rowCount = batch.getRowCount();
+    this.columnLengths =
+        batch.getFieldVectors().stream()
+            .flatMap(vector -> findLengths(vector, dictionaries).stream())
+            .toList();
+  }
+
+  /** Reserves a batch of {@code batchBytes}, of which the reader copies {@code valueBytes} at once. */
+  static void reserveBatch(long batchBytes, long valueBytes) {
     LoadMemory.getCurrent()
         .reserveBytes(
             LoadMemory.Purpose.INPUT,
-            Math.max(
-                Math.min(batchBytes, MAX_COUNTED_BATCH_BYTES), VALUE_COPY_COUNT * maxRowBytes));
+            Math.max(Math.min(batchBytes, MAX_COUNTED_BATCH_BYTES), VALUE_COPY_COUNT * valueBytes));
   }
 
   /** Returns the sum of the columns' longest values, which a column reader can hold at once. */
-  static long measureLongestValues(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
-    return batch.getFieldVectors().stream()
-        .mapToLong(vector -> measureLongestValue(vector, dictionaries))
+  long measureLongestValues() {
+    return columnLengths.stream()
+        .mapToLong(lengths -> IntStream.range(0, rowCount).map(lengths).max().orElse(0))
         .sum();
   }
 
-  private static long measureLongestValue(ValueVector vector, DictionaryProvider dictionaries) {
-    IntStream rows = IntStream.range(0, vector.getValueCount());
+  long measureLongestRow() {
+    long maxRowBytes = 0;
+    for (int row = 0; row < rowCount && !columnLengths.isEmpty(); row++) {
+      long rowBytes = 0;
+      for (IntUnaryOperator lengths : columnLengths) {
+        rowBytes += lengths.applyAsInt(row);
+      }
+      maxRowBytes = Math.max(maxRowBytes, rowBytes);
+    }
+    return maxRowBytes;
+  }
+
+  private static Optional<IntUnaryOperator> findLengths(
+      ValueVector vector, DictionaryProvider dictionaries) {
     DictionaryEncoding encoding = vector.getField().getDictionary();
     Dictionary dictionary = encoding == null ? null : dictionaries.lookup(encoding.getId());
     if (dictionary == null || !(vector instanceof BaseIntVector indexes)) {
-      return measureLongestValue(vector, rows);
+      return findLengths(vector);
     }
     ValueVector entries = dictionary.getVector();
-    // The cursor reports an index outside the dictionary.
-    return measureLongestValue(
-        entries,
-        rows.filter(row -> !vector.isNull(row))
-            .mapToLong(indexes::getValueAsLong)
-            .filter(index -> index >= 0 && index < entries.getValueCount())
-            .mapToInt(Math::toIntExact));
+    return findLengths(entries)
+        .map(
+            lengths ->
+                row -> {
+                  long index = vector.isNull(row) ? -1 : indexes.getValueAsLong(row);
+                  // The cursor reports an index outside the dictionary.
+                  return index >= 0 && index < entries.getValueCount()
+                      ? lengths.applyAsInt((int) index)
+                      : 0;
+                });
   }
 
-  private static long measureLongestValue(ValueVector vector, IntStream indexes) {
+  private static Optional<IntUnaryOperator> findLengths(ValueVector vector) {
     return switch (vector) {
-      case ExtensionTypeVector<?> extension ->
-          measureLongestValue(extension.getUnderlyingVector(), indexes);
-      case FixedSizeBinaryVector binaries -> binaries.getByteWidth();
-      // A longer value is refused before it is copied.
+      case ExtensionTypeVector<?> extension -> findLengths(extension.getUnderlyingVector());
+      case FixedSizeBinaryVector binaries -> Optional.of(_ -> binaries.getByteWidth());
       case VariableWidthFieldVector values ->
-          indexes
-              .map(values::getValueLength)
-              .filter(length -> length <= ArrowCursor.MAX_VALUE_BYTES)
-              .max()
-              .orElse(0);
-      default -> 0;
+          Optional.of(
+              index -> {
+                int length = values.getValueLength(index);
+                // A longer value is refused before it is copied.
+                return length <= ArrowCursor.MAX_VALUE_BYTES ? length : 0;
+              });
+      default -> Optional.empty();
     };
   }
 }
