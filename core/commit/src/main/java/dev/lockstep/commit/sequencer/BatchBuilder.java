@@ -279,7 +279,7 @@ final class BatchBuilder {
   private CompletableFuture<SequencerResponse> recordCommit(
       OpenIntent intent, Proposal.Commit commit, long version) {
     writeLog.addCommit(version, commit.writes());
-    summaryWriter.addWrites(commit.summarizedWrites());
+    summaryWriter.addWrites(commit.changeSet(), commit.summarizedWrites());
     latestPublication = batch.getPublication();
     renewedRefusals.addAll(intent.getEarlierRefusals());
     return recordOutcome(intent, new Outcome.Committed(version));

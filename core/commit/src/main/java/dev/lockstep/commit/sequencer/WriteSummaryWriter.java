@@ -42,6 +42,7 @@ final class WriteSummaryWriter {
   private final List<Link> links = new ArrayList<>();
 
   private long startVersion;
+  private boolean hasCheckpoint;
   private @Nullable NodeRef partialSummary;
 
   /** Continues the chain of {@code head}. */
@@ -73,7 +74,8 @@ final class WriteSummaryWriter {
   }
 
   /** Must be called for every commit. */
-  void addWrites(List<TableWrites> commitWrites) {
+  void addWrites(ChangeSet changeSet, List<TableWrites> commitWrites) {
+    hasCheckpoint |= changeSet.changes().stream().anyMatch(Change.Checkpoint.class::isInstance);
     for (TableWrites writes : commitWrites) {
       TableWrites.Builder union = writesByTableId.get(writes.getTableId());
       if (union == null) {
@@ -89,8 +91,10 @@ final class WriteSummaryWriter {
     WriteSummaryRecord.Builder summary =
         WriteSummaryRecord.newBuilder().setStartVersion(startVersion).setEndVersion(endVersion);
     writesByTableId.values().forEach(summary::addTables);
+    // Without the end at a checkpoint, an idle head would keep the hashes of deleted keys forever.
     boolean isFull =
-        endVersion - startVersion >= FULL_VERSION_COUNT
+        (hasCheckpoint && !writesByTableId.isEmpty())
+            || endVersion - startVersion >= FULL_VERSION_COUNT
             || summary.getTablesList().stream().mapToInt(TableWrites::getSerializedSize).sum()
                 >= FULL_BYTES;
     for (Link link : isFull ? links : links.stream().limit(1).toList()) {
@@ -103,6 +107,7 @@ final class WriteSummaryWriter {
     }
     NodeRef ref = writer.write(WriteSummary.CODEC, summary.build());
     partialSummary = isFull ? null : ref;
+    hasCheckpoint = false;
     if (isFull) {
       if (links.size() == MAX_LINK_COUNT) {
         links.removeLast();

@@ -11,10 +11,12 @@ import java.time.Duration;
 
 /**
  * Retires old metadata packs by having the sequencer copy what survives in them. It waits until a
- * pack is old enough for most of its nodes to be superseded, and rewrites checkpoints only once
- * half of their bytes are garbage, so its cost follows the garbage and not the live metadata.
+ * pack is old enough for most of its nodes to be superseded. It rewrites checkpoints once half of
+ * their bytes are garbage, and when {@link ErasureSchedule} says that they may hold deleted values.
  */
 public final class Checkpointer {
+  static final String MESSAGE = "checkpoint";
+
   /**
    * A checkpoint and its cleanup write a few packs themselves. Tolerating this many lets an idle
    * warehouse come to rest.
@@ -29,6 +31,7 @@ public final class Checkpointer {
 
   private final MaintenanceContext context;
   private final MaintenanceMetrics metrics;
+  private final ErasureSchedule erasure;
   private Duration packAge;
   private PointerTimeline timeline;
   private long packsBefore;
@@ -37,6 +40,7 @@ public final class Checkpointer {
   public Checkpointer(MaintenanceContext context, MaintenanceMetrics metrics) {
     this.context = context;
     this.metrics = metrics;
+    this.erasure = new ErasureSchedule(context);
     this.packAge = context.getIntervalPolicy().getRotationInterval();
     this.timeline = new PointerTimeline(context.scheduler(), packAge);
   }
@@ -50,6 +54,7 @@ public final class Checkpointer {
     }
     RootPointer pointer = context.heads().readFromCatalog();
     timeline.record(pointer);
+    pointer = startErasureIfDue(pointer);
     LedgerSummary ledger = context.openLedger(pointer).getSummary();
     advanceTargets(pointer.head(), ledger);
     boolean hasPacksToDrop =
@@ -57,11 +62,33 @@ public final class Checkpointer {
     for (int i = 0;
         i < MAX_COMMITS_PER_STEP && (hasPacksToDrop || needsRelocation(pointer.head()));
         i++) {
-      context.commitChange(new Change.Checkpoint(packsBefore, checkpointsBefore), "checkpoint");
-      metrics.checkpointCount.increment();
-      pointer = context.heads().readFromCatalog();
+      pointer = commitCheckpoint();
       hasPacksToDrop = false;
     }
+  }
+
+  private RootPointer commitCheckpoint() {
+    context.commitChange(new Change.Checkpoint(packsBefore, checkpointsBefore), MESSAGE);
+    metrics.checkpointCount.increment();
+    return context.heads().readFromCatalog();
+  }
+
+  /** Returns the latest pointer. A node that died by some pack is in no later object. */
+  private RootPointer startErasureIfDue(RootPointer latest) {
+    RootPointer old = timeline.findPointerOlderThan(packAge).orElse(null);
+    if (old == null || !erasure.isDue(old.version(), latest, packAge)) {
+      return latest;
+    }
+    packsBefore = Math.max(packsBefore, old.getSequence() + 1);
+    checkpointsBefore = Math.max(checkpointsBefore, old.getSequence() + 1);
+    RootPointer pointer = commitCheckpoint();
+    // Each pack up to this commit has repeated the hashes of the last writes. After a later change
+    // of data, the next erasure retires them.
+    if (!erasure.hasDataCommit(old.version(), pointer.version(), pointer)) {
+      packsBefore = pointer.getSequence() + 1;
+    }
+    erasure.recordStart(old.version());
+    return pointer;
   }
 
   private void advanceTargets(NodeRef head, LedgerSummary ledger) {
@@ -70,7 +97,7 @@ public final class Checkpointer {
     // A pack with files is never tolerated, because it would keep deleted rows in the store.
     if (oldSequence - ledger.oldestPack() >= MAX_IDLE_PACKS
         || ledger.oldestPackWithFiles() <= oldSequence) {
-      packsBefore = oldSequence + 1;
+      packsBefore = Math.max(packsBefore, oldSequence + 1);
       // A small, quiet warehouse can afford to leave no dead checkpoint behind.
       boolean quiet = head.pack().sequence() - oldSequence <= MAX_IDLE_PACKS;
       if (quiet && head.checkpointBytes() <= MAX_QUIET_REWRITE_BYTES) {

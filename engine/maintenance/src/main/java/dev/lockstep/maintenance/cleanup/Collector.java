@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * <p>Any error ends the pass.
  */
 public final class Collector {
+  public static final String EXPIRE_MESSAGE = "expire versions";
+  public static final String RELEASE_MESSAGE = "release expired objects";
+
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
   /** One DeleteObjects request, and about a millisecond in the sequencer's serial section. */
@@ -70,10 +73,10 @@ public final class Collector {
     while (!garbage.isEmpty()) {
       List<Range<Long>> versions = listExpiredVersions(retained);
       if (countVersions(versions) == MAX_VERSIONS_PER_COMMIT) {
-        context.commitChange(new Change.Expire(versions, List.of()), "expire versions");
+        context.commitChange(new Change.Expire(versions, List.of()), EXPIRE_MESSAGE);
         continue;
       }
-      if (!context.commitChange(new Change.Expire(versions, garbage), "release expired objects")) {
+      if (!context.commitChange(new Change.Expire(versions, garbage), RELEASE_MESSAGE)) {
         return report;
       }
       report = report.merge(toReport(garbage));

@@ -31,10 +31,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import com.google.common.primitives.Ints;
+import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.filter.Value;
 
 /** No object keeps a deleted value after its rewrite and the retention period. */
 class ErasureTest {
-  private static final String JOURNAL = "journal/bug-deleted-value-stays-in-store.md";
+  /** The promised 1.3 periods, and a step of 1/12 for each of the three jobs that follow another. */
+  private static final Duration ERASURE_TIME = RETENTION.multipliedBy(19).dividedBy(12);
+
   private static final String SECRET = "erased@example.com";
 
   /** Column bounds keep only a prefix of this value. */
@@ -127,7 +134,6 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void erasesValueThatCheckpointCopiedInBounds() {
     warehouse.writeRows(drivers, List.of(createRow(1, 1L, SECRET)));
     // Above 1 MiB of live metadata, a checkpoint is rewritten only once half of it is garbage.
@@ -139,6 +145,41 @@ class ErasureTest {
     warehouse.passTime(RETENTION);
 
     assertErased();
+  }
+
+  @Test
+  void erasesConditionOfDeleteInLastPacks() {
+    warehouse.passTime(RETENTION.multipliedBy(3));
+    TableName sessions = createLargeTable(/* keyed= */ false);
+    warehouse.passTime(RETENTION.multipliedBy(3));
+    warehouse.deleteRows(sessions, "payload <> '%s'".formatted(SECRET));
+    checkState(!listKeysWithSecret().isEmpty(), "no object has the condition");
+    warehouse.compactFully();
+
+    warehouse.passTime(ERASURE_TIME);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void erasesKeyHashOfIdleHead() {
+    KeyHashes hashes =
+        KeyHashes.of(IntStream.of(KeyHashes.hashKey(List.of(Value.ofLong(1))))).orElseThrow();
+    byte[] storedHash = Ints.toByteArray(Integer.reverseBytes(hashes.stream().sum()));
+    warehouse.commit(
+        stager -> {
+          var write =
+              (Change.WriteRows)
+                  warehouse.stageRows(stager, drivers, List.of(createRow(1, 1L, LONG_VALUE)));
+          return List.of(new Change.WriteRows(write.target(), write.contents(), hashes));
+        });
+    checkState(!listKeysWith(storedHash).isEmpty(), "no object has the hash");
+    // A delete by a condition in the same summary would remove the hashes of its table.
+    warehouse.commit(_ -> List.of(new Change.DropTable(TableTarget.of(warehouse.getTable(drivers)))));
+
+    warehouse.passTime(ERASURE_TIME);
+
+    assertThat(listKeysWith(storedHash)).isEmpty();
   }
 
   private static Change stageKeyDelete(Stager stager, Table table) {
@@ -157,14 +198,18 @@ class ErasureTest {
     warehouse.compactFully();
     checkState(warehouse.getTable(drivers).countFiles() == 0, "the row was not rewritten");
 
-    warehouse.passTime(RETENTION.multipliedBy(3));
+    warehouse.passTime(ERASURE_TIME);
 
     assertThat(listKeysWithSecret()).isEmpty();
   }
 
   private List<String> listKeysWithSecret() {
+    return listKeysWith(SECRET.getBytes(UTF_8));
+  }
+
+  private List<String> listKeysWith(byte[] content) {
     return warehouse.listKeys("").stream()
-        .filter(key -> Bytes.indexOf(warehouse.objects.getObject(key), SECRET.getBytes(UTF_8)) >= 0)
+        .filter(key -> Bytes.indexOf(warehouse.objects.getObject(key), content) >= 0)
         .toList();
   }
 }

@@ -1,0 +1,78 @@
+package dev.lockstep.maintenance.checkpoint;
+
+import com.google.common.collect.Comparators;
+import dev.lockstep.format.root.CommitInfo;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.format.root.VersionIndex;
+import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.maintenance.cleanup.Collector;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * Decides when all old metadata objects are rewritten. Their dead nodes can hold deleted values, in
+ * bounds, conditions and hashes, and nothing records which objects have any. See
+ * journal/bug-deleted-value-stays-in-store.md.
+ */
+final class ErasureSchedule {
+  /** Bounds the average rate of these copies, which pass through the sequencer. */
+  private static final long BYTES_PER_SECOND = 256 << 10;
+
+  /** Half of the day that compaction leaves of the promised 7 days. */
+  private static final Duration MAX_INTERVAL = Duration.ofHours(12);
+
+  /** These commits remove no value, so an idle warehouse comes to rest. */
+  private static final Set<String> CLEANUP_MESSAGES =
+      Set.of(Checkpointer.MESSAGE, Collector.EXPIRE_MESSAGE, Collector.RELEASE_MESSAGE);
+
+  private final MaintenanceContext context;
+
+  /** What died up to this version needs no further erasure. */
+  private long erasedVersion = -1;
+
+  /** Starts as true, because the progress of an earlier process is unknown. */
+  private boolean isPending = true;
+
+  private long lastStartNanos;
+
+  ErasureSchedule(MaintenanceContext context) {
+    this.context = context;
+    this.lastStartNanos = context.scheduler().getNanos();
+  }
+
+  /** Returns whether to erase what died up to {@code version} now. */
+  boolean isDue(long version, RootPointer latest, Duration minInterval) {
+    isPending = isPending || hasDataCommit(erasedVersion, version, latest);
+    if (!isPending) {
+      erasedVersion = Math.max(erasedVersion, version);
+      return false;
+    }
+    Duration copyTime = Duration.ofSeconds(latest.head().checkpointBytes() / BYTES_PER_SECOND);
+    Duration interval = Comparators.max(minInterval, Comparators.min(copyTime, MAX_INTERVAL));
+    return context.scheduler().hasElapsed(lastStartNanos, interval);
+  }
+
+  void recordStart(long version) {
+    erasedVersion = version;
+    isPending = false;
+    lastStartNanos = context.scheduler().getNanos();
+  }
+
+  /** Tests the versions after {@code startVersion}. One that has expired counts as such a commit. */
+  boolean hasDataCommit(long startVersion, long endVersion, RootPointer latest) {
+    VersionIndex index = new VersionIndex(context.nodes(), Head.read(context.nodes(), latest));
+    return !LongStream.rangeClosed(startVersion + 1, endVersion)
+        .allMatch(
+            version ->
+                index
+                    .findSnapshot(version)
+                    .filter(snapshot -> isCleanup(snapshot.getRootManifest().commit()))
+                    .isPresent());
+  }
+
+  private static boolean isCleanup(CommitInfo commit) {
+    return commit.maintenance() && CLEANUP_MESSAGES.contains(commit.message());
+  }
+}
