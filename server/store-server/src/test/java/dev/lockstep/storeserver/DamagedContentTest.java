@@ -25,9 +25,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Content files that change on a member's disk. */
 class DamagedContentTest {
+  /** The stored object, as an import names it. */
+  private static final String FOREIGN_KEY = "s3://bucket/a";
+
   @TempDir private Path directory;
   private TestCluster cluster;
   private ObjectStore store;
@@ -111,6 +115,36 @@ class DamagedContentTest {
     replaceDisk(2);
 
     assertThat(getContentFile(2)).hasSameBinaryContentAs(getContentFile(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3, false"})
+  void refusesDamagedImportWithoutBlockChecksums(int memberCount, boolean isReadFirst)
+      throws IOException {
+    storeObject(memberCount, 600_000);
+    cluster.restartWithOldDisks();
+    if (isReadFirst) {
+      assertThat(store.getObject(FOREIGN_KEY)).isEqualTo(content);
+    }
+    for (int index = 0; index < memberCount; index++) {
+      flipBit(index, 599_000);
+    }
+
+    assertThatThrownBy(() -> store.getRange(FOREIGN_KEY, 598_000, 2_000))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+    // The warehouse's own objects have the engine's checksums, and keep their intact parts.
+    assertThat(store.getRange("a", 0, 500_000)).isEqualTo(Arrays.copyOf(content, 500_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600_000, 17 << 20})
+  void servesTheIntactCopyOfAnImportWithoutBlockChecksums(int size) throws IOException {
+    storeObject(3, size);
+    cluster.restartWithOldDisks();
+    flipBit(0, size / 2);
+
+    assertThat(Arrays.equals(store.getObject(FOREIGN_KEY), content)).isTrue();
+    waitUntil("member 0 has repaired its copy", () -> hasIntactCopy(0));
   }
 
   /** Stores the object on every member, and opens a client of member 0. */

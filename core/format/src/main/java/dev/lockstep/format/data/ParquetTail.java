@@ -55,9 +55,9 @@ public final class ParquetTail {
     this.blockChecksums = blockChecksums;
     this.footer = footer;
     this.blockBytes =
-        requireNonNull(location.tail()).blockChecksums().isEmpty()
-            ? findBlockBytes(getBodyLength(), blockChecksums.remaining() / Integer.BYTES)
-            : getImportedBlockBytes(getBodyLength());
+        location.isImported()
+            ? getImportedBlockBytes(getBodyLength())
+            : findBlockBytes(getBodyLength(), blockChecksums.remaining() / Integer.BYTES);
   }
 
   /**
@@ -166,6 +166,12 @@ public final class ParquetTail {
             ? location.tail().blockChecksums().asReadOnlyByteBuffer().slice()
             : tail.slice(0, footerOffset);
     return new ParquetTail(location, blockChecksums, tail.slice(footerOffset, footerLength));
+  }
+
+  /** Returns what verifies the blocks of an imported file. It has no footer. */
+  public static ParquetTail ofImportedBlocks(FileLocation location) {
+    ByteBuffer checksums = requireNonNull(location.tail()).blockChecksums().asReadOnlyByteBuffer();
+    return new ParquetTail(location, checksums.slice(), ByteBuffer.allocate(0));
   }
 
   /** Returns a copy that only verifies blocks, and does not keep the footer in memory. */

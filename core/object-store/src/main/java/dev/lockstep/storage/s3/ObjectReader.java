@@ -25,6 +25,7 @@ import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 
 /** The GET and HEAD requests of {@link S3ObjectStore}. */
 final class ObjectReader {
@@ -160,11 +161,19 @@ final class ObjectReader {
   private <T> Optional<T> fetchObject(
       String key, @Nullable String range, boolean isHedged, BodyReader<T> reader) {
     Address address = location.resolveKey(key);
+    GetObjectRequest.Builder builder =
+        GetObjectRequest.builder().bucket(address.bucket()).key(address.key()).range(range);
+    // The engine may have no checksums for a foreign object, so the bundled store must verify it.
+    // Unlike checksumMode, the bare header does not change how the SDK treats the response.
+    if (StoreLocation.isAbsolute(key)) {
+      builder.overrideConfiguration(
+          configuration -> configuration.putHeader("x-amz-checksum-mode", "ENABLED"));
+    }
+    GetObjectRequest request = builder.build();
     RequestRunner.Attempt<Optional<T>> attempt =
         client -> {
           try (ResponseInputStream<GetObjectResponse> body =
-              client.getObject(
-                  request -> request.bucket(address.bucket()).key(address.key()).range(range))) {
+              client.getObject(request)) {
             return Optional.of(reader.readBody(body.response(), body));
           } catch (S3Exception e) {
             if (S3Errors.isNotFound(e)) {

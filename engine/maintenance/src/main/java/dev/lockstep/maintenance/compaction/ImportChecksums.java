@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import dev.lockstep.scan.file.OldImportChecksums;
 
 /** Gives block checksums to the files that were imported in format version 1. */
 final class ImportChecksums {
@@ -55,7 +56,28 @@ final class ImportChecksums {
         || !file.location().lacksBlockChecksums()) {
       return output;
     }
-    return new EntryContent.Rows(file.withLocation(describeObject(file.location(), store, stager)));
+    return new EntryContent.Rows(file.withLocation(ensureChecksums(file.location(), store, stager)));
+  }
+
+  /** Stores the checksums of those {@code inputs} that lack them, for the earlier versions. */
+  static void storeChecksums(List<FileEntry> inputs, ObjectStore store, Stager stager) {
+    for (FileEntry input : inputs) {
+      FileLocation file = FileWeights.getFile(input).location();
+      if (file.lacksBlockChecksums()) {
+        var _ = ensureChecksums(file, store, stager);
+      }
+    }
+  }
+
+  private static FileLocation ensureChecksums(FileLocation file, ObjectStore store, Stager stager) {
+    OldImportChecksums stored = new OldImportChecksums(store);
+    Optional<FileLocation> found = stored.findCheckedLocation(file);
+    if (found.isPresent()) {
+      return found.get();
+    }
+    FileLocation described = describeObject(file, store, stager);
+    stored.storeChecksums(described);
+    return described;
   }
 
   private static FileLocation describeObject(FileLocation file, ObjectStore store, Stager stager) {

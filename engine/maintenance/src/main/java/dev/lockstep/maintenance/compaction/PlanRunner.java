@@ -147,6 +147,9 @@ record PlanRunner(
       long version = queryContext.snapshot().getVersion();
       List<Change.Compact> changes = new ArrayList<>();
       for (CompactionPlan.Merge merge : plan.merges()) {
+        if (plan.readsInputs()) {
+          ImportChecksums.storeChecksums(merge.inputs(), context.store(), stager);
+        }
         List<EntryContent> outputs =
             new TableRewriter(
                     plan,

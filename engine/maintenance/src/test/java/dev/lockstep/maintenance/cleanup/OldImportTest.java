@@ -99,9 +99,6 @@ class OldImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-old-import-unchecked-in-old-versions.md",
-      withExceptions = AssertionError.class)
   void detectsDamageInAVersionFromBeforeMaintenance() {
     VersionSelector earlier = new VersionSelector.Exact(warehouse.getLatest().getVersion());
     warehouse.compactFully();
@@ -109,6 +106,34 @@ class OldImportTest {
     flipBit(new String(content, ISO_8859_1).indexOf("marker"));
 
     assertThatThrownBy(() -> warehouse.readRowsCold(earlier, table))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+  }
+
+  @Test
+  void detectsDamageInAVersionFromBeforeTheFileWasRewritten() {
+    VersionSelector earlier = new VersionSelector.Exact(warehouse.getLatest().getVersion());
+    warehouse.deleteRows(table, "id = 7");
+    warehouse.compactFully();
+    assertThat(warehouse.readRowsCold(earlier, table)).hasSize(20_000);
+    assertThat(warehouse.verify().problems()).isEmpty();
+
+    flipBit(new String(content, ISO_8859_1).indexOf("marker"));
+
+    assertThatThrownBy(() -> warehouse.readRowsCold(earlier, table))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+    assertThat(warehouse.verify().problems()).isNotEmpty();
+  }
+
+  /** This store, unlike the bundled one, does not compare the object with its ETag. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-import-changed-before-maintenance.md",
+      withExceptions = AssertionError.class)
+  void detectsChangeFromBeforeMaintenance() {
+    flipBit(new String(content, ISO_8859_1).indexOf("marker"));
+    warehouse.compact(warehouse.getLatest(), /* agedVersion= */ 0);
+
+    assertThatThrownBy(() -> warehouse.readRowsCold(LATEST, table))
         .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
   }
 

@@ -25,6 +25,11 @@ public record FileRange(FileLocation location, long start, long end, @Nullable P
         location, tail == null ? 0 : location.length() - tail.length(), location.length(), null);
   }
 
+  /** Returns this column chunk, verified by the block checksums of {@code checkedLocation}. */
+  FileRange withImportLocation(FileLocation checkedLocation) {
+    return new FileRange(checkedLocation, start, end, ParquetTail.ofImportedBlocks(checkedLocation));
+  }
+
   public boolean isWholeFile() {
     return location.tail() == null;
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import dev.lockstep.format.table.FileLocation;
 
 /** Reads ranges from the object store with few, bounded and shared requests. Thread-safe. */
 final class RangeFetcher {
@@ -50,6 +51,7 @@ final class RangeFetcher {
       FileRange range, FetchMode mode, String name, CompletableFuture<byte[]> content) {}
 
   private final ObjectStore store;
+  private final OldImportChecksums oldImports;
   private final Function<FileRange, Optional<byte[]>> cacheReader;
   private final CacheWriter cacheWriter;
   private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
@@ -61,6 +63,7 @@ final class RangeFetcher {
       Function<FileRange, Optional<byte[]>> cacheReader,
       CacheWriter cacheWriter) {
     this.store = store;
+    this.oldImports = new OldImportChecksums(store);
     this.cacheReader = cacheReader;
     this.cacheWriter = cacheWriter;
   }
@@ -135,15 +138,26 @@ final class RangeFetcher {
     try {
       byte[] bytes =
           readObject(members.getFirst().range().location().objectKey(), start, length, isBulk);
-      members.forEach(member -> completeRange(member, bytes, start));
+      Map<FileLocation, Optional<FileLocation>> checkedLocations = new HashMap<>();
+      for (PendingRange member : members) {
+        FileRange range = member.range();
+        if (range.blocks() != null && range.location().lacksBlockChecksums()) {
+          range =
+              checkedLocations
+                  .computeIfAbsent(range.location(), oldImports::findCheckedLocation)
+                  .map(range::withImportLocation)
+                  .orElse(range);
+        }
+        completeRange(member, range, bytes, start);
+      }
     } catch (RuntimeException | Error e) {
       members.forEach(member -> failRange(member, e));
     }
   }
 
-  private void completeRange(PendingRange member, byte[] bytes, long objectOffset) {
+  private void completeRange(PendingRange member, FileRange checkedRange, byte[] bytes, long objectOffset) {
     try {
-      byte[] content = member.range().extractContent(bytes, objectOffset);
+      byte[] content = checkedRange.extractContent(bytes, objectOffset);
       cacheWriter.writeContent(member.range(), content, member.mode());
       publishContent(member, content);
     } catch (RuntimeException e) {

@@ -21,8 +21,9 @@ public final class ContentChecksums {
   /** Bounds the size of a register. Part of the disk format, like {@link #MIN_BLOCK_BYTES}. */
   private static final int MAX_BLOCK_COUNT = 1024;
 
-  /** A multipart ETag depends on the part size, which is not stored. The engine uses this one. */
-  private static final long ENGINE_PART_BYTES = 16 << 20;
+  /** A multipart ETag depends on the part size, which is not stored. These are the usual ones. */
+  private static final List<Long> PART_SIZES =
+      List.of(16L << 20, 8L << 20, 5L << 20, 10L << 20, 64L << 20, 128L << 20);
 
   private ContentChecksums() {}
 
@@ -58,12 +59,28 @@ public final class ContentChecksums {
     if (!version.getEtag().contains("-")) {
       return content.hash(MD5).toString().equals(version.getEtag());
     }
-    Hasher hasher = MD5.newHasher();
-    long partCount = Math.ceilDiv(version.getSize(), ENGINE_PART_BYTES);
-    for (long index = 0; index < partCount; index++) {
-      ByteSource part = content.slice(index * ENGINE_PART_BYTES, ENGINE_PART_BYTES);
-      hasher.putBytes(part.hash(MD5).asBytes());
+    int partCount = getPartCount(version);
+    for (long partBytes : partCount == 1 ? List.of(version.getSize()) : PART_SIZES) {
+      if (Math.ceilDiv(version.getSize(), partBytes) == partCount) {
+        Hasher hasher = MD5.newHasher();
+        for (long index = 0; index < partCount; index++) {
+          hasher.putBytes(content.slice(index * partBytes, partBytes).hash(MD5).asBytes());
+        }
+        if (version.getEtag().equals(hasher.hash() + "-" + partCount)) {
+          return true;
+        }
+      }
     }
-    return version.getEtag().equals(hasher.hash() + "-" + partCount);
+    return false;
+  }
+
+  /** Returns whether a copy that does not match the ETag is certainly damaged. */
+  public static boolean hasConclusiveEtag(ObjectVersion version) {
+    return getPartCount(version) == 1;
+  }
+
+  private static int getPartCount(ObjectVersion version) {
+    int separatorIndex = version.getEtag().indexOf('-');
+    return separatorIndex < 0 ? 1 : Integer.parseInt(version.getEtag().substring(separatorIndex + 1));
   }
 }

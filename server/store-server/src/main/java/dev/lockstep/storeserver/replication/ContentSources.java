@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import com.google.common.io.ByteSource;
+import java.io.EOFException;
 
 /** The copies of one version's content. A member whose copy is bad is asked to replace it. */
 final class ContentSources {
@@ -77,6 +79,60 @@ final class ContentSources {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns the block checksums of a copy that matches the ETag, for a version that has none. They
+   * are empty if the ETag cannot tell whether a copy is intact.
+   */
+  List<Integer> deriveChecksums() throws DamagedContentException {
+    boolean hasDamagedCopy = false;
+    boolean hasFailedMember = false;
+    for (Member member : members) {
+      try {
+        ByteSource copy = new Copy(member, 0, version.getSize());
+        // In this order, damage between the two reads cannot pass for content.
+        List<Integer> checksums = ContentChecksums.computeChecksums(copy, version.getSize());
+        if (ContentChecksums.isIntact(version, copy)) {
+          return checksums;
+        }
+        hasDamagedCopy = true;
+        reportBadCopy(member);
+      } catch (IOException | RuntimeException e) {
+        hasFailedMember = true;
+        reportFailure(member, e);
+      }
+    }
+    if (hasDamagedCopy && !ContentChecksums.hasConclusiveEtag(version)) {
+      return List.of();
+    }
+    if (hasFailedMember) {
+      throw createUnavailableError();
+    }
+    throw new DamagedContentException(version.getId());
+  }
+
+  /** A range of one member's copy. */
+  private final class Copy extends ByteSource {
+    private final Member member;
+    private final long offset;
+    private final long length;
+
+    Copy(Member member, long offset, long length) {
+      this.member = member;
+      this.offset = offset;
+      this.length = length;
+    }
+
+    @Override
+    public InputStream openStream() throws IOException {
+      return openCopy(member, offset, length).orElseThrow(EOFException::new);
+    }
+
+    @Override
+    public ByteSource slice(long sliceOffset, long maxLength) {
+      return new Copy(member, offset + sliceOffset, Math.min(maxLength, length - sliceOffset));
+    }
   }
 
   StagedContent fetchUnverifiedContent(ContentFiles files) throws IOException {

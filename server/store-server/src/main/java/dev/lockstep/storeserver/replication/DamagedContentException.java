@@ -9,4 +9,8 @@ public final class DamagedContentException extends IOException {
         "every copy of version %s is damaged in the block at offset=%d"
             .formatted(versionId, offset));
   }
+
+  DamagedContentException(String versionId) {
+    super("no copy of version %s matches its ETag".formatted(versionId));
+  }
 }

@@ -15,6 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import java.util.concurrent.ExecutionException;
+import dev.lockstep.storeserver.disk.ContentChecksums;
 
 /** The whole store as one ordered map with linearizable keys. Any member serves any key. */
 public final class Keyspace {
@@ -25,12 +33,24 @@ public final class Keyspace {
 
   private static final int MAX_PAGE_SIZE = 1024;
 
+  private static final int MAX_DERIVED_CHECKSUM_BYTES = 32 << 20;
+  private static final int BYTES_PER_CACHE_ENTRY = 200;
+
   /** An existing key and its current version. */
   public record ListedObject(ByteString key, ObjectVersion version) {}
 
   private final Topology topology;
   private final List<Shard> shards;
   private final Striped<Lock> writeLocks = Striped.lazyWeakLock(WRITE_LOCK_COUNT);
+
+  /** By version id. */
+  private final Cache<String, List<Integer>> derivedChecksums =
+      CacheBuilder.newBuilder()
+          .maximumWeight(MAX_DERIVED_CHECKSUM_BYTES)
+          .weigher(
+              (String _, List<Integer> checksums) ->
+                  BYTES_PER_CACHE_ENTRY + Integer.BYTES * checksums.size())
+          .build();
 
   Keyspace(Topology topology, List<Shard> shards) {
     this.topology = topology;
@@ -57,8 +77,33 @@ public final class Keyspace {
    * with {@link DamagedContentException} if no copy is intact.
    */
   public InputStream openContent(ByteString key, ObjectVersion version, long offset, long length) {
-    return new ContentSources(getShard(key).getMembers(), topology.getShardIndex(key), key, version)
-        .openContent(offset, length);
+    return createSources(key, version).openContent(offset, length);
+  }
+
+  /**
+   * Returns {@code version} with block checksums. For a version of an earlier release, the first
+   * call reads a whole copy and compares it with the ETag.
+   */
+  public ObjectVersion addChecksums(ByteString key, ObjectVersion version) throws IOException {
+    if (ContentChecksums.hasChecksums(version)) {
+      return version;
+    }
+    try {
+      List<Integer> checksums =
+          derivedChecksums.get(
+              version.getId(),
+              () -> Ints.asList(Ints.toArray(createSources(key, version).deriveChecksums())));
+      return version.toBuilder().addAllBlockChecksums(checksums).build();
+    } catch (ExecutionException | UncheckedExecutionException e) {
+      Throwable cause = requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private ContentSources createSources(ByteString key, ObjectVersion version) {
+    return new ContentSources(getShard(key).getMembers(), topology.getShardIndex(key), key, version);
   }
 
   /** Lazily lists the objects that start with {@code prefix}, from {@code startKey} inclusive. */

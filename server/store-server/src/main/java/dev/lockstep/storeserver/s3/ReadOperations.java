@@ -66,6 +66,9 @@ final class ReadOperations {
       headers.put(HttpHeader.CONTENT_LENGTH, range.length());
       return;
     }
+    if ("ENABLED".equals(request.findHeader("x-amz-checksum-mode"))) {
+      version = keyspace.addChecksums(exchange.getObjectKey(), version);
+    }
     // The status is sent with the first bytes, so damage must be found before them.
     try (InputStream head =
         keyspace.openContent(
