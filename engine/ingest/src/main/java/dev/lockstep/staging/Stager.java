@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LoadMemory;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.ParquetTail;
@@ -42,8 +44,6 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 
 /**
  * Stages the files of one commit attempt. Thread-safe.

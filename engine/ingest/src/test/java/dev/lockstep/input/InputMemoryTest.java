@@ -2,15 +2,24 @@ package dev.lockstep.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
-import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.staging.RowSource;
+import dev.lockstep.staging.StagedFile;
+import dev.lockstep.staging.Stager;
+import dev.lockstep.storage.InMemoryObjectStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
@@ -27,20 +36,9 @@ import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.lockstep.common.ErrorCode;
-import java.nio.file.Path;
-import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.data.StagingPrefix;
-import dev.lockstep.staging.Stager;
-import dev.lockstep.staging.StagedFile;
-import dev.lockstep.storage.InMemoryObjectStore;
 
 /** What readers declare to the memory budget of a node with the least supported heap. */
 class InputMemoryTest {

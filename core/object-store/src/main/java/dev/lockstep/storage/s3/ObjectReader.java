@@ -23,9 +23,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 
 /** The GET and HEAD requests of {@link S3ObjectStore}. */
 final class ObjectReader {
@@ -172,8 +172,7 @@ final class ObjectReader {
     GetObjectRequest request = builder.build();
     RequestRunner.Attempt<Optional<T>> attempt =
         client -> {
-          try (ResponseInputStream<GetObjectResponse> body =
-              client.getObject(request)) {
+          try (ResponseInputStream<GetObjectResponse> body = client.getObject(request)) {
             return Optional.of(reader.readBody(body.response(), body));
           } catch (S3Exception e) {
             if (S3Errors.isNotFound(e)) {

@@ -1,6 +1,9 @@
 package dev.lockstep.input.arrow;
 
 import dev.lockstep.common.LoadMemory;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
@@ -11,9 +14,6 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.Dictionary;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.IntUnaryOperator;
 
 /** Reserves the memory that the reader of a record batch holds. */
 final class BatchMemory {
@@ -36,7 +36,9 @@ final class BatchMemory {
             .toList();
   }
 
-  /** Reserves a batch of {@code batchBytes}, of which the reader copies {@code valueBytes} at once. */
+  /**
+   * Reserves a batch of {@code batchBytes}, of which the reader copies {@code valueBytes} at once.
+   */
   static void reserveBatch(long batchBytes, long valueBytes) {
     LoadMemory.getCurrent()
         .reserveBytes(

@@ -11,6 +11,7 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Merge;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
+import dev.lockstep.scan.file.OldImportChecksums;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import dev.lockstep.scan.file.OldImportChecksums;
 
 /** Gives block checksums to the files that were imported in format version 1. */
 final class ImportChecksums {
@@ -56,7 +56,8 @@ final class ImportChecksums {
         || !file.location().lacksBlockChecksums()) {
       return output;
     }
-    return new EntryContent.Rows(file.withLocation(ensureChecksums(file.location(), store, stager)));
+    return new EntryContent.Rows(
+        file.withLocation(ensureChecksums(file.location(), store, stager)));
   }
 
   /** Stores the checksums of those {@code inputs} that lack them, for the earlier versions. */

@@ -8,12 +8,12 @@ import dev.lockstep.format.Checksums;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.scan.file.OldImportChecksums;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSuffix;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.zip.CRC32C;
-import dev.lockstep.scan.file.OldImportChecksums;
 
 /** Checks data files against their checksums. */
 final class FileVerifier {
@@ -61,11 +61,12 @@ final class FileVerifier {
           "%s has %d bytes, but had %d when it was imported"
               .formatted(file, suffix.objectSize(), file.length()));
     }
-    ParquetTail tail = ParquetTail.parse(
-        file.lacksBlockChecksums()
-            ? new OldImportChecksums(store).findCheckedLocation(file).orElse(file)
-            : file,
-        suffix.bytes());
+    ParquetTail tail =
+        ParquetTail.parse(
+            file.lacksBlockChecksums()
+                ? new OldImportChecksums(store).findCheckedLocation(file).orElse(file)
+                : file,
+            suffix.bytes());
     for (long offset = 0; offset < tail.getBodyLength(); offset += READ_BYTES) {
       int length = (int) Math.min(READ_BYTES, tail.getBodyLength() - offset);
       tail.verifyBlocks(offset, ByteBuffer.wrap(store.getRange(file.objectKey(), offset, length)));

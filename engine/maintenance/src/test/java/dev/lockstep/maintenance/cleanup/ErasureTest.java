@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
@@ -22,7 +25,9 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.staging.Stager;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,16 +35,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
-import dev.lockstep.format.filter.KeyHashes;
-import dev.lockstep.format.filter.Value;
 
 /** No object keeps a deleted value after its rewrite and the retention period. */
 class ErasureTest {
-  /** The promised 1.3 periods, and a step of 1/12 for each of the three jobs that follow another. */
+  /**
+   * The promised 1.3 periods, and a step of 1/12 for each of the three jobs that follow another.
+   */
   private static final Duration ERASURE_TIME = RETENTION.multipliedBy(19).dividedBy(12);
 
   private static final String SECRET = "erased@example.com";
@@ -175,7 +176,8 @@ class ErasureTest {
         });
     checkState(!listKeysWith(storedHash).isEmpty(), "no object has the hash");
     // A delete by a condition in the same summary would remove the hashes of its table.
-    warehouse.commit(_ -> List.of(new Change.DropTable(TableTarget.of(warehouse.getTable(drivers)))));
+    warehouse.commit(
+        _ -> List.of(new Change.DropTable(TableTarget.of(warehouse.getTable(drivers)))));
 
     warehouse.passTime(ERASURE_TIME);
 

@@ -27,7 +27,8 @@ public record FileRange(FileLocation location, long start, long end, @Nullable P
 
   /** Returns this column chunk, verified by the block checksums of {@code checkedLocation}. */
   FileRange withImportLocation(FileLocation checkedLocation) {
-    return new FileRange(checkedLocation, start, end, ParquetTail.ofImportedBlocks(checkedLocation));
+    return new FileRange(
+        checkedLocation, start, end, ParquetTail.ofImportedBlocks(checkedLocation));
   }
 
   public boolean isWholeFile() {

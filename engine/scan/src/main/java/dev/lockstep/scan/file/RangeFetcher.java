@@ -2,6 +2,7 @@ package dev.lockstep.scan.file;
 
 import com.google.common.primitives.Bytes;
 import dev.lockstep.common.Futures;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +16,6 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
-import dev.lockstep.format.table.FileLocation;
 
 /** Reads ranges from the object store with few, bounded and shared requests. Thread-safe. */
 final class RangeFetcher {
@@ -155,7 +155,8 @@ final class RangeFetcher {
     }
   }
 
-  private void completeRange(PendingRange member, FileRange checkedRange, byte[] bytes, long objectOffset) {
+  private void completeRange(
+      PendingRange member, FileRange checkedRange, byte[] bytes, long objectOffset) {
     try {
       byte[] content = checkedRange.extractContent(bytes, objectOffset);
       cacheWriter.writeContent(member.range(), content, member.mode());

@@ -81,6 +81,8 @@ public final class ContentChecksums {
 
   private static int getPartCount(ObjectVersion version) {
     int separatorIndex = version.getEtag().indexOf('-');
-    return separatorIndex < 0 ? 1 : Integer.parseInt(version.getEtag().substring(separatorIndex + 1));
+    return separatorIndex < 0
+        ? 1
+        : Integer.parseInt(version.getEtag().substring(separatorIndex + 1));
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.storeserver.replication;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -9,6 +10,7 @@ import dev.lockstep.storeserver.disk.StagedContent;
 import dev.lockstep.storeserver.proto.ContentRequest;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.ReplicaRequest;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Comparator;
@@ -16,8 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.io.ByteSource;
-import java.io.EOFException;
 
 /** The copies of one version's content. A member whose copy is bad is asked to replace it. */
 final class ContentSources {

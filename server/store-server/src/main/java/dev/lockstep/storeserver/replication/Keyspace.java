@@ -1,9 +1,17 @@
 package dev.lockstep.storeserver.replication;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Striped;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Futures;
+import dev.lockstep.storeserver.disk.ContentChecksums;
 import dev.lockstep.storeserver.disk.Keys;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
@@ -13,16 +21,9 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import com.google.common.base.Throwables;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
-import com.google.common.util.concurrent.UncheckedExecutionException;
-import java.util.concurrent.ExecutionException;
-import dev.lockstep.storeserver.disk.ContentChecksums;
 
 /** The whole store as one ordered map with linearizable keys. Any member serves any key. */
 public final class Keyspace {
@@ -103,7 +104,8 @@ public final class Keyspace {
   }
 
   private ContentSources createSources(ByteString key, ObjectVersion version) {
-    return new ContentSources(getShard(key).getMembers(), topology.getShardIndex(key), key, version);
+    return new ContentSources(
+        getShard(key).getMembers(), topology.getShardIndex(key), key, version);
   }
 
   /** Lazily lists the objects that start with {@code prefix}, from {@code startKey} inclusive. */
