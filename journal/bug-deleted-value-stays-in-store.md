@@ -1,25 +1,27 @@
-# A deleted value stays in a checkpoint after its rewrite and the retention period
+# A deleted value stayed in a checkpoint after its rewrite and the retention period
 
 - Ids: storage-8
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing stored rows
-- Known issue: A deleted value that is short enough to be in column bounds can stay in a checkpoint beyond the stated erasure time, until enough other metadata has become garbage.
 
 ## Symptom
 
 Six retention periods after a row was deleted and its table rewritten, its value was still in a checkpoint. For a value
-in a pack, see bug-pending-delete-keeps-pack.md.
+in a pack of files, see bug-pending-delete-keeps-pack.md.
 
 ## Cause
 
-Column bounds hold short values. A checkpoint that copied them is rewritten only with 8 old packs in a small, quiet
-warehouse, or once half of all checkpoint bytes are garbage.
+Column bounds and the conditions of deletes hold values, and write summaries hold hashes of keys. A checkpoint was rewritten only with 8 old packs in a
+small, quiet warehouse, or once half of all checkpoint bytes were garbage. An idle warehouse kept its last packs, and each new pack repeated the newest summary.
 
 ## Fix
 
-Checkpoints need a maximum age for dead file entries, and the ledger does not record which checkpoint has one. Without
-that, meeting the stated time means copying all live metadata several times in each retention period.
+Once a commit other than a checkpoint or a cleanup is 1/12 of the period old, the checkpointer retires all packs and checkpoints up to it (`ErasureSchedule`).
+A checkpoint commit ends the write summary. If no data has changed since, the packs that repeated the summary are retired at once.
+
+Retiring only the checkpoints with dead entries was rejected without a trial. A reference records only the oldest checkpoint of its subtree, so
+finding the live nodes of a later one needs a walk of all newer nodes.
 
 ## Failed attempts
 
@@ -27,8 +29,11 @@ None.
 
 ## Cost
 
-None so far.
+While data changes, all live metadata is copied every 5 minutes, and each copy is stored for 1.3 periods. Nodes read the moved nodes again. The interval
+grows so that the copies average at most 256 KiB/s, up to 12 hours; see bug-large-metadata-delays-erasure.md. A new sequencer's node makes one copy too.
+Each checkpoint commit can add one write summary. The effect on latency was not measured.
 
 ## Tests
 
-`ErasureTest.erasesValueThatCheckpointCopiedInBounds` is expected to fail.
+`ErasureTest.erasesValueThatCheckpointCopiedInBounds` was expected to fail, and passes. `erasesConditionOfDeleteInLastPacks` and
+`erasesKeyHashOfIdleHead` are new. The tests allow 19/12 periods, where they allowed 3.

@@ -15,7 +15,7 @@ The entries of format version 1 have a checksum of the footer alone, so `Parquet
 
 A major compaction step reads each such file, checks its footer, and commits the same entry with block checksums (`ImportChecksums`). It copies
 a file only if a pending delete removes some of its rows. A flag in the manifest's summaries skips the subtrees without such files.
-Damage from before that step cannot be detected, and [earlier versions keep the old entry](bug-old-import-unchecked-in-old-versions.md).
+For earlier damage and earlier versions, see bug-old-import-unchecked-in-old-versions.md.
 
 ## Failed attempts
 
@@ -29,4 +29,4 @@ reads the manifests that they wrote for tables without a key once an hour.
 ## Tests
 
 `OldImportTest.detectsDamageAfterMaintenanceWithoutCopyingTheFile`, `keepsAPendingDeleteInEffect` and `givesNoChecksumsToAFileWhoseFooterHasChanged`
-failed without the fix. The reproduction damages the file seconds after the upgrade, before that step, and still fails. It holds if the damage comes 75 s later.
+failed without the fix.

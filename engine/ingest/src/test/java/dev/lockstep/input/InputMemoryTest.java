@@ -131,7 +131,7 @@ class InputMemoryTest {
 
     assertThat(files.stream().mapToLong(staged -> staged.file().rowCount()).sum()).isEqualTo(count);
     assertThat(files.stream().mapToLong(staged -> staged.file().decodedBytes()).sum())
-        .isEqualTo(count * ((10L << 20) + count - 1 + count * DataFile.BYTES_PER_VALUE));
+        .isEqualTo(count * ((10L << 20) + count - 1 + (long) count * DataFile.BYTES_PER_VALUE));
   }
 
   @Test

@@ -284,8 +284,18 @@ public final class MaintainedWarehouse implements AutoCloseable {
         });
   }
 
+  /**
+   * Like {@link #passTime(Duration)}, in the steps of {@code policy} and without the orphan scan.
+   */
+  public void passTime(Duration duration, RetentionPolicy policy) {
+    passTime(duration, policy.getRotationInterval(), collector::runStep);
+  }
+
   private void passTime(Duration duration, Runnable cleanup) {
-    Duration interval = RetentionPolicy.DEFAULT.getRotationInterval();
+    passTime(duration, RetentionPolicy.DEFAULT.getRotationInterval(), cleanup);
+  }
+
+  private void passTime(Duration duration, Duration interval, Runnable cleanup) {
     context.retention().rotateIfDue();
     for (long step = duration.dividedBy(interval); step > 0; step--) {
       scheduler.advance(interval);

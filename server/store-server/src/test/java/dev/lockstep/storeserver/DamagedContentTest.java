@@ -123,6 +123,9 @@ class DamagedContentTest {
       throws IOException {
     storeObject(memberCount, 600_000);
     cluster.restartWithOldDisks();
+    // The only member has a new store id, which a running client refuses.
+    store.close();
+    openClient();
     if (isReadFirst) {
       assertThat(store.getObject(FOREIGN_KEY)).isEqualTo(content);
     }
@@ -150,12 +153,16 @@ class DamagedContentTest {
   /** Stores the object on every member, and opens a client of member 0. */
   private void storeObject(int memberCount, int size) throws IOException {
     cluster = new TestCluster(directory, memberCount);
-    List<URI> firstUrl = cluster.getUrls().subList(0, 1);
-    store =
-        S3ObjectStore.open(S3Config.forEndpoints("s3://bucket", firstUrl, TestCluster.CREDENTIALS));
+    openClient();
     content = createContent(size, 1);
     store.putIfAbsent("a", content);
     cluster.restartMembersInTurn();
+  }
+
+  private void openClient() {
+    List<URI> firstUrl = cluster.getUrls().subList(0, 1);
+    store =
+        S3ObjectStore.open(S3Config.forEndpoints("s3://bucket", firstUrl, TestCluster.CREDENTIALS));
   }
 
   private void replaceDisk(int index) throws IOException {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No object keeps a deleted value after its rewrite and the retention period. */
 class ErasureTest {
@@ -182,6 +184,34 @@ class ErasureTest {
     warehouse.passTime(ERASURE_TIME);
 
     assertThat(listKeysWith(storedHash)).isEmpty();
+  }
+
+  @Test
+  void erasesBoundsInTimeWithShortPeriod() {
+    assertErasedWithShortPeriod(/* viewBytes= */ 2 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-large-metadata-delays-erasure.md",
+      withExceptions = AssertionError.class)
+  void erasesBoundsInTimeBesideLargeMetadata() {
+    assertErasedWithShortPeriod(/* viewBytes= */ 24 << 20);
+  }
+
+  private void assertErasedWithShortPeriod(int viewBytes) {
+    RetentionPolicy policy = new RetentionPolicy(Duration.ofMinutes(2));
+    warehouse.context.retention().setPolicy(policy);
+    warehouse.writeRows(drivers, List.of(createRow(1, 1L, SECRET)));
+    String sql = "SELECT '%s'".formatted("x".repeat(viewBytes));
+    warehouse.commit(_ -> List.of(new Change.PutView(new TableName("fleet", "text"), sql, false)));
+    warehouse.passTime(policy.getRotationInterval().multipliedBy(3), policy);
+    warehouse.deleteRows(drivers, "id = 1");
+    warehouse.compactFully();
+
+    warehouse.passTime(policy.period().multipliedBy(19).dividedBy(12), policy);
+
+    assertThat(listKeysWithSecret()).isEmpty();
   }
 
   private static Change stageKeyDelete(Stager stager, Table table) {

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -171,10 +172,13 @@ final class Replica {
         || disk.hasIntactContent(version)) {
       return;
     }
-    try (StagedContent content =
-        new ContentSources(peers, shardIndex, key, version)
-            .fetchIntactContent(disk.getFiles())
-            .orElse(null)) {
+    ContentSources sources = new ContentSources(peers, shardIndex, key, version);
+    Optional<StagedContent> fetched = sources.fetchIntactContent(disk.getFiles());
+    if (fetched.isEmpty()) {
+      // A peer that reports the damage during its catch-up has its own copy only later.
+      fetched = sources.fetchIntactContent(disk.getFiles());
+    }
+    try (StagedContent content = fetched.orElse(null)) {
       Lock lock = keyLocks.get(key);
       lock.lock();
       try {
