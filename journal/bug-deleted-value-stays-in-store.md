@@ -31,9 +31,11 @@ None.
 
 While data changes, all live metadata is copied every 5 minutes, and each copy is stored for 1.3 periods. Nodes read the moved nodes again. The interval
 grows so that the copies average at most 256 KiB/s, up to 12 hours; see bug-large-metadata-delays-erasure.md. A new sequencer's node makes one copy too.
+An entry of a nearly idle warehouse can reach a checkpoint that it did not reach before, so with large metadata its bounds can stay longer than they did.
 Each checkpoint commit can add one write summary. The effect on latency was not measured.
 
 ## Tests
 
-`ErasureTest.erasesValueThatCheckpointCopiedInBounds` was expected to fail, and passes. `erasesConditionOfDeleteInLastPacks` and
-`erasesKeyHashOfIdleHead` are new. The tests allow 19/12 periods, where they allowed 3.
+`ErasureTest.erasesValueThatCheckpointCopiedInBounds` was expected to fail, and passes. `erasesConditionOfDeleteInLastPacks`,
+`erasesKeyHashOfIdleHead` and `erasesBoundsInTimeWithShortPeriod` fail without the fix too. The tests allow 19/12 periods, where they allowed 3.
+The reproduction held twice of twice with `--case=bounds`.

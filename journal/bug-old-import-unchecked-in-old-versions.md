@@ -39,4 +39,5 @@ the larger blocks of an import. None of this was measured.
 ## Tests
 
 `OldImportTest.detectsDamageInAVersionFromBeforeMaintenance` was expected to fail, and passes. `detectsDamageInAVersionFromBeforeTheFileWasRewritten`,
-`DamagedContentTest.refusesDamagedImportWithoutBlockChecksums` and `servesTheIntactCopyOfAnImportWithoutBlockChecksums` are new.
+`DamagedContentTest.refusesDamagedImportWithoutBlockChecksums` and `servesTheIntactCopyOfAnImportWithoutBlockChecksums` fail without the fix too.
+The reproduction holds.

@@ -205,6 +205,9 @@ class ErasureTest {
     warehouse.writeRows(drivers, List.of(createRow(1, 1L, SECRET)));
     String sql = "SELECT '%s'".formatted("x".repeat(viewBytes));
     warehouse.commit(_ -> List.of(new Change.PutView(new TableName("fleet", "text"), sql, false)));
+    for (int index = 0; index < 10; index++) {
+      warehouse.createTable("other" + index, false);
+    }
     warehouse.passTime(policy.getRotationInterval().multipliedBy(3), policy);
     warehouse.deleteRows(drivers, "id = 1");
     warehouse.compactFully();
