@@ -2,6 +2,7 @@ package dev.lockstep.catalogserver;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.lockstep.catalogserver.MemberStatus.OutOfQuorum;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -99,18 +100,27 @@ final class DataDirectory {
     return Files.exists(root.resolve(BOOTSTRAP_FILE));
   }
 
+  OutOfQuorum readStatus() throws IOException {
+    // The release that added the epoch links also added the member count file.
+    boolean hasEpochLinks =
+        CatalogServerConfig.MEMBER_COUNTS.stream().map(this::getMemberCountFile).anyMatch(Files::exists);
+    return new OutOfQuorum(readHistory(), isBootstrapRequested(), hasEpochLinks);
+  }
+
   synchronized Optional<History> readHistory() throws IOException {
     Optional<History> history = readCurrentHistory();
     return history.isPresent() ? history : loadLinkedCopy(retired);
+  }
+
+  synchronized void linkHistoryInto(HistoryFiles target) throws IOException {
+    (readCurrentHistory().isPresent() ? current : retired).linkInto(target);
   }
 
   /** Sends the history. If a server changes it meanwhile, the receiver's check rejects it. */
   void writeArchive(OutputStream output) throws IOException {
     HistoryFiles copy = createScratchDirectory();
     try {
-      synchronized (this) {
-        (readCurrentHistory().isPresent() ? current : retired).linkInto(copy);
-      }
+      linkHistoryInto(copy);
       copy.writeArchive(output);
     } finally {
       deleteRecursively(copy.root());
@@ -178,7 +188,7 @@ final class DataDirectory {
     }
   }
 
-  private HistoryFiles createScratchDirectory() throws IOException {
+  HistoryFiles createScratchDirectory() throws IOException {
     return new HistoryFiles(Files.createTempDirectory(scratch, "history"));
   }
 
@@ -196,7 +206,7 @@ final class DataDirectory {
     stepListener.onStepCompleted("rename to " + target.getFileName());
   }
 
-  private static void deleteRecursively(Path path) throws IOException {
+  static void deleteRecursively(Path path) throws IOException {
     if (Files.exists(path)) {
       MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
     }

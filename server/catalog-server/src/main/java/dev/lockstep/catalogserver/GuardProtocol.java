@@ -2,7 +2,7 @@ package dev.lockstep.catalogserver;
 
 import dev.lockstep.catalogserver.MemberStatus.InQuorum;
 import dev.lockstep.catalogserver.MemberStatus.OutOfQuorum;
-import java.io.DataInput;
+import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +38,7 @@ final class GuardProtocol {
 
   static void writeStatus(MemberStatus status, DataOutput output) throws IOException {
     output.writeBoolean(status instanceof InQuorum);
-    if (status instanceof OutOfQuorum(Optional<History> history, boolean bootstrapRequested)) {
+    if (status instanceof OutOfQuorum(Optional<History> history, boolean bootstrapRequested, boolean hasEpochLinks)) {
       output.writeBoolean(bootstrapRequested);
       output.writeBoolean(history.isPresent());
       if (history.isPresent()) {
@@ -47,10 +47,11 @@ final class GuardProtocol {
         output.writeLong(history.get().acceptedEpoch());
         output.writeUTF(history.get().catalogId());
       }
+      output.writeBoolean(hasEpochLinks);
     }
   }
 
-  static MemberStatus readStatus(DataInput input) throws IOException {
+  static MemberStatus readStatus(DataInputStream input) throws IOException {
     if (input.readBoolean()) {
       return new InQuorum();
     }
@@ -60,6 +61,8 @@ final class GuardProtocol {
             ? Optional.of(
                 new History(input.readLong(), input.readLong(), input.readLong(), input.readUTF()))
             : Optional.empty();
-    return new OutOfQuorum(history, bootstrapRequested);
+    // The response of an earlier release ends here.
+    boolean hasEpochLinks = input.read() == 1;
+    return new OutOfQuorum(history, bootstrapRequested, hasEpochLinks);
   }
 }

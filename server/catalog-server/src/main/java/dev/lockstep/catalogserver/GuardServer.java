@@ -1,7 +1,6 @@
 package dev.lockstep.catalogserver;
 
 import dev.lockstep.catalogserver.MemberStatus.InQuorum;
-import dev.lockstep.catalogserver.MemberStatus.OutOfQuorum;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -132,8 +131,7 @@ final class GuardServer implements AutoCloseable {
     if (inQuorum.getAsBoolean()) {
       return new InQuorum();
     }
-    MemberStatus status =
-        new OutOfQuorum(dataDirectory.readHistory(), dataDirectory.isBootstrapRequested());
+    MemberStatus status = dataDirectory.readStatus();
     // A server that joined a quorum during the read may have changed the files.
     return inQuorum.getAsBoolean() ? new InQuorum() : status;
   }

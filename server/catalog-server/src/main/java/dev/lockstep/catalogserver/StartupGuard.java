@@ -13,10 +13,14 @@ import dev.lockstep.catalogserver.StartupPlan.Wait;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -53,7 +57,7 @@ final class StartupGuard {
   void prepareDisk() throws IOException, InterruptedException {
     while (true) {
       List<MemberStatus> statuses = collectStatuses();
-      StartupPlan plan = StartupPlan.choosePlan(statuses, config.memberIndex());
+      StartupPlan plan = choosePlan(statuses);
       // The first round shows that every leader that counted this member's acknowledgements has
       // stopped. Only a later round is sure to show all that those leaders committed.
       boolean needsConfirmation = plan instanceof Adopt || plan instanceof Bootstrap;
@@ -98,10 +102,60 @@ final class StartupGuard {
         new ArrayList<>(
             Futures.mapConcurrently(
                 getOtherIndexes(), guardClient::fetchStatus, Futures.VIRTUAL_THREADS));
-    statuses.add(
-        config.memberIndex(),
-        new OutOfQuorum(dataDirectory.readHistory(), dataDirectory.isBootstrapRequested()));
+    statuses.add(config.memberIndex(), dataDirectory.readStatus());
     return statuses;
+  }
+
+  /** A history of an earlier release counts as an empty disk if a majority contradicts it. */
+  private StartupPlan choosePlan(List<MemberStatus> statuses) throws IOException {
+    StartupPlan plan = StartupPlan.choosePlan(statuses, config.memberIndex());
+    if (!(plan instanceof Adopt)
+        || statuses.size() == 1
+        || statuses.stream().noneMatch(status -> ((OutOfQuorum) status).mayHaveUndetectedGap())) {
+      return plan;
+    }
+    List<MemberStatus> checkedStatuses = new ArrayList<>(statuses);
+    try {
+      for (int index : findDivergentMembers(statuses)) {
+        LOG.error("the history of member {} differs from the majority's and counts as an empty disk", index);
+        checkedStatuses.set(index, new OutOfQuorum(Optional.empty(), false, false));
+      }
+    } catch (HistoryDownloadException e) {
+      return new Wait("cannot compare the histories of the members: " + e.getCause());
+    }
+    return StartupPlan.choosePlan(checkedStatuses, config.memberIndex());
+  }
+
+  private Set<Integer> findDivergentMembers(List<MemberStatus> statuses) throws IOException {
+    Path root = dataDirectory.createScratchDirectory().root();
+    try {
+      Map<Integer, HistoryFiles> copies = new HashMap<>();
+      List<Long> lastZxids = new ArrayList<>();
+      for (int index = 0; index < statuses.size(); index++) {
+        Optional<History> history = ((OutOfQuorum) statuses.get(index)).history();
+        if (history.isPresent()) {
+          copies.put(index, copyHistory(index, root.resolve(Integer.toString(index))));
+          lastZxids.add(history.get().lastZxid());
+        }
+      }
+      return HistoryComparison.findDivergentMembers(copies, lastZxids, statuses.size());
+    } finally {
+      DataDirectory.deleteRecursively(root);
+    }
+  }
+
+  private HistoryFiles copyHistory(int memberIndex, Path target) throws HistoryDownloadException {
+    HistoryFiles copy = new HistoryFiles(target);
+    try {
+      if (memberIndex == config.memberIndex()) {
+        dataDirectory.linkHistoryInto(copy);
+      } else {
+        guardClient.downloadHistory(memberIndex, copy);
+      }
+      return copy;
+    } catch (IOException e) {
+      throw new HistoryDownloadException(e);
+    }
   }
 
   private boolean executePlan(StartupPlan plan) throws IOException {

@@ -37,7 +37,7 @@ sealed interface StartupPlan {
             "there is no quorum, and member %d is unreachable: %s".formatted(index, cause));
       }
       if (statuses.get(index)
-          instanceof OutOfQuorum(Optional<History> history, boolean requested)) {
+          instanceof OutOfQuorum(Optional<History> history, boolean requested, _)) {
         bootstrapRequested |= requested;
         if (history.isPresent()) {
           histories.put(index, history.get());

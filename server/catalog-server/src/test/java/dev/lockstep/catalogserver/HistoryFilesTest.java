@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HistoryFilesTest {
   /** The size of each record of {@link #writeLog}. */
@@ -141,19 +140,6 @@ final class HistoryFilesTest {
     log.close();
 
     assertThat(files.loadHistory().orElseThrow().lastZxid()).isEqualTo(0x2_0000_0001L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-old-catalog-log-loses-whole-records.md",
-      withExceptions = AssertionError.class)
-  void refusesAHistoryOfAnEarlierReleaseWithoutTheLogOfOneEpoch() throws IOException {
-    HistoryFiles files = writeLogsOfTwoEpochs();
-    writeLog(0x3_0000_0001L);
-
-    Files.delete(getFirstLog().resolveSibling(Util.makeLogName(0x2_0000_0001L)));
-
-    assertThat(files.loadHistory()).isEmpty();
   }
 
   private HistoryFiles writeLogsOfTwoEpochs() throws IOException {
