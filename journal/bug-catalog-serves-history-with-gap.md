@@ -21,10 +21,10 @@ A new log starts in a new epoch at each restart, so the zxids do not show the ga
 - `GapDetector` makes every gap that zxids and snapshot names can show count as a corrupt disk.
 - A new sequencer deletes each inherited intent whose key has an outcome.
 
-A majority vote on a hash of the tree was rejected: members stop at different zxids, so the damaged one can be the most advanced.
+A majority vote on a hash of the final tree was rejected: members stop at different zxids, so the damaged one can be the most advanced.
 
 A disk of the previous release has no such snapshot. So a replay also
-refuses to enter a new epoch from a log that ends inside a record. [The loss of whole records](bug-old-catalog-log-loses-whole-records.md) there remains undetected.
+refuses to enter a new epoch from a log that ends inside a record. [The loss of whole records](bug-old-catalog-log-loses-whole-records.md) there needs a comparison of the members.
 
 ## Failed attempts
 

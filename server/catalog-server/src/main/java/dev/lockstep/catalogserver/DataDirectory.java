@@ -103,7 +103,9 @@ final class DataDirectory {
   OutOfQuorum readStatus() throws IOException {
     // The release that added the epoch links also added the member count file.
     boolean hasEpochLinks =
-        CatalogServerConfig.MEMBER_COUNTS.stream().map(this::getMemberCountFile).anyMatch(Files::exists);
+        CatalogServerConfig.MEMBER_COUNTS.stream()
+            .map(this::getMemberCountFile)
+            .anyMatch(Files::exists);
     return new OutOfQuorum(readHistory(), isBootstrapRequested(), hasEpochLinks);
   }
 

@@ -38,7 +38,9 @@ final class GuardProtocol {
 
   static void writeStatus(MemberStatus status, DataOutput output) throws IOException {
     output.writeBoolean(status instanceof InQuorum);
-    if (status instanceof OutOfQuorum(Optional<History> history, boolean bootstrapRequested, boolean hasEpochLinks)) {
+    if (status
+        instanceof
+        OutOfQuorum(Optional<History> history, boolean bootstrapRequested, boolean hasEpochLinks)) {
       output.writeBoolean(bootstrapRequested);
       output.writeBoolean(history.isPresent());
       if (history.isPresent()) {

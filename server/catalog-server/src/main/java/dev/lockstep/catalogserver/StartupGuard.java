@@ -117,7 +117,9 @@ final class StartupGuard {
     List<MemberStatus> checkedStatuses = new ArrayList<>(statuses);
     try {
       for (int index : findDivergentMembers(statuses)) {
-        LOG.error("the history of member {} differs from the majority's and counts as an empty disk", index);
+        LOG.error(
+            "the history of member {} differs from the majority's and counts as an empty disk",
+            index);
         checkedStatuses.set(index, new OutOfQuorum(Optional.empty(), false, false));
       }
     } catch (HistoryDownloadException e) {

@@ -112,7 +112,13 @@ final class OldHistoryTest extends EnsembleTest {
             .toList();
     for (int index = 0; index < ensemble.getConfig(0).members().size(); index++) {
       DataTree tree =
-          ensemble.startMember(index).getPeer().getServer().orElseThrow().getZKDatabase().getDataTree();
+          ensemble
+              .startMember(index)
+              .getPeer()
+              .getServer()
+              .orElseThrow()
+              .getZKDatabase()
+              .getDataTree();
       assertThat(tree.getNode("/").getChildren()).containsAll(expectedNames);
     }
   }

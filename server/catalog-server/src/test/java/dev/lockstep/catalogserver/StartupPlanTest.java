@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 final class StartupPlanTest {
   private static final MemberStatus EMPTY = new OutOfQuorum(Optional.empty(), false, false);
-  private static final MemberStatus EMPTY_WITH_REQUEST = new OutOfQuorum(Optional.empty(), true, false);
+  private static final MemberStatus EMPTY_WITH_REQUEST =
+      new OutOfQuorum(Optional.empty(), true, false);
   private static final MemberStatus UNREACHABLE = new Unreachable("refused");
   private static final History INITIAL = new History(0, 0, 0, "");
   private static final History OLD = new History(2, 0x2_0000_0009L, 7, "id");
