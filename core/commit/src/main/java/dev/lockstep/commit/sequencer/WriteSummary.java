@@ -12,6 +12,7 @@ import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,13 @@ final class WriteSummary {
           WriteSummaryRecord::toByteString,
           bytes -> Messages.parse(WriteSummaryRecord.parser(), bytes));
 
-  /** For each write. Larger writes are compared through their manifests. */
-  private static final int MAX_HASH_COUNT = 16;
+  /**
+   * The changes of a commit share this many hashes. Larger writes are compared through their
+   * manifests, because their summaries would cost as many requests, and their hashes would collide.
+   */
+  private static final int HASHES_PER_COMMIT = 256;
+
+  private static final int MIN_HASHES_PER_WRITE = 16;
 
   /**
    * What one read depends on.
@@ -78,18 +84,24 @@ final class WriteSummary {
 
   private WriteSummary() {}
 
-  /** Summarizes {@code write} by its keys, and by its values in {@code columnId} unless null. */
-  static TableWrites summarizeWrite(Change.WriteRows write, @Nullable Integer columnId) {
+  /**
+   * Summarizes {@code write}, which is one of {@code changeCount} changes of a commit, by its keys,
+   * and by its values in {@code columnId} unless null.
+   */
+  static TableWrites summarizeWrite(
+      Change.WriteRows write, @Nullable Integer columnId, int changeCount) {
+    int maxHashCount = Math.max(MIN_HASHES_PER_WRITE, HASHES_PER_COMMIT / changeCount);
+    Predicate<KeyHashes> isSmall = hashes -> hashes.stream().count() <= maxHashCount;
     TableWrites.Builder writes = TableWrites.newBuilder().setTableId(write.target().tableId());
     KeyHashes keyHashes = write.keyHashes();
     if (keyHashes != null
-        && isSmall(keyHashes)
+        && isSmall.test(keyHashes)
         && write.contents().stream().allMatch(content -> content.findFile().isPresent())) {
       keyHashes.stream().forEach(writes.setHasAllKeys(true)::addKeyHashes);
     }
     if (columnId != null) {
       ValueHashes.findForWrite(write, columnId)
-          .filter(WriteSummary::isSmall)
+          .filter(isSmall)
           .ifPresent(
               hashes -> hashes.stream().forEach(writes.setColumnId(columnId)::addValueHashes));
     }
@@ -108,9 +120,5 @@ final class WriteSummary {
     } else {
       union.clearColumnId().clearValueHashes();
     }
-  }
-
-  private static boolean isSmall(KeyHashes hashes) {
-    return hashes.stream().count() <= MAX_HASH_COUNT;
   }
 }

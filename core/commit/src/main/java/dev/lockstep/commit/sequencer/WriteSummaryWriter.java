@@ -67,7 +67,9 @@ final class WriteSummaryWriter {
       if (change instanceof Change.WriteRows write) {
         writes.add(
             WriteSummary.summarizeWrite(
-                write, columnIdsByTableId.getIfPresent(write.target().tableId())));
+                write,
+                columnIdsByTableId.getIfPresent(write.target().tableId()),
+                changeSet.changes().size()));
       }
     }
     return writes;

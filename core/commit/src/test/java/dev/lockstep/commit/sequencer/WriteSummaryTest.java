@@ -69,6 +69,9 @@ class WriteSummaryTest {
   private long latestVersion = 1;
   private int requestCount;
 
+  /** The keys of an upsert with hashes. Only the first can also be in another upsert. */
+  private int keyCount = 1;
+
   @BeforeEach
   void createTables() {
     List<Change> changes = new ArrayList<>(List.of(new Change.CreateDataset("d")));
@@ -100,6 +103,12 @@ class WriteSummaryTest {
       submitWrite(0, kind, key, key + 1);
       submitWrite(0, kind, key, key + 2);
     }
+  }
+
+  @Test
+  void screensOldBaseOfUpsertsOfManyKeysWithFarFewerRequestsThanChanges() {
+    keyCount = 50;
+    screensOldBaseWithFarFewerRequestsThanChanges(WriteKind.UPSERT_WITH_KEY_HASH);
   }
 
   @Test
@@ -162,7 +171,7 @@ class WriteSummaryTest {
     }
   }
 
-  private static ChangeSet createChangeSet(
+  private ChangeSet createChangeSet(
       DataPack pack, TableTarget target, WriteKind kind, int key, long baseVersion) {
     Value value = Value.ofLong(key);
     if (kind == WriteKind.PREDICATE_DELETE) {
@@ -180,7 +189,12 @@ class WriteSummaryTest {
             : Bounds.UNKNOWN;
     KeyHashes hashes =
         kind == WriteKind.UPSERT_WITH_KEY_HASH
-            ? KeyHashes.of(IntStream.of(KeyHashes.hashKey(List.of(value)))).orElseThrow()
+            ? KeyHashes.of(
+                    IntStream.range(0, keyCount)
+                        .map(
+                            index ->
+                                KeyHashes.hashKey(List.of(Value.ofLong(key + index * 10_000L)))))
+                .orElseThrow()
             : null;
     DataFile file =
         new DataFile(pack.addFile(new byte[8]), 1, SCHEMA.id(), List.of(1), List.of(), bounds);
