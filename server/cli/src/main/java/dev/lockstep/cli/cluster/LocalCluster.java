@@ -223,6 +223,8 @@ public final class LocalCluster {
 
   private void startProcesses(boolean includeNodes) throws IOException, InterruptedException {
     recordMissingPids();
+    boolean isReopened =
+        getProcesses(Role.STORE).stream().anyMatch(store -> Files.exists(store.getDataDirectory()));
     List<ProcessSpec> spawned = new ArrayList<>();
     try {
       List<ProcessSpec> dependencies =
@@ -230,8 +232,10 @@ public final class LocalCluster {
       processes.stream().filter(process -> !isRunning(process)).forEach(this::checkPortsFree);
       spawned.addAll(spawnStoppedProcesses(dependencies, settings));
       awaitReady(dependencies);
-      recordChangedStoreEndpoints();
       if (includeNodes) {
+        if (isReopened) {
+          recordChangedStoreEndpoints();
+        }
         spawned.addAll(spawnStoppedProcesses(getProcesses(Role.NODE), settings));
         awaitReady(processes);
       }
@@ -241,19 +245,20 @@ public final class LocalCluster {
     }
   }
 
-  /** The store of this directory is the warehouse's on whichever ports it runs. */
+  /**
+   * The store of this directory is the warehouse's on whichever ports it runs. The first node's
+   * config file has the recorded endpoints, so they change only if that node is about to start.
+   */
   private void recordChangedStoreEndpoints() throws IOException {
     Path previousConfigFile =
         new ProcessSpec(directory, Role.NODE, 0, settings.options().basePort()).getConfigFile();
-    if (settings.options().storeCount() == 0
-        || settings.options().nodeOptions().containsKey("store-endpoints")
-        || !Files.exists(previousConfigFile)) {
+    if (settings.options().nodeCount() == 0
+        || settings.options().nodeOptions().containsKey("store-endpoints")) {
       return;
     }
     NodeConfigFile config = new NodeConfigFile(ConfigValues.of(getNodeConfig()));
     List<URI> endpoints = config.createStoreConfig().endpoints();
-    NodeConfigFile previous = new NodeConfigFile(ConfigValues.readFile(previousConfigFile));
-    if (!endpoints.equals(previous.createStoreConfig().endpoints())) {
+    if (!Files.exists(previousConfigFile) || !endpoints.equals(new NodeConfigFile(ConfigValues.readFile(previousConfigFile)).createStoreConfig().endpoints())) {
       try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig())) {
         StoreEndpoints.read(catalog).replaceEndpoints(endpoints);
       }

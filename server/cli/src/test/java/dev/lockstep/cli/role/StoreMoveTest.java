@@ -3,6 +3,8 @@ package dev.lockstep.cli.role;
 import static dev.lockstep.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.cli.CommandResult;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
@@ -82,6 +84,31 @@ final class StoreMoveTest {
     int basePort = otherCluster.getSettings().options().basePort();
 
     LocalCluster.start(directory, OPTIONS.withBasePort(basePort));
+
+    assertCommits();
+  }
+
+  @Test
+  void reopensLocalClusterOnOtherPortsWithoutItsConfigFiles() throws Exception {
+    cluster.stopAll();
+    otherCluster.stopAll();
+    MoreFiles.deleteRecursively(directory.resolve("config"), RecursiveDeleteOption.ALLOW_INSECURE);
+
+    LocalCluster.start(
+        directory, OPTIONS.withBasePort(otherCluster.getSettings().options().basePort()));
+
+    assertCommits();
+  }
+
+  @Test
+  void reopensLocalClusterOnFormerPortsAfterStartWithoutNodes() throws Exception {
+    cluster.stopAll();
+    otherCluster.stopAll();
+    int basePort = otherCluster.getSettings().options().basePort();
+    LocalCluster.start(directory, OPTIONS.withProcessCounts(0, 1, 1).withBasePort(basePort))
+        .stopAll();
+
+    LocalCluster.start(directory, OPTIONS.withBasePort(cluster.getSettings().options().basePort()));
 
     assertCommits();
   }
