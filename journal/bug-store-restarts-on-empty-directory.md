@@ -33,3 +33,4 @@ One header each way with an unreplicated bundled store. If such a store is rebui
 
 `UnmountedDiskTest.refusesEarlierClientUntilItsDiskReturns`, which fails without the fix.
 With real processes, commits now get 503 until the directory returns, and `verify` passes afterwards.
+A later test found `bug-client-keeps-id-of-empty-store.md`.
