@@ -41,3 +41,4 @@ that are gone. Replacing all endpoints during a full stop needs one more command
 
 `WarehouseIdentityTest.storesNoCommitOnlyInCurrentCopyAfterFullStop`, which fails without the fix, `StoreEndpointCheckTest` and `StoreMoveTest`.
 With real processes, the node on the copy now exits.
+A later test found `bug-node-outlives-store-move.md` and `bug-launcher-misses-new-store-ports.md`.

@@ -49,10 +49,19 @@ public final class SharedStoreCheck {
 
   public SharedStoreCheck(
       ObjectStore store, RpcServer server, RpcClient client, String selfAddress) {
+    this(store, client, selfAddress);
+    server.registerMethod(HAS_PROBE, this::handleProbe);
+  }
+
+  private SharedStoreCheck(ObjectStore store, RpcClient client, String selfAddress) {
     this.store = store;
     this.client = client;
     this.selfAddress = selfAddress;
-    server.registerMethod(HAS_PROBE, this::handleProbe);
+  }
+
+  /** Returns the check of a node that has no RPC server yet. */
+  public static SharedStoreCheck createWithoutServer(ObjectStore store, RpcClient client) {
+    return new SharedStoreCheck(store, client, "");
   }
 
   /** Until {@code isSequencer} is true, this node confirms no other node's store. */

@@ -98,6 +98,7 @@ final class NodeAssembly {
   private final Pusher pusher;
   private final Membership membership;
   private final SharedStoreCheck storeCheck;
+  private final StoreMoveCheck moveCheck;
   private final FilePusher filePusher;
   private final FeedPublisher feedPublisher;
   private final ObjectStore store;
@@ -113,8 +114,12 @@ final class NodeAssembly {
     this.shutdown = shutdown;
     NodeConfig.Network network = config.network();
     Warehouse.openWarehouse(backends.catalog(), backends.store(), SCHEDULER);
-    RpcSecurity security =
-        network.security().withCatalogId(Warehouse.findCatalogId(backends.catalog()).orElseThrow());
+    if (config.duties().contains(Duty.SEQUENCER)) {
+      StoreEndpointCheck.waitUntilPassed(backends, network.security());
+    }
+    String catalogId = Warehouse.findCatalogId(backends.catalog()).orElseThrow();
+    moveCheck = shutdown.add(new StoreMoveCheck(backends.catalog(), catalogId));
+    RpcSecurity security = network.security().withCatalogId(catalogId);
     metrics = shutdown.add(new NodeMetrics());
     rpcClient = shutdown.add(new RpcClient(security, CLOCK));
     rpcServer = shutdown.add(RpcServer.start(network.bindPort(network.rpcPort()), security));
@@ -235,7 +240,7 @@ final class NodeAssembly {
   }
 
   StoreWatch createStoreWatch(Runnable stopAction) {
-    return new StoreWatch(storeCheck, membership, stopAction);
+    return new StoreWatch(storeCheck, moveCheck, membership, stopAction);
   }
 
   private QueryService startQueryService(
@@ -285,13 +290,10 @@ final class NodeAssembly {
             (changeSet, validatedVersion, published) ->
                 Futures.await(recoveryChecker).findConflict(changeSet, validatedVersion, published),
             new BacklogThrottle(),
-            feedPublisher);
+            feedPublisher,
+            moveCheck::checkCatalogId);
     String address = membership.getSelf().rpcAddress();
     Membership.readCoordinatorAddress(backends.catalog()).ifPresent(storeCheck::checkIfReachable);
-    if (config.duties().contains(Duty.SEQUENCER)) {
-      StartupChecks.repeatWhileRetryable(
-          new StoreEndpointCheck(backends, storeCheck)::checkEndpoints);
-    }
     NodeIdentity identity = new NodeIdentity(config.name(), address);
     CommitConfig commitConfig =
         CommitConfig.of(

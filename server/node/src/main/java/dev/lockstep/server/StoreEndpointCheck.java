@@ -4,9 +4,12 @@ import com.google.common.collect.Iterables;
 import dev.lockstep.cluster.SharedStoreCheck;
 import dev.lockstep.cluster.SharedStoreCheck.Result;
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.ObjectStore;
 import java.net.URI;
@@ -36,6 +39,20 @@ final class StoreEndpointCheck {
   StoreEndpointCheck(Backends backends, SharedStoreCheck sequencerCheck) {
     this.backends = backends;
     this.sequencerCheck = sequencerCheck;
+  }
+
+  /** Each attempt reads the catalog id, because the confirmation of a move changes it. */
+  static void waitUntilPassed(Backends backends, RpcSecurity security) {
+    StartupChecks.repeatWhileRetryable(
+        () -> {
+          String catalogId = Warehouse.findCatalogId(backends.catalog()).orElseThrow();
+          try (RpcClient client =
+              new RpcClient(security.withCatalogId(catalogId), MonotonicClock.SYSTEM)) {
+            new StoreEndpointCheck(
+                    backends, SharedStoreCheck.createWithoutServer(backends.store(), client))
+                .checkEndpoints();
+          }
+        });
   }
 
   /** Throws {@code INVALID_REQUEST} for a copy, and {@code UNAVAILABLE} while nothing can tell. */

@@ -1,6 +1,7 @@
 package dev.lockstep.server;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -8,6 +9,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.ObjectStore;
@@ -23,7 +25,7 @@ public final class StoreEndpoints {
   /** Stands for a config without {@code store-endpoints}. */
   static final URI AMAZON_S3 = URI.create("amazon-s3");
 
-  private static final String PATH = "/store-endpoints";
+  static final String PATH = "/store-endpoints";
 
   /** Keeps the entry within one transaction. A node whose endpoint was dropped proves it again. */
   private static final int MAX_ENDPOINT_COUNT = 512;
@@ -58,13 +60,29 @@ public final class StoreEndpoints {
 
   /** Returns false if the record has changed since it was read, or if the result is unknown. */
   boolean addEndpoints(List<URI> endpoints) {
-    return writeEndpoints(Iterables.concat(endpoints, getEndpoints()))
+    return catalog.transact(createWrite(Iterables.concat(endpoints, getEndpoints())))
         instanceof TransactionResult.Applied;
   }
 
   /** Declares that {@code endpoints} reach the store, and that all others must prove it. */
   public void replaceEndpoints(List<URI> endpoints) {
-    TransactionResult result = writeEndpoints(endpoints);
+    applyOperations(List.of(createWrite(endpoints)));
+  }
+
+  /**
+   * Like {@link #replaceEndpoints}, and locks out the nodes that have already started. One that is
+   * frozen or cut off is not registered, but would resume on the former store.
+   */
+  public void confirmMove(List<URI> endpoints) {
+    applyOperations(
+        ImmutableList.<Operation>builder()
+            .add(createWrite(endpoints))
+            .addAll(Warehouse.createIdRenewal(catalog))
+            .build());
+  }
+
+  private void applyOperations(List<Operation> operations) {
+    TransactionResult result = catalog.transact(operations);
     if (!(result instanceof TransactionResult.Applied)) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
@@ -73,14 +91,13 @@ public final class StoreEndpoints {
     }
   }
 
-  private TransactionResult writeEndpoints(Iterable<URI> endpoints) {
+  private Operation createWrite(Iterable<URI> endpoints) {
     ByteString value =
         ByteString.copyFromUtf8(
             Joiner.on('\n')
                 .join(Iterables.limit(ImmutableSet.copyOf(endpoints), MAX_ENDPOINT_COUNT)));
-    return catalog.transact(
-        entry
-            .<Operation>map(found -> new Operation.Update(PATH, found.revision(), value))
-            .orElse(new Operation.Create(PATH, value)));
+    return entry
+        .<Operation>map(found -> new Operation.Update(PATH, found.revision(), value))
+        .orElse(new Operation.Create(PATH, value));
   }
 }

@@ -13,20 +13,27 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stops a node that started before the sequencer, and turns out to use a copy of its store. If that
- * copy is up to date, the node could otherwise take over and commit into it.
+ * copy is up to date, the node could otherwise take over and commit into it. Also stops a node that
+ * has outlived a move of the store.
  */
 final class StoreWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreWatch.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private final SharedStoreCheck storeCheck;
+  private final StoreMoveCheck moveCheck;
   private final Membership membership;
   private final Runnable stopAction;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("store-watch").factory());
 
-  StoreWatch(SharedStoreCheck storeCheck, Membership membership, Runnable stopAction) {
+  StoreWatch(
+      SharedStoreCheck storeCheck,
+      StoreMoveCheck moveCheck,
+      Membership membership,
+      Runnable stopAction) {
     this.storeCheck = storeCheck;
+    this.moveCheck = moveCheck;
     this.membership = membership;
     this.stopAction = stopAction;
   }
@@ -39,6 +46,7 @@ final class StoreWatch implements AutoCloseable {
 
   private void checkStore() {
     try {
+      moveCheck.checkIfNotified();
       membership.findRemoteSequencer().ifPresent(storeCheck::checkIfReachable);
     } catch (RuntimeException e) {
       if (e instanceof LockstepException error && error.getCode() == ErrorCode.INVALID_REQUEST) {

@@ -39,6 +39,11 @@ public record Lease(long epoch, NodeIdentity holder, Revision revision) {
     return new Operation.Check(PATH, revision);
   }
 
+  /** Returns the operation that fails all later transactions of this lease's holder. */
+  public Operation createRevocation() {
+    return new Operation.Update(PATH, revision, encodeValue(epoch, NO_HOLDER));
+  }
+
   public boolean hasHolder() {
     return !holder.equals(NO_HOLDER);
   }

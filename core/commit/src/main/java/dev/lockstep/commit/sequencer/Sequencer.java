@@ -216,6 +216,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
 
   private Term startTerm(TermFence fence, TermStore store) {
     try {
+      store.runWithRetries(context.hooks().termCheck());
       Term started = Term.startTerm(context, fence, store, filterCache);
       LOG.info("sequencer epoch={} started", fence.getEpoch());
       return started;

@@ -6,21 +6,25 @@ import dev.lockstep.commit.request.ConflictChecker;
  * What higher modules contribute to the sequencer.
  *
  * @param recoveryChecker validates the commits of dead writers
+ * @param termCheck runs after this node has taken an epoch, and throws if it must not start a term
  */
 public record SequencerHooks(
-    ConflictChecker recoveryChecker, WriteThrottle throttle, PublicationListener listener) {
+    ConflictChecker recoveryChecker,
+    WriteThrottle throttle,
+    PublicationListener listener,
+    Runnable termCheck) {
   public static final SequencerHooks DEFAULT =
-      new SequencerHooks(ConflictChecker.CONSERVATIVE, WriteThrottle.NONE, _ -> {});
+      new SequencerHooks(ConflictChecker.CONSERVATIVE, WriteThrottle.NONE, _ -> {}, () -> {});
 
   public SequencerHooks withRecoveryChecker(ConflictChecker newChecker) {
-    return new SequencerHooks(newChecker, throttle, listener);
+    return new SequencerHooks(newChecker, throttle, listener, termCheck);
   }
 
   public SequencerHooks withThrottle(WriteThrottle newThrottle) {
-    return new SequencerHooks(recoveryChecker, newThrottle, listener);
+    return new SequencerHooks(recoveryChecker, newThrottle, listener, termCheck);
   }
 
   public SequencerHooks withListener(PublicationListener newListener) {
-    return new SequencerHooks(recoveryChecker, throttle, newListener);
+    return new SequencerHooks(recoveryChecker, throttle, newListener, termCheck);
   }
 }

@@ -71,7 +71,8 @@ public final class Warehouse {
 
   /**
    * Returns what tells this catalog from every other, including one that was restored from a copy
-   * of its store. Empty until the warehouse has been opened; it never changes afterwards.
+   * of its store. Empty until the warehouse has been opened. Only {@link #createIdRenewal} changes
+   * it afterwards.
    */
   public static Optional<String> findCatalogId(Catalog catalog) {
     return catalog
@@ -83,6 +84,17 @@ public final class Warehouse {
                 "%s/%d/%s"
                     .formatted(record.getId(), record.getCreatedAtMillis(), record.getLocation()))
         .map(identity -> Hashing.sha256().hashString(identity, UTF_8).toString());
+  }
+
+  /** Returns the operations that give {@code catalog} another id, and fence its sequencer. */
+  public static List<Operation> createIdRenewal(Catalog catalog) {
+    Entry entry = catalog.read(PATH).orElseThrow();
+    WarehouseRecord record = Messages.parse(WarehouseRecord.parser(), entry.value());
+    WarehouseRecord renewed =
+        record.toBuilder().setCreatedAtMillis(record.getCreatedAtMillis() + 1).build();
+    return List.of(
+        new Operation.Update(PATH, entry.revision(), renewed.toByteString()),
+        Lease.readLatest(catalog).createRevocation());
   }
 
   /** Throws {@code DATA_CORRUPTED} unless the marker holds the id in {@code catalog}. */

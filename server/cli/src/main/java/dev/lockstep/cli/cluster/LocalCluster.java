@@ -258,7 +258,11 @@ public final class LocalCluster {
     }
     NodeConfigFile config = new NodeConfigFile(ConfigValues.of(getNodeConfig()));
     List<URI> endpoints = config.createStoreConfig().endpoints();
-    if (!Files.exists(previousConfigFile) || !endpoints.equals(new NodeConfigFile(ConfigValues.readFile(previousConfigFile)).createStoreConfig().endpoints())) {
+    if (!Files.exists(previousConfigFile)
+        || !endpoints.equals(
+            new NodeConfigFile(ConfigValues.readFile(previousConfigFile))
+                .createStoreConfig()
+                .endpoints())) {
       try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig())) {
         StoreEndpoints.read(catalog).replaceEndpoints(endpoints);
       }

@@ -51,7 +51,7 @@ final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
       store.verifyEndpoints();
       Warehouse.checkCurrentStore(catalog, store);
       List<URI> endpoints = StoreEndpoints.listVerified(store, storeConfig.endpoints());
-      record.replaceEndpoints(endpoints);
+      record.confirmMove(endpoints);
       command
           .commandLine()
           .getOut()
