@@ -32,6 +32,22 @@ class CopyTest extends EndpointTestBase {
     return copier.copyIn(sql, new ByteArrayInputStream(data.getBytes(UTF_8)), 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1\ta\\.\n2\tb\n", "1\ta\\.\n", "1\ta\\.b\n", "1\t\\.\n"})
+  void refusesAnEndMarkerWithinALine(String data) throws Exception {
+    assertThatThrownBy(() -> copy("COPY t (id, name) FROM STDIN", data))
+        .hasMessageContaining("COPY line 1: the end-of-data marker");
+    assertThat(query("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void loadsABackslashBeforeAPeriod() throws Exception {
+    copy("COPY t (id, name) FROM STDIN", "1\ta\\\\.\n");
+    copy("COPY t (id, name) FROM STDIN CSV", "2,a\\.\n");
+
+    assertThat(query("SELECT name FROM t")).containsExactly("a\\.", "a\\.");
+  }
+
   @Test
   void loadsTheTextFormat() throws Exception {
     long rowCount =

@@ -25,7 +25,7 @@ public record CopyOptions(
       List.of("format", "delimiter", "quote", "escape", "null", "header", "encoding", "upsert");
 
   public CopyOptions {
-    if (isCsv ? delimiter == quote : delimiter == '\\') {
+    if (isCsv ? delimiter == quote : (delimiter == '\\' || delimiter == '.')) {
       throw SqlState.INVALID_PARAMETER_VALUE.createError(
           "the COPY delimiter cannot be %c", (char) delimiter);
     }

@@ -41,6 +41,9 @@ final class CopyRecords {
   /** Whether the field has quotes (CSV) or backslashes (text). */
   private boolean isEscaped;
 
+  /** Whether the field has the escape {@code \.}, which PostgreSQL never reads as a period. */
+  private boolean hasEscapedPeriod;
+
   CopyRecords(InputStream input, CopyOptions options) throws IOException {
     this.input = input;
     this.options = options;
@@ -69,6 +72,10 @@ final class CopyRecords {
       if (fields.isEmpty() && !hasNextField && isEndMarker()) {
         return null;
       }
+      if (hasEscapedPeriod) {
+        throw new InvalidInputException(
+            "the end-of-data marker \\. is not alone on its line; write a backslash as \\\\");
+      }
       fields.add(decodeField());
     }
     checkLineEnd();
@@ -90,6 +97,7 @@ final class CopyRecords {
   private boolean readField() throws IOException {
     fieldLength = 0;
     isEscaped = false;
+    hasEscapedPeriod = false;
     while (true) {
       int current = readByte();
       if (current == options.delimiter()) {
@@ -106,6 +114,7 @@ final class CopyRecords {
         readQuotedText();
       } else if (!options.isCsv() && current == '\\' && peekByte() != END_OF_INPUT) {
         isEscaped = true;
+        hasEscapedPeriod |= peekByte() == '.';
         appendByte(current);
         appendByte(readByte());
       } else {
