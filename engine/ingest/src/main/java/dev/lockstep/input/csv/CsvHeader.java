@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param isPadded whether the writer puts spaces around delimiters
  * @param recordIndex the number of title and blank records above the header, or -1 if the names are
  *     not in the file
- * @param names the trimmed fields; an unnamed column has an empty one
+ * @param names the fields, trimmed unless a column has their spaces; an unnamed column has an empty one
  */
 record CsvHeader(
     char delimiter, boolean isPadded, int recordIndex, long lineNumber, List<String> names) {
@@ -79,7 +79,7 @@ record CsvHeader(
         if (fields == null) {
           break;
         }
-        CsvHeader header = fromFields(delimiter, index, records.getLineNumber(), fields);
+        CsvHeader header = fromFields(delimiter, index, records.getLineNumber(), fields, matcher);
         int nameCount = header.getColumnNames().size();
         // Only records with one field are skipped as titles. A longer one could be data.
         if (nameCount > 1) {
@@ -94,10 +94,10 @@ record CsvHeader(
   }
 
   private static CsvHeader fromFields(
-      char delimiter, int recordIndex, long lineNumber, @Nullable String[] fields) {
+      char delimiter, int recordIndex, long lineNumber, @Nullable String[] fields, ColumnMatcher matcher) {
     List<String> texts = Arrays.stream(fields).map(field -> field == null ? "" : field).toList();
     boolean isPadded =
-        texts.size() > 1 && texts.stream().skip(1).allMatch(text -> text.startsWith(" "));
+        texts.size() > 1 && texts.stream().skip(1).allMatch(text -> text.startsWith(" ") && !matcher.hasColumn(text));
     // A quote after a space is not recognized until the dialect is known to be padded.
     CharMatcher padding =
         CharMatcher.whitespace().or(isPadded ? CharMatcher.is('"') : CharMatcher.none());
@@ -106,7 +106,7 @@ record CsvHeader(
         isPadded,
         recordIndex,
         lineNumber,
-        texts.stream().map(padding::trimFrom).toList());
+        texts.stream().map(text -> matcher.hasColumn(text) ? text : padding.trimFrom(text)).toList());
   }
 
   List<String> getColumnNames() {

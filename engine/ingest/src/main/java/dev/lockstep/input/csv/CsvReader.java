@@ -218,7 +218,7 @@ final class CsvReader extends ConvertingReader {
   }
 
   private static boolean isSameName(String field, String name) {
-    return CharMatcher.is('\uFEFF').trimLeadingFrom(field).strip().equalsIgnoreCase(name);
+    return CharMatcher.is('\uFEFF').trimLeadingFrom(field).strip().equalsIgnoreCase(name.strip());
   }
 
   /** Writers that quote every field write NULL as "", which only text and bytes can hold. */
